@@ -1,0 +1,69 @@
+package io.wharf.bench;
+
+import io.wharf.bench.driver.Session;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The {@code wharf bench} command. Exits with 1 on a wrong answer or a failed statement. */
+@Command(name = "wharf bench", description = "Runs the shipments workload over JDBC and checks every answer. Replaces the tables shipments, hubs, customers, corrections and scattered_corrections.")
+public final class BenchCommand implements Callable<Integer> {
+  enum Scenario { LOAD, MIXED, CAPACITY, DEBRIS, WRITERS, MERGE, QUERIES }
+
+  @Parameters(paramLabel = "SCENARIO", description = "load, mixed, capacity, debris, writers, merge or queries.")
+  Scenario scenario = Scenario.MIXED;
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Also writes the results to FILE.")
+  Optional<Path> jsonFile = Optional.empty();
+
+  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Shows this help.")
+  boolean showsHelp;
+
+  @Mixin Options options = new Options();
+
+  public static void main(String[] arguments) {
+    System.exit(execute(arguments));
+  }
+
+  /** Returns the exit code. */
+  public static int execute(String... arguments) {
+    return new CommandLine(new BenchCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler((error, _, _) -> {
+          System.err.println("error: " + error);
+          return 1;
+        })
+        .execute(arguments);
+  }
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    options.validate();
+    try (Session adminSession = new Session(options.getEndpoints(), 0)) {
+      adminSession.getConnection();
+      Scenarios scenarios = new Scenarios(options, adminSession);
+      switch (scenario) {
+        case LOAD -> scenarios.runLoad();
+        case MIXED -> scenarios.runMixed();
+        case CAPACITY -> scenarios.runCapacity();
+        case DEBRIS -> scenarios.runDebris();
+        case WRITERS -> scenarios.runWriters();
+        case MERGE -> scenarios.runMerge();
+        case QUERIES -> scenarios.runQueries();
+      }
+      Report report = scenarios.report;
+      report.print();
+      report.metrics.put("errors", report.errors);
+      jsonFile.ifPresent(file -> new JsonMapper().writerWithDefaultPrettyPrinter().writeValue(file, report.metrics));
+      return report.errors.isEmpty() ? 0 : 1;
+    }
+  }
+}

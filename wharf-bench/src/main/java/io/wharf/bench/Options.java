@@ -1,0 +1,102 @@
+package io.wharf.bench;
+
+import io.wharf.bench.driver.Session.Endpoints;
+import io.wharf.bench.workload.Dataset;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The options that scenarios share. */
+final class Options {
+  enum Scale {
+    SMALL(2_000_000, 365), STANDARD(200_000_000, 365), WIDE(400_000_000, 400_000);
+
+    private final long rowCount;
+    private final int fileCount;
+
+    Scale(long rowCount, int fileCount) {
+      this.rowCount = rowCount;
+      this.fileCount = fileCount;
+    }
+  }
+
+  @Option(names = "--scale", description = "small (default), standard or wide.")
+  Scale scale = Scale.SMALL;
+
+  @Option(names = "--url", paramLabel = "JDBC_URL", defaultValue = "jdbc:postgresql://localhost:5433/wharf?user=wharf", description = "Repeat to spread connections. Default: ${DEFAULT-VALUE}")
+  List<String> urls = new ArrayList<>();
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every session.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(names = "--rows", description = "Overrides the scale's row count.")
+  Optional<Long> rowCount = Optional.empty();
+
+  @Option(names = "--files", description = "Overrides the scale's file count.")
+  Optional<Integer> fileCount = Optional.empty();
+
+  @Option(names = "--seed", description = "Of the data and the statements. Default: ${DEFAULT-VALUE}")
+  long seed = 1;
+
+  @Option(names = "--duration", description = "Seconds per timed phase. Default: 300 for mixed, else 30")
+  Optional<Integer> durationSeconds = Optional.empty();
+
+  @Option(names = "--warm-up", description = "Seconds. Default: ${DEFAULT-VALUE}")
+  int warmUpSeconds = 20;
+
+  @Option(names = "--rate", description = "Dashboard queries per second; capacity starts here. Default: ${DEFAULT-VALUE}")
+  double readRate = 40;
+
+  @Option(names = "--connections", description = "Connections for reads. Default: ${DEFAULT-VALUE}")
+  int connectionCount = 500;
+
+  @Option(names = "--writers", description = "Connections for writes. Default: ${DEFAULT-VALUE}")
+  int writerCount = 50;
+
+  @Option(names = "--commits", description = "Commits in debris. Default: ${DEFAULT-VALUE}")
+  int debrisCommitCount = 5000;
+
+  @Option(names = "--repeats", description = "Executions of each query in queries and debris. Default: ${DEFAULT-VALUE}")
+  int repeatCount = 11;
+
+  @Option(names = "--data-directory", description = "Holds the generated files. Default: ${DEFAULT-VALUE}")
+  Path dataDirectory = Path.of("target", "bench-data");
+
+  @Option(names = "--no-load", description = "The tables are freshly loaded: skip the first load.")
+  boolean skipsFirstLoad;
+
+  void validate() {
+    requirePositive("--rate", readRate);
+    requirePositive("--connections", connectionCount);
+    requirePositive("--writers", writerCount);
+    requirePositive("--repeats", repeatCount);
+    durationSeconds.ifPresent(seconds -> requirePositive("--duration", seconds));
+  }
+
+  Dataset getDataset() {
+    return new Dataset(seed, rowCount.orElse(scale.rowCount), fileCount.orElse(scale.fileCount));
+  }
+
+  Endpoints getEndpoints() {
+    return new Endpoints(urls, settings);
+  }
+
+  Duration getDuration(int defaultSeconds) {
+    return Duration.ofSeconds(durationSeconds.orElse(defaultSeconds));
+  }
+
+  Duration getWarmUp() {
+    return Duration.ofSeconds(warmUpSeconds);
+  }
+
+  private static void requirePositive(String name, Number value) {
+    if (!(value.doubleValue() > 0)) {
+      throw new IllegalArgumentException(name + " must be positive, got " + value);
+    }
+  }
+}

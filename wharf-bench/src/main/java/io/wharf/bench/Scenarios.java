@@ -1,0 +1,206 @@
+package io.wharf.bench;
+
+import io.wharf.bench.driver.Dialect;
+import io.wharf.bench.driver.Latencies;
+import io.wharf.bench.driver.OpenLoopRun.Result;
+import io.wharf.bench.driver.Session;
+import io.wharf.bench.workload.Dataset;
+import io.wharf.bench.workload.Dataset.Corrections;
+import io.wharf.bench.workload.ParquetGenerator;
+import io.wharf.bench.workload.Query.Kind;
+import io.wharf.bench.workload.Table;
+import io.wharf.bench.workload.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** The scenarios. Each trial within one starts from freshly loaded tables and is verified. */
+final class Scenarios {
+  private static final int MAX_P99_MILLIS = 1000;
+  private static final double CAPACITY_RESOLUTION = 1.15;
+  private static final int WARM_UP_SEED = 1;
+  private static final int MEASURED_SEED = 2;
+
+  final Report report = new Report();
+  private final Options options;
+  private final Session adminSession;
+  private final Dialect dialect;
+  private boolean isFresh;
+
+  Scenarios(Options options, Session adminSession) {
+    this.options = options;
+    this.adminSession = adminSession;
+    dialect = Dialect.fromUrl(options.urls.getFirst());
+    isFresh = options.skipsFirstLoad;
+  }
+
+  static double getSecondsSince(long startNanos) {
+    return (double) (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  void runLoad() throws IOException, SQLException {
+    startTrial(true).verify(report);
+  }
+
+  void runMixed() throws IOException, SQLException {
+    Trial trial = startTrial(true);
+    Result result = trial.runMixed(options.readRate, options.getWarmUp(), options.getDuration(300), true);
+    report.metrics.putAll(result.metrics());
+    report.errors.addAll(result.violations());
+    trial.verify(report);
+  }
+
+  /** A table takes one MERGE, so the search runs without it and the result is confirmed with it. */
+  void runCapacity() throws IOException, SQLException {
+    Trial trial = startTrial(true);
+    List<Map<String, Object>> steps = new ArrayList<>();
+    double passedRate = 0;
+    double failedRate = Double.POSITIVE_INFINITY;
+    double rate = options.readRate;
+    while (rate >= 1 && failedRate > passedRate * CAPACITY_RESOLUTION) {
+      if (runCapacityStep(trial, rate, steps.isEmpty() ? options.getWarmUp() : Duration.ZERO, false, steps)) {
+        passedRate = rate;
+      } else {
+        failedRate = rate;
+      }
+      rate = Math.min(2 * rate, (passedRate + failedRate) / 2);
+    }
+    Duration warmUp = Duration.ZERO;
+    while (passedRate >= 1 && !runCapacityStep(trial, passedRate, warmUp, true, steps)) {
+      trial.verify(report);
+      trial = startTrial(true);
+      warmUp = options.getWarmUp();
+      passedRate *= 0.75;
+    }
+    report.metrics.put("max_query_rate", passedRate >= 1 ? passedRate : 0.0);
+    report.metrics.put("steps", steps);
+    trial.verify(report);
+  }
+
+  private boolean runCapacityStep(Trial trial, double rate, Duration warmUp, boolean includesMerge, List<Map<String, Object>> steps) throws SQLException {
+    Result result = trial.runMixed(rate, warmUp, options.getDuration(30), includesMerge);
+    boolean isPassed = result.violations().isEmpty() && result.dashboardP99Millis() < MAX_P99_MILLIS && trial.client.getFailures().isEmpty();
+    System.out.printf("%.0f queries/s%s: p99 %.1f ms, %s%n", rate, includesMerge ? " with the MERGE" : "", result.dashboardP99Millis(), isPassed ? "passed" : "failed " + result.violations());
+    steps.add(Map.of("rate", rate, "merge", includesMerge, "passed", isPassed, "dashboard_p99_ms", result.dashboardP99Millis()));
+    if (isPassed && includesMerge) {
+      report.metrics.putAll(result.metrics());
+    }
+    return isPassed;
+  }
+
+  void runDebris() throws IOException, SQLException {
+    measureDebris("debris_ratio", true);
+    if (dialect == Dialect.WHARF) {
+      measureDebris("debris_ratio_without_compaction", false);
+    }
+  }
+
+  private void measureDebris(String name, boolean autoCompaction) throws IOException, SQLException {
+    Trial trial = startTrial(autoCompaction);
+    trial.runQueries(WARM_UP_SEED, options.repeatCount);
+    Latencies before = trial.runQueries(MEASURED_SEED, options.repeatCount);
+    AtomicInteger remainingCount = new AtomicInteger(options.debrisCommitCount);
+    trial.runWriters(trial.generator::drawDisjointWrite, () -> remainingCount.getAndDecrement() > 0);
+    trial.runQueries(WARM_UP_SEED, options.repeatCount);
+    Latencies after = trial.runQueries(MEASURED_SEED, options.repeatCount);
+    double logarithmSum = 0;
+    for (String kind : getKindNames()) {
+      double ratio = after.getPercentileMillis(kind, 50) / before.getPercentileMillis(kind, 50);
+      report.metrics.put(kind + "_" + name, ratio);
+      logarithmSum += Math.log(ratio);
+    }
+    report.metrics.put(name, Math.exp(logarithmSum / Kind.MEASURED.size()));
+    trial.verify(report);
+  }
+
+  void runWriters() throws IOException, SQLException {
+    Trial disjoint = startTrial(true);
+    measureWriters("", disjoint, disjoint.generator::drawDisjointWrite);
+    report.metrics.put("false_refusals", disjoint.client.refusalCount.sum());
+    Trial hot = startTrial(true);
+    measureWriters("hot_", hot, hot.generator::drawHotWrite);
+  }
+
+  private void measureWriters(String prefix, Trial trial, Supplier<Write> source) throws SQLException {
+    long startNanos = System.nanoTime();
+    long endNanos = startNanos + options.getDuration(30).toNanos();
+    Latencies latencies = trial.runWriters(source, () -> System.nanoTime() < endNanos);
+    report.metrics.put(prefix + "commits_per_second", (double) latencies.getCount("commit") / getSecondsSince(startNanos));
+    latencies.summarize().forEach((name, value) -> report.metrics.put(prefix + name, value));
+    trial.verify(report);
+  }
+
+  void runMerge() throws IOException, SQLException {
+    measureMerge("merge", Corrections.RECENT);
+    measureMerge("scattered_merge", Corrections.SCATTERED);
+  }
+
+  private void measureMerge(String name, Corrections corrections) throws IOException, SQLException {
+    Trial trial = startTrial(true);
+    Dataset dataset = options.getDataset();
+    long sourceRowCount = LongStream.rangeClosed(1, 2 * dataset.rowCount()).parallel().filter(id -> dataset.getAction(id, corrections) != Dataset.Action.NONE).count();
+    System.out.printf("merging %d rows from %s%n", sourceRowCount, corrections.tableName);
+    long startNanos = System.nanoTime();
+    if (trial.client.write(adminSession, new Write.Merge(corrections))) {
+      double seconds = getSecondsSince(startNanos);
+      report.metrics.put(name + "_seconds", seconds);
+      report.metrics.put(name + "_rows_per_second", (double) sourceRowCount / seconds);
+    } else {
+      report.errors.add("the MERGE from " + corrections.tableName + " was not acknowledged");
+    }
+    trial.verify(report);
+  }
+
+  void runQueries() throws IOException, SQLException {
+    Trial trial = startTrial(true);
+    Latencies first = trial.runQueries(WARM_UP_SEED, 1);
+    trial.runQueries(WARM_UP_SEED, options.repeatCount);
+    Latencies warm = trial.runQueries(MEASURED_SEED, options.repeatCount);
+    for (String kind : getKindNames()) {
+      report.metrics.put(kind + "_cold_ms", first.getPercentileMillis(kind, 50));
+      report.metrics.put(kind + "_p50_ms", warm.getPercentileMillis(kind, 50));
+    }
+    trial.verify(report);
+  }
+
+  private static List<String> getKindNames() {
+    return Kind.MEASURED.stream().map(kind -> kind.name().toLowerCase(Locale.ROOT)).toList();
+  }
+
+  private Trial startTrial(boolean autoCompaction) throws IOException, SQLException {
+    if (!isFresh) {
+      loadTables(autoCompaction);
+    }
+    isFresh = false;
+    return new Trial(options);
+  }
+
+  private void loadTables(boolean autoCompaction) throws IOException, SQLException {
+    List<String> tableOptions = new ArrayList<>(List.of("partitioning = 'ship_date'", "sorted_by = 'shipment_id'", "index_columns = 'customer_id'"));
+    if (options.scale == Options.Scale.WIDE) {
+      tableOptions.add("target_file_rows = 1000");
+    }
+    if (!autoCompaction) {
+      tableOptions.add("auto_compaction = false");
+    }
+    try (Statement statement = adminSession.getConnection().createStatement()) {
+      System.out.printf("preparing %d rows in %s%n", options.getDataset().rowCount(), options.dataDirectory);
+      Path directory = ParquetGenerator.generate(options.getDataset(), options.dataDirectory);
+      long startNanos = System.nanoTime();
+      for (Table table : Table.values()) {
+        System.out.println("loading " + table.getName());
+        dialect.loadTable(statement, table, directory, tableOptions);
+      }
+      report.metrics.put("load_seconds", getSecondsSince(startNanos));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.wharf.bench;
+
+import io.wharf.bench.driver.Client;
+import io.wharf.bench.driver.Latencies;
+import io.wharf.bench.driver.OpenLoopRun;
+import io.wharf.bench.driver.Session;
+import io.wharf.bench.driver.SessionPool;
+import io.wharf.bench.oracle.Oracle;
+import io.wharf.bench.workload.Dataset;
+import io.wharf.bench.workload.Query;
+import io.wharf.bench.workload.Query.Kind;
+import io.wharf.bench.workload.StatementGenerator;
+import io.wharf.bench.workload.Write;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The statements run on one load of the tables. {@link #verify} checks all of them. */
+final class Trial {
+  private static final int VERIFICATION_SESSION_COUNT = 8;
+
+  final Client client = new Client();
+  final StatementGenerator generator;
+  private final Options options;
+  private final Dataset dataset;
+
+  Trial(Options options) {
+    this.options = options;
+    dataset = options.getDataset();
+    generator = new StatementGenerator(dataset);
+  }
+
+  OpenLoopRun.Result runMixed(double readRate, Duration warmUp, Duration duration, boolean includesMerge) throws SQLException {
+    try (SessionPool readers = new SessionPool(options.getEndpoints(), options.connectionCount);
+        SessionPool writers = new SessionPool(options.getEndpoints(), options.writerCount)) {
+      return new OpenLoopRun(client, generator, readers, writers).run(readRate, warmUp, duration, includesMerge);
+    }
+  }
+
+  /** Runs closed-loop writers, and records their latencies under "commit". */
+  Latencies runWriters(Supplier<Write> source, BooleanSupplier shouldContinue) throws SQLException {
+    Latencies latencies = new Latencies();
+    try (SessionPool writers = new SessionPool(options.getEndpoints(), options.writerCount)) {
+      CompletableFuture<?> all = CompletableFuture.allOf(Stream.generate(() -> writers.submit(session -> {
+        while (shouldContinue.getAsBoolean()) {
+          Write write = source.get();
+          long startNanos = System.nanoTime();
+          if (client.write(session, write)) {
+            latencies.record("commit", System.nanoTime() - startNanos);
+          }
+        }
+      })).limit(options.writerCount).toArray(CompletableFuture<?>[]::new));
+      while (!all.thenApply(_ -> true).completeOnTimeout(false, 5, TimeUnit.SECONDS).join()) {
+        System.out.printf("%d commits, %d refusals%n", latencies.getCount("commit"), client.refusalCount.sum());
+      }
+    }
+    return latencies;
+  }
+
+  /** Runs each query kind {@code repeatCount} times. Equal seeds give equal parameters. */
+  Latencies runQueries(long parameterSeed, int repeatCount) throws SQLException {
+    StatementGenerator parameters = new StatementGenerator(new Dataset(dataset.seed() + parameterSeed, dataset.rowCount(), dataset.fileCount()));
+    Latencies latencies = new Latencies();
+    try (Session session = new Session(options.getEndpoints(), 0)) {
+      session.getConnection();
+      for (int repeat = 0; repeat < repeatCount; repeat++) {
+        for (Kind kind : Kind.MEASURED) {
+          Query query = parameters.drawQuery(kind);
+          long startNanos = System.nanoTime();
+          if (client.read(session, query)) {
+            latencies.record(kind.name().toLowerCase(Locale.ROOT), System.nanoTime() - startNanos);
+          }
+        }
+      }
+    }
+    return latencies;
+  }
+
+  void verify(Report report) throws SQLException {
+    System.out.println("reading the final table");
+    try (SessionPool pool = new SessionPool(options.getEndpoints(), VERIFICATION_SESSION_COUNT)) {
+      List<CompletableFuture<?>> reads = new ArrayList<>();
+      Oracle.getFinalQueries(dataset, client.history).forEach(query -> reads.add(pool.submit(session -> client.read(session, query))));
+      reads.forEach(CompletableFuture::join);
+    }
+    System.out.println("checking answers");
+    long startNanos = System.nanoTime();
+    Oracle.Verdict verdict = Oracle.check(dataset, client.history);
+    System.out.printf("checked %d answers in %.1f s%n", verdict.checkedCount(), Scenarios.getSecondsSince(startNanos));
+    report.addToCounter("refusals", client.refusalCount.sum());
+    report.addToCounter("connection_errors", client.connectionErrorCount.sum());
+    report.addToCounter("failed_statements", client.getFailures().size());
+    report.addToCounter("checked_answers", verdict.checkedCount());
+    report.addToCounter("wrong_answers", verdict.wrongCount());
+    verdict.descriptions().forEach(description -> report.errors.add("wrong answer: " + description));
+    report.errors.addAll(client.getFailures());
+  }
+}

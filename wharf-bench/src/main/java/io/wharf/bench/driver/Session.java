@@ -1,0 +1,72 @@
+package io.wharf.bench.driver;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One connection and its prepared statements. After a close, it reconnects to the next URL. */
+public final class Session implements AutoCloseable {
+  final Dialect dialect;
+  private final Endpoints endpoints;
+  private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
+  private int urlIndex;
+
+  /** Null while disconnected. */
+  private @Nullable Connection connection;
+
+  /** The JDBC URLs of one database, and the settings of every session. */
+  public record Endpoints(List<String> urls, Map<String, String> settings) {}
+
+  public Session(Endpoints endpoints, int urlIndex) {
+    this.endpoints = endpoints;
+    this.urlIndex = urlIndex;
+    dialect = Dialect.fromUrl(endpoints.urls().getFirst());
+  }
+
+  public Connection getConnection() throws SQLException {
+    if (connection == null) {
+      connection = DriverManager.getConnection(endpoints.urls().get(urlIndex++ % endpoints.urls().size()));
+      try (Statement statement = connection.createStatement()) {
+        for (Map.Entry<String, String> setting : endpoints.settings().entrySet()) {
+          statement.execute(dialect.formatSetting(setting.getKey(), setting.getValue()));
+        }
+      }
+    }
+    return connection;
+  }
+
+  PreparedStatement bind(String sql, List<? extends @Nullable Object> parameters) throws SQLException {
+    PreparedStatement statement = statementsBySql.get(sql);
+    // DuckDB closes a statement when its execution fails.
+    if (statement == null || statement.isClosed()) {
+      statement = getConnection().prepareStatement(sql);
+      statementsBySql.put(sql, statement);
+    }
+    for (int index = 0; index < parameters.size(); index++) {
+      Object value = parameters.get(index);
+      if (value == null) {
+        statement.setNull(index + 1, Types.TIMESTAMP);
+      } else {
+        statement.setObject(index + 1, value);
+      }
+    }
+    return statement;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    Connection closing = connection;
+    connection = null;
+    statementsBySql.clear();
+    if (closing != null) {
+      closing.close();
+    }
+  }
+}

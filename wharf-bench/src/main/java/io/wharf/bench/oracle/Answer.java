@@ -1,0 +1,88 @@
+package io.wharf.bench.oracle;
+
+import static java.util.stream.Collectors.joining;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.LocalDateTime;
+import java.time.YearMonth;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A result as one string, a line per row with tabs between cells, which is cheap to retain. */
+public record Answer(String text) {
+  private static final double AVERAGE_TOLERANCE = 1e-9;
+
+  public static Answer read(ResultSet resultSet) throws SQLException {
+    boolean[] isTimestamp = new boolean[resultSet.getMetaData().getColumnCount()];
+    for (int index = 0; index < isTimestamp.length; index++) {
+      // The PostgreSQL driver reports timestamptz as TIMESTAMP too.
+      isTimestamp[index] = resultSet.getMetaData().getColumnType(index + 1) == Types.TIMESTAMP
+          && !resultSet.getMetaData().getColumnTypeName(index + 1).equals("timestamptz");
+    }
+    StringBuilder text = new StringBuilder();
+    while (resultSet.next()) {
+      for (int index = 0; index < isTimestamp.length; index++) {
+        Object cell = isTimestamp[index] ? resultSet.getObject(index + 1, LocalDateTime.class) : resultSet.getString(index + 1);
+        text.append(cell).append(index + 1 < isTimestamp.length ? '\t' : '\n');
+      }
+    }
+    return new Answer(text.toString());
+  }
+
+  static Answer format(List<List<?>> rows) {
+    return new Answer(rows.stream().map(row -> formatRow(row) + "\n").collect(joining()));
+  }
+
+  /** Unordered results are sorted as text, which aligns them because group keys come first. */
+  boolean matches(List<List<?>> expectedRows, boolean isOrdered) {
+    List<String> lines = new ArrayList<>(text.lines().toList());
+    List<List<?>> expected = new ArrayList<>(expectedRows);
+    if (lines.size() != expected.size()) {
+      return false;
+    }
+    if (!isOrdered) {
+      lines.sort(Comparator.naturalOrder());
+      expected.sort(Comparator.comparing(Answer::formatRow));
+    }
+    for (int rowIndex = 0; rowIndex < lines.size(); rowIndex++) {
+      String[] cells = lines.get(rowIndex).split("\t", -1);
+      List<?> expectedRow = expected.get(rowIndex);
+      if (cells.length != expectedRow.size()) {
+        return false;
+      }
+      for (int index = 0; index < cells.length; index++) {
+        if (!matchesCell(expectedRow.get(index), cells[index])) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean matchesCell(@Nullable Object expected, String actual) {
+    try {
+      return switch (expected) {
+        case null -> actual.equals("null");
+        // Trino rounds an average to the scale of its argument.
+        case Double average -> Math.abs(Double.parseDouble(actual) - average) <= AVERAGE_TOLERANCE * average
+            || BigDecimal.valueOf(average).setScale(3, RoundingMode.HALF_UP).equals(new BigDecimal(actual));
+        case Number number -> new BigDecimal(actual).compareTo(new BigDecimal(number.toString())) == 0;
+        // date_trunc of a date is a date, a timestamp or a timestamptz, depending on the engine.
+        case YearMonth month -> actual.startsWith(month.atDay(1).toString());
+        default -> actual.equals(expected.toString());
+      };
+    } catch (NumberFormatException _) {
+      return false;
+    }
+  }
+
+  private static String formatRow(List<?> row) {
+    return row.stream().map(cell -> String.valueOf(cell)).collect(joining("\t"));
+  }
+}

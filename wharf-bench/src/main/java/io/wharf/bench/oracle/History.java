@@ -1,0 +1,43 @@
+package io.wharf.bench.oracle;
+
+import io.wharf.bench.workload.Query;
+import io.wharf.bench.workload.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * What clients sent and received since the tables were loaded, timed in nanoseconds by one
+ * monotonic clock. Refused writes had no effect and are not recorded. Thread-safe.
+ */
+public final class History {
+  private final List<ReadEvent> reads = new ArrayList<>();
+  private final List<WriteEvent> writes = new ArrayList<>();
+
+  /** A read that returned an answer. */
+  public record ReadEvent(Query query, long sentNanos, long completedNanos, Answer answer) {}
+
+  /**
+   * A write that committed, or may have.
+   *
+   * @param rowCount empty if the outcome is unknown: the write may then take effect at any time
+   *     after it was sent, or never
+   */
+  public record WriteEvent(Write write, long sentNanos, long completedNanos, OptionalLong rowCount) {}
+
+  public synchronized void add(ReadEvent read) {
+    reads.add(read);
+  }
+
+  public synchronized void add(WriteEvent write) {
+    writes.add(write);
+  }
+
+  public synchronized List<ReadEvent> getReads() {
+    return List.copyOf(reads);
+  }
+
+  public synchronized List<WriteEvent> getWrites() {
+    return List.copyOf(writes);
+  }
+}

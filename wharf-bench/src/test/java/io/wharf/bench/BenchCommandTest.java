@@ -1,0 +1,53 @@
+package io.wharf.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class BenchCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void findsNoWrongAnswerInMixedRunOnDuckDb() {
+    // The exit code also depends on the write rate, and so on the machine's speed.
+    runBench("mixed", "--duration=2", "--warm-up=0", "--connections=4", "--writers=4");
+
+    assertThat(readResults().get("checked_answers").asInt()).isGreaterThan(400);
+    assertThat(readResults().get("wrong_answers").asInt()).isZero();
+    assertThat(readResults().get("failed_statements").asInt()).isZero();
+  }
+
+  @Test
+  void failsIfOneValueOfTheFinalTableDiffers() throws SQLException {
+    assertThat(runBench("load")).isZero();
+    try (Connection connection = DriverManager.getConnection(getUrl());
+        Statement statement = connection.createStatement()) {
+      statement.execute("UPDATE shipments SET created_at = created_at + INTERVAL 1 SECOND WHERE shipment_id = 77");
+    }
+
+    assertThat(runBench("load", "--no-load")).isOne();
+    assertThat(readResults().get("wrong_answers").asInt()).isOne();
+  }
+
+  private int runBench(String... arguments) {
+    Stream<String> common = Stream.of("--rows=20000", "--files=4", "--url=" + getUrl(), "--data-directory=" + directory, "--json=" + directory.resolve("results.json"));
+    return BenchCommand.execute(Stream.concat(Stream.of(arguments), common).toArray(String[]::new));
+  }
+
+  private String getUrl() {
+    return "jdbc:duckdb:" + directory.resolve("test.duckdb");
+  }
+
+  private JsonNode readResults() {
+    return new JsonMapper().readTree(directory.resolve("results.json"));
+  }
+}

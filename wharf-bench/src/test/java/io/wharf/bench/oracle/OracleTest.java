@@ -1,0 +1,207 @@
+package io.wharf.bench.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.bench.driver.Client;
+import io.wharf.bench.driver.Dialect;
+import io.wharf.bench.driver.Session;
+import io.wharf.bench.oracle.History.ReadEvent;
+import io.wharf.bench.oracle.History.WriteEvent;
+import io.wharf.bench.workload.Dataset;
+import io.wharf.bench.workload.Dataset.Action;
+import io.wharf.bench.workload.Dataset.Corrections;
+import io.wharf.bench.workload.ParquetGenerator;
+import io.wharf.bench.workload.Query;
+import io.wharf.bench.workload.Query.Kind;
+import io.wharf.bench.workload.StatementGenerator;
+import io.wharf.bench.workload.Table;
+import io.wharf.bench.workload.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs statements serially on DuckDB, and records them with invented times and planted faults. */
+class OracleTest {
+  private static final Dataset DATASET = new Dataset(3, 20_000, 2);
+  private static final Write MERGE = new Write.Merge(Corrections.RECENT);
+  private static final Query LAST_WEEK = new Query(Kind.D1, Dataset.LAST_DAY, 0);
+  private static final long ID = DATASET.rowCount();
+  private static final Write DELETE = new Write.DeleteCustomer(DATASET.getCustomer(ID));
+
+  @TempDir static Path dataDirectory;
+
+  private final Session session = new Session(new Session.Endpoints(List.of("jdbc:duckdb:"), Map.of()), 0);
+  private final History history = new History();
+
+  @BeforeEach
+  void loadTables() throws IOException, SQLException {
+    Path directory = ParquetGenerator.generate(DATASET, dataDirectory);
+    try (Statement statement = session.getConnection().createStatement()) {
+      for (Table table : Table.values()) {
+        Dialect.DUCKDB.loadTable(statement, table, directory, List.of());
+      }
+    }
+  }
+
+  @AfterEach
+  void closeSession() throws SQLException {
+    session.close();
+  }
+
+  @Test
+  void rejectsStaleReadButAcceptsItDuringTheWrite() {
+    Answer stale = fetchAnswer(LAST_WEEK);
+    write(DELETE, 10, 20);
+    history.add(new ReadEvent(LAST_WEEK, 15, 25, stale));
+    read(LAST_WEEK, 15, 25);
+    assertThat(countWrongAnswers()).isZero();
+
+    history.add(new ReadEvent(LAST_WEEK, 21, 25, stale));
+    assertThat(countWrongAnswers()).isOne();
+  }
+
+  @Test
+  void rejectsReadOfWriteSentLater() {
+    write(DELETE, 10, 20);
+    read(LAST_WEEK, 1, 9);
+    assertThat(countWrongAnswers()).isOne();
+  }
+
+  @Test
+  void rejectsDoubledRowInEveryQueryKind() throws SQLException {
+    long id = LongStream.iterate(ID, previous -> previous - 1).filter(candidate -> fetchAnswer(lookUp(candidate)).text().contains("DELIVERED")).findFirst().orElseThrow();
+    int day = DATASET.getDay(id);
+    List<Query> queries = List.of(
+        LAST_WEEK, new Query(Kind.D2, day, DATASET.getCountry(id)), new Query(Kind.D3, day, DATASET.getCarrier(id)),
+        new Query(Kind.D4, day, DATASET.getCustomer(id)), lookUp(id), new Query(Kind.D6, day, DATASET.getOriginHub(id)),
+        new Query(Kind.A1, day, 0), new Query(Kind.A2, day, 0), new Query(Kind.CHECKSUM, day, 0), new Query(Kind.ROW_COUNT, day, 0));
+    queries.forEach(query -> read(query, 1, 2));
+    assertThat(countWrongAnswers()).isZero();
+
+    execute("INSERT INTO shipments SELECT * FROM shipments WHERE shipment_id = " + id);
+    queries.forEach(query -> read(query, 3, 4));
+    assertThat(countWrongAnswers()).isEqualTo(queries.size());
+  }
+
+  @Test
+  void rejectsResurrectedCustomer() throws SQLException {
+    execute("CREATE TABLE saved AS SELECT * FROM shipments WHERE shipment_id = " + ID);
+    write(DELETE, 10, 20);
+    execute("INSERT INTO shipments SELECT * FROM saved");
+    read(new Query(Kind.D4, Dataset.LAST_DAY, DATASET.getCustomer(ID)), 30, 40);
+    assertThat(countWrongAnswers()).isOne();
+  }
+
+  @Test
+  void rejectsHalfAppliedMerge() throws SQLException {
+    execute("BEGIN");
+    execute("DELETE FROM corrections WHERE shipment_id % 2 = 0");
+    execute(MERGE.getSql());
+    read(LAST_WEEK, 12, 14);
+    execute("ROLLBACK");
+    read(LAST_WEEK, 12, 14);
+    write(MERGE, 10, 20);
+    read(LAST_WEEK, 12, 14);
+    assertThat(countWrongAnswers()).isOne();
+  }
+
+  @Test
+  void rejectsWrongRowCount() {
+    history.add(new WriteEvent(DELETE, 10, 20, OptionalLong.of(executeWrite(DELETE) + 1)));
+    assertThat(countWrongAnswers()).isOne();
+  }
+
+  @Test
+  void acceptsMergeInsertOfCustomerWhoseDeleteWasAcknowledgedLater() {
+    long insertedId = LongStream.rangeClosed(ID + 1, 2 * ID).filter(id -> DATASET.getAction(id, Corrections.RECENT) == Action.INSERT).findFirst().orElseThrow();
+    write(new Write.DeleteCustomer(DATASET.getCustomer(insertedId)), 10, 30);
+    write(MERGE, 5, 20);
+    read(lookUp(insertedId), 40, 50);
+    assertThat(countWrongAnswers()).isZero();
+  }
+
+  @Test
+  void requiresOneOrderToExplainAllAnswers() {
+    Write first = new Write.UpdateStatus(ID, 1);
+    write(first, 10, 30);
+    write(new Write.UpdateStatus(ID, 2), 10, 20);
+    Answer answer = fetchAnswer(lookUp(ID));
+    history.add(new ReadEvent(lookUp(ID), 40, 50, answer));
+    assertThat(countWrongAnswers()).isZero();
+
+    history.add(new ReadEvent(lookUp(ID), 60, 70, new Answer(answer.text().replace(Dataset.STATUSES.get(2), Dataset.STATUSES.get(1)))));
+    assertThat(countWrongAnswers()).isOne();
+  }
+
+  @Test
+  void acceptsUnknownWriteThatFailedOrCommittedLateButNotBoth() {
+    history.add(new WriteEvent(DELETE, 10, 20, OptionalLong.empty()));
+    Answer before = fetchAnswer(LAST_WEEK);
+    read(LAST_WEEK, 30, 40);
+    assertThat(countWrongAnswers()).isZero();
+
+    executeWrite(DELETE);
+    read(LAST_WEEK, 50, 60);
+    assertThat(countWrongAnswers()).isZero();
+
+    history.add(new ReadEvent(LAST_WEEK, 70, 80, before));
+    assertThat(countWrongAnswers()).isPositive();
+  }
+
+  @Test
+  void acceptsHotWritesAcknowledgedOutOfOrder() {
+    StatementGenerator generator = new StatementGenerator(DATASET);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < 300; index++) {
+      long commitNanos = 1000L * index;
+      Write write = index == 20 ? MERGE : index % 10 == 9 ? generator.drawHotWrite() : new Write.UpdateStatus(ID - random.nextInt(20), random.nextInt(8));
+      write(write, commitNanos - random.nextInt(20_000), commitNanos + random.nextInt(20_000));
+    }
+    Oracle.getFinalQueries(DATASET, history).forEach(query -> read(query, 1_000_000, 1_000_001));
+    assertThat(Oracle.check(DATASET, history).descriptions()).isEmpty();
+  }
+
+  private static Query lookUp(long id) {
+    return new Query(Kind.D5, DATASET.getDay(id), id);
+  }
+
+  private int countWrongAnswers() {
+    return Oracle.check(DATASET, history).wrongCount();
+  }
+
+  private void read(Query query, long sentNanos, long completedNanos) {
+    history.add(new ReadEvent(query, sentNanos, completedNanos, fetchAnswer(query)));
+  }
+
+  private void write(Write write, long sentNanos, long completedNanos) {
+    history.add(new WriteEvent(write, sentNanos, completedNanos, OptionalLong.of(executeWrite(write))));
+  }
+
+  private Answer fetchAnswer(Query query) {
+    Client client = new Client();
+    client.read(session, query);
+    return client.history.getReads().getFirst().answer();
+  }
+
+  private long executeWrite(Write write) {
+    Client client = new Client();
+    client.write(session, write);
+    return client.history.getWrites().getFirst().rowCount().orElseThrow();
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = session.getConnection().createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}

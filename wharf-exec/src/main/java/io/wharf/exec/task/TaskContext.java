@@ -1,0 +1,30 @@
+package io.wharf.exec.task;
+
+import io.wharf.memory.MemoryPool;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.vector.BatchSource;
+import java.nio.file.Path;
+
+/** What the operators of one task attempt need from their node. Thread-safe. */
+public interface TaskContext {
+  EvaluationContext getEvaluationContext();
+
+  /** Returns the rows of a Scan, ExternalInput or ExchangeInput that belong to this task. */
+  BatchSource openSource(PlanNode leaf);
+
+  int getTaskIndex();
+
+  int getTaskCount();
+
+  /** Returns the statement's pool on this node. */
+  MemoryPool getMemoryPool();
+
+  /** Returns an existing directory for spill files. Whoever creates a file deletes it. */
+  Path getSpillDirectory();
+
+  /**
+   * Throws 57014 if the task was canceled. Called at least once for each morsel and in long loops.
+   */
+  void checkCanceled();
+}

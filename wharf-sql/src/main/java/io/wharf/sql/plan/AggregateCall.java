@@ -1,0 +1,26 @@
+package io.wharf.sql.plan;
+
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.type.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One aggregate of an Aggregate node.
+ *
+ * <p>A PARTIAL step outputs one column of the function's state type. The FINAL step's call is the
+ * same but for {@code output}, {@code filter} (null) and {@code arguments} (that one state column).
+ *
+ * @param argumentTypes the types of the original arguments, at every step
+ * @param filter a boolean column that selects the rows to aggregate, or null for all
+ * @param ordering the ORDER BY inside the call, or WITHIN GROUP
+ */
+public record AggregateCall(
+    Variable output,
+    AggregateFunction function,
+    List<Variable> arguments,
+    List<Type> argumentTypes,
+    boolean distinct,
+    @Nullable Variable filter,
+    List<SortKey> ordering) {}

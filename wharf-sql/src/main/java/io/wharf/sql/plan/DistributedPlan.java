@@ -1,0 +1,20 @@
+package io.wharf.sql.plan;
+
+import java.util.List;
+
+/**
+ * An executable statement.
+ *
+ * @param fragments producers before their consumers; at most one goes to the client
+ * @param reads one for each scan of a current snapshot that the result depends on
+ */
+public record DistributedPlan(List<Fragment> fragments, List<TableRead> reads) {
+  /**
+   * The read set of one scan: adding or removing a row that fails the scan's filter or one of its
+   * key filters cannot change the statement's effect. The filter is deterministic.
+   *
+   * @param coveredByMarkers whether every row of the read set reaches the statement's ToMarkers
+   *     fragment
+   */
+  public record TableRead(PlanNode.Scan scan, boolean coveredByMarkers) {}
+}

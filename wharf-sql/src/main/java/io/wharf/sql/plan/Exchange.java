@@ -1,0 +1,25 @@
+package io.wharf.sql.plan;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import java.util.List;
+
+/**
+ * One output of a fragment: the rows of its root that satisfy {@code filter}. A task keeps its
+ * output until the statement ends, so that consumers can be retried.
+ *
+ * @param keys the columns that HASH partitions by; those of exchanges into one join correspond in
+ *     representation
+ */
+public record Exchange(
+    int id, Kind kind, Expression filter, List<Variable> columns, List<Variable> keys) {
+  /** How rows are divided among the tasks of the one consuming fragment. */
+  public enum Kind {
+    /** Every task reads all rows. A fragment with one task gathers its input this way. */
+    BROADCAST,
+    /** Rows with equal keys go to the same task. */
+    HASH,
+    /** Each row goes to any one task. */
+    ARBITRARY
+  }
+}

@@ -1,0 +1,55 @@
+package io.wharf.sql.plan;
+
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.Variable;
+import java.util.List;
+
+/**
+ * The part of a plan that one set of tasks runs. Tasks start when the fragments that produce their
+ * exchanges and key sets have finished.
+ */
+public record Fragment(int id, PlanNode root, Distribution distribution, Destination destination) {
+  /** How a fragment is divided into tasks. */
+  public enum Distribution {
+    /** One task, on the coordinator. */
+    SINGLE,
+    /**
+     * By its one partitioned leaf: a Scan that is not replicated, a distributed ExternalInput or a
+     * partitioned Series. Its exchange inputs are all BROADCAST. With no files to scan it still
+     * runs one task.
+     */
+    SOURCE,
+    /**
+     * By its HASH and ARBITRARY exchange inputs. The scheduler picks the task count from their
+     * sizes.
+     */
+    EXCHANGE
+  }
+
+  /**
+   * Collects the non-null {@code keys} of the root's rows for the scans that name {@code filterId}.
+   */
+  public record KeySource(int filterId, List<Variable> keys) {}
+
+  /** Where the rows of the root go. */
+  public sealed interface Destination {}
+
+  /** To other fragments. */
+  public record ToExchanges(List<Exchange> exchanges, List<KeySource> keySources)
+      implements Destination {}
+
+  /** To the client: the root's outputs, in order if the fragment is SINGLE. */
+  public record ToClient() implements Destination {}
+
+  /** To new data files. */
+  public record ToDataFiles(TableDefinition table, LogicalStatement.RowColumns columns)
+      implements Destination {}
+
+  /**
+   * To deletion vectors. All markers of one file reach one task, which raises 21000 for a repeated
+   * position.
+   */
+  public record ToMarkers(
+      TableDefinition table, Variable operation, Variable fileId, Variable position)
+      implements Destination {}
+}

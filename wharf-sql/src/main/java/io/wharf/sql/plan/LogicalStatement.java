@@ -1,0 +1,56 @@
+package io.wharf.sql.plan;
+
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.Variable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A bound statement that reads or changes rows: the input of the optimizer. */
+public sealed interface LogicalStatement {
+  PlanNode root();
+
+  /** Returns an id above that of every variable in the statement. */
+  int nextVariableId();
+
+  /** Returns the outputs of {@code root} to the client. */
+  record Query(PlanNode root, List<String> columnNames, int nextVariableId)
+      implements LogicalStatement {}
+
+  /**
+   * INSERT, COPY FROM, CREATE TABLE AS, UPDATE, DELETE or MERGE. Each row of {@code root} is one
+   * {@link RowOperation}.
+   *
+   * @param markers null if the statement only inserts
+   * @param newRows null if the statement only deletes
+   * @param returning the RETURNING columns, for rows whose operation is not NONE
+   */
+  record Modification(
+      PlanNode root,
+      TableDefinition table,
+      Variable operation,
+      @Nullable MarkerColumns markers,
+      @Nullable RowColumns newRows,
+      List<Variable> returning,
+      List<String> returningNames,
+      int nextVariableId)
+      implements LogicalStatement {}
+
+  /**
+   * Identifies the target row of every operation but INSERT.
+   *
+   * @param targetScanId the scan that produces the target rows
+   */
+  record MarkerColumns(int targetScanId, Variable fileId, Variable position) {}
+
+  /**
+   * The row that an INSERT or an UPDATE writes.
+   *
+   * @param values one for each field of the table, of exactly the field's type; the writer checks
+   *     NOT NULL
+   * @param partitionValues one for each partition field, with its transform applied
+   * @param rowId the {@code _row_id} that an updated row keeps; null if the statement updates no
+   *     row
+   */
+  record RowColumns(
+      List<Variable> values, List<Variable> partitionValues, @Nullable Variable rowId) {}
+}

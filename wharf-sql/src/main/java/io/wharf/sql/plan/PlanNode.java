@@ -1,0 +1,214 @@
+package io.wharf.sql.plan;
+
+import io.wharf.schema.Field;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relational operator. Its batches have one column for each of {@link #outputs}, in that order.
+ */
+public sealed interface PlanNode {
+  List<Variable> outputs();
+
+  /** A table column, or one of the system fields of {@link Field}, as a variable. */
+  record ScanColumn(Variable variable, Field field) {}
+
+  /**
+   * Lets a scan drop rows whose {@code keys} are NULL or are not in the key set {@code filterId}.
+   */
+  record KeyFilter(int filterId, List<Variable> keys) {}
+
+  /**
+   * The live rows of a table that satisfy {@code filter}.
+   *
+   * @param scanId unique in the statement; tasks receive their files under it
+   * @param version the sequence of FOR VERSION AS OF, or {@link #CURRENT_VERSION}
+   * @param columns the columns that {@code outputs}, {@code filter} and {@code keyFilters} use
+   * @param replicated whether every task of the fragment reads all files, instead of its share
+   */
+  record Scan(
+      int scanId,
+      long tableId,
+      String tableName,
+      long version,
+      List<ScanColumn> columns,
+      Expression filter,
+      List<KeyFilter> keyFilters,
+      boolean replicated,
+      List<Variable> outputs)
+      implements PlanNode {
+    public static final long CURRENT_VERSION = -1;
+  }
+
+  /**
+   * Rows that the coordinator supplies by name: a system table, or the input of COPY.
+   *
+   * @param columnIndexes for each output, its index among the source's columns
+   * @param distributed whether tasks on workers each read a share, instead of one task on the
+   *     coordinator
+   */
+  record ExternalInput(
+      String sourceName,
+      List<Integer> columnIndexes,
+      boolean distributed,
+      long estimatedRowCount,
+      List<Variable> outputs)
+      implements PlanNode {}
+
+  /** Rows of expressions. One row without columns is the input of a SELECT without FROM. */
+  record Values(List<List<Expression>> rows, List<Variable> outputs) implements PlanNode {}
+
+  /**
+   * {@code generate_series}: each input row, repeated for each value of its series.
+   *
+   * @param partitioned whether each task of the fragment produces only its contiguous share of the
+   *     series
+   */
+  record Series(
+      PlanNode input,
+      Variable start,
+      Variable stop,
+      Variable step,
+      Variable value,
+      boolean partitioned)
+      implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return concatenate(input.outputs(), List.of(value));
+    }
+  }
+
+  /** The rows for which {@code predicate} is true. */
+  record Filter(PlanNode input, Expression predicate) implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return input.outputs();
+    }
+  }
+
+  /** Computes columns from the input's columns. */
+  record Project(PlanNode input, List<Assignment> assignments) implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return assignments.stream().map(Assignment::variable).toList();
+    }
+  }
+
+  /** The role of an aggregation. PARTIAL may emit a group any number of times. */
+  enum Step {
+    SINGLE,
+    PARTIAL,
+    FINAL
+  }
+
+  /**
+   * Groups by {@code keys}. Without keys, SINGLE and FINAL emit one row even for an empty input.
+   */
+  record Aggregate(PlanNode input, List<Variable> keys, List<AggregateCall> calls, Step step)
+      implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return concatenate(keys, calls.stream().map(AggregateCall::output).toList());
+    }
+  }
+
+  /** Emits each input row once for each projection: the input of GROUPING SETS. */
+  record Expand(PlanNode input, List<List<Expression>> projections, List<Variable> outputs)
+      implements PlanNode {}
+
+  /** What a join emits. */
+  enum JoinKind {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL,
+    /** Left rows with a match. */
+    SEMI,
+    /** Left rows without a match. */
+    ANTI,
+    /** Right rows with a match. */
+    RIGHT_SEMI,
+    /** Right rows without a match. */
+    RIGHT_ANTI,
+    /** LEFT, but a second match of a left row raises 21000. */
+    SINGLE,
+    /** Each left row, with whether it has a match in the mark column. Never NULL. */
+    MARK
+  }
+
+  /** An equality between columns of one representation. */
+  record JoinKey(Variable left, Variable right, boolean nullsEqual) {}
+
+  /**
+   * A hash join, or a nested-loop join if there are no keys. The right input is the build side. The
+   * binder leaves {@code keys} empty, and expresses LATERAL by a right input that refers to the
+   * left's variables.
+   *
+   * @param condition what a match must satisfy besides the keys
+   * @param mark the result column of a MARK join; else null
+   * @param outputs any subset of the columns that the kind emits
+   */
+  record Join(
+      JoinKind kind,
+      PlanNode left,
+      PlanNode right,
+      List<JoinKey> keys,
+      Expression condition,
+      @Nullable Variable mark,
+      List<Variable> outputs)
+      implements PlanNode {}
+
+  /** Orders rows. The order survives Project, Filter and Limit within the fragment. */
+  record Sort(PlanNode input, List<SortKey> keys) implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return input.outputs();
+    }
+  }
+
+  /**
+   * Skips {@code offset} rows and keeps {@code count}. Both are bigint expressions, constant after
+   * optimization, where NULL means none. Directly above a Sort it executes as a top-N.
+   */
+  record Limit(PlanNode input, Expression count, Expression offset) implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return input.outputs();
+    }
+  }
+
+  /** Appends window functions that share a partitioning and an ordering. */
+  record Window(
+      PlanNode input, List<Variable> partitionKeys, List<SortKey> ordering, List<WindowCall> calls)
+      implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return concatenate(input.outputs(), calls.stream().map(WindowCall::output).toList());
+    }
+  }
+
+  /** Concatenates inputs, whose columns correspond to {@code outputs} by index. */
+  record UnionAll(List<PlanNode> inputs, List<Variable> outputs) implements PlanNode {}
+
+  /**
+   * One use of a common table expression, whose columns correspond to {@code outputs} by index. All
+   * uses with the same {@code cteId} have the same {@code plan}. The optimizer inlines it or
+   * evaluates it once.
+   */
+  record CteReference(int cteId, PlanNode plan, List<Variable> outputs) implements PlanNode {}
+
+  /**
+   * This task's part of the rows that another fragment wrote to an {@link Exchange}, by column
+   * index.
+   */
+  record ExchangeInput(int exchangeId, List<Variable> outputs) implements PlanNode {}
+
+  private static List<Variable> concatenate(List<Variable> first, List<Variable> second) {
+    List<Variable> variables = new ArrayList<>(first);
+    variables.addAll(second);
+    return variables;
+  }
+}

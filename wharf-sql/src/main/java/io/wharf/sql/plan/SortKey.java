@@ -1,0 +1,6 @@
+package io.wharf.sql.plan;
+
+import io.wharf.sql.expression.Variable;
+
+/** One component of an ordering. */
+public record SortKey(Variable variable, boolean descending, boolean nullsFirst) {}

@@ -1,0 +1,48 @@
+package io.wharf.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only durable state: named byte strings with atomic, durable, read-after-write consistent
+ * writes. Names are relative and separated by '/'. Calls block and are thread-safe.
+ *
+ * <p>A write that throws has an unknown outcome: it may have completed, or may complete later.
+ */
+public interface ObjectStore extends AutoCloseable {
+  /** An entry of a listing. */
+  record ObjectInfo(String name, long size) {}
+
+  /** Creates or atomically replaces an object from the remaining bytes of {@code parts}. */
+  void put(String name, List<ByteBuffer> parts) throws IOException;
+
+  /**
+   * Creates an object, or returns false if it exists, possibly from an earlier attempt of this
+   * call.
+   */
+  boolean putIfAbsent(String name, byte[] content) throws IOException;
+
+  /**
+   * Returns the whole object, or null if it is absent. The result is durable and never from a
+   * cache.
+   */
+  byte @Nullable [] get(String name) throws IOException;
+
+  /**
+   * Reads exactly {@code length} bytes at {@code offset} of an immutable object.
+   *
+   * @throws java.nio.file.NoSuchFileException if the object is absent
+   */
+  byte[] getRange(String name, long offset, int length) throws IOException;
+
+  /** Returns the objects whose names start with {@code prefix}, ordered by name. */
+  List<ObjectInfo> list(String prefix) throws IOException;
+
+  /** Deletes an object if it exists. */
+  void delete(String name) throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,47 @@
+package io.wharf.schema;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's identity, columns and layout.
+ *
+ * @param id never reused within a warehouse
+ * @param schemaVersion increases with every change to the definition
+ * @param lastFieldId the highest field id that the table has ever had
+ * @param properties the options that name no column: see {@link TableProperty}
+ */
+public record TableDefinition(
+    long id,
+    String schemaName,
+    String name,
+    int schemaVersion,
+    List<Field> fields,
+    int lastFieldId,
+    List<PartitionField> partitioning,
+    List<Integer> sortFieldIds,
+    List<Integer> indexFieldIds,
+    Map<String, String> properties) {
+
+  public Field getField(int fieldId) {
+    for (Field field : fields) {
+      if (field.id() == fieldId) {
+        return field;
+      }
+    }
+    throw new IllegalArgumentException("table " + name + " has no field " + fieldId);
+  }
+
+  /** Returns null if the table has no column named {@code columnName}. */
+  public @Nullable Field findField(String columnName) {
+    return fields.stream()
+        .filter(field -> field.name().equals(columnName))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public <T> T getProperty(TableProperty<T> property) {
+    return property.parse(properties.getOrDefault(property.name(), property.defaultText()));
+  }
+}

@@ -1,0 +1,47 @@
+package io.wharf.schema;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** A table option that names no column, with its default. */
+public record TableProperty<T>(String name, String defaultText, Function<String, T> parser) {
+  public static final TableProperty<Integer> TARGET_FILE_ROWS =
+      new TableProperty<>("target_file_rows", "5000000", TableProperty::parsePositiveInteger);
+  public static final TableProperty<Boolean> AUTO_COMPACTION =
+      new TableProperty<>("auto_compaction", "true", TableProperty::parseBoolean);
+  public static final TableProperty<Integer> PURGE_DEADLINE_DAYS =
+      new TableProperty<>("purge_deadline_days", "30", TableProperty::parsePositiveInteger);
+
+  public static final List<TableProperty<?>> ALL =
+      List.of(TARGET_FILE_ROWS, AUTO_COMPACTION, PURGE_DEADLINE_DAYS);
+
+  public T parse(String text) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value \"%s\" for table option \"%s\": %s".formatted(text, name, e.getMessage()),
+          e);
+    }
+  }
+
+  private static int parsePositiveInteger(String text) {
+    int value = Integer.parseInt(text);
+    if (value <= 0) {
+      throw new IllegalArgumentException("expected a positive integer");
+    }
+    return value;
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "on" -> true;
+      case "false", "off" -> false;
+      default -> throw new IllegalArgumentException("expected true or false");
+    };
+  }
+}

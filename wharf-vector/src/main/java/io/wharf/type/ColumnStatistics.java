@@ -1,0 +1,16 @@
+package io.wharf.type;
+
+/**
+ * What is known about one column in a set of rows. Bounds exclude NULL and NaN, and need not be
+ * attained (string bounds are truncated).
+ *
+ * @param minimum a lower bound, or NULL if there is none
+ * @param maximum an upper bound, or NULL if there is none
+ * @param nullCount the number of NULLs, or {@link #UNKNOWN_COUNT}
+ * @param nanCount the number of NaNs (0 for other than floating-point types), or {@link
+ *     #UNKNOWN_COUNT}
+ */
+public record ColumnStatistics(
+    int fieldId, Value minimum, Value maximum, long nullCount, long nanCount) {
+  public static final long UNKNOWN_COUNT = -1;
+}

@@ -1,0 +1,47 @@
+package io.wharf.type;
+
+import io.wharf.type.Value.BytesValue;
+import io.wharf.type.Value.DoubleValue;
+import io.wharf.type.Value.Int128Value;
+import io.wharf.type.Value.LongValue;
+import java.util.Arrays;
+
+/** PostgreSQL's total order of non-null values, under the "C" collation. */
+public final class Ordering {
+  private Ordering() {}
+
+  public static int compare(Type type, Value left, Value right) {
+    return switch (left) {
+      case LongValue(long value) -> Long.compare(value, ((LongValue) right).value());
+      case DoubleValue(double value) -> compareDoubles(value, ((DoubleValue) right).value());
+      case Int128Value(long high, long low) ->
+          compareInt128(
+              type.kind(), high, low, ((Int128Value) right).high(), ((Int128Value) right).low());
+      case BytesValue(byte[] bytes) -> Arrays.compareUnsigned(bytes, ((BytesValue) right).bytes());
+      case Value.NullValue() -> throw new IllegalArgumentException("NULL has no order");
+    };
+  }
+
+  /** NaN equals itself and is greater than every other value. The two zeros are equal. */
+  public static int compareDoubles(double left, double right) {
+    return Double.compare(left + 0.0, right + 0.0);
+  }
+
+  public static int compareInt128(
+      TypeKind kind, long leftHigh, long leftLow, long rightHigh, long rightLow) {
+    if (kind == TypeKind.INTERVAL) {
+      int order =
+          Long.compare(
+              Intervals.normalizeHigh(leftHigh, leftLow),
+              Intervals.normalizeHigh(rightHigh, rightLow));
+      return order != 0
+          ? order
+          : Long.compare(Intervals.normalizeLow(leftLow), Intervals.normalizeLow(rightLow));
+    }
+    int order =
+        kind == TypeKind.UUID
+            ? Long.compareUnsigned(leftHigh, rightHigh)
+            : Long.compare(leftHigh, rightHigh);
+    return order != 0 ? order : Long.compareUnsigned(leftLow, rightLow);
+  }
+}

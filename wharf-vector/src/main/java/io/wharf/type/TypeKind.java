@@ -1,0 +1,50 @@
+package io.wharf.type;
+
+/** SQL types without their modifiers, with PostgreSQL's names. */
+public enum TypeKind {
+  /** An untyped literal or parameter. It never reaches execution. */
+  UNKNOWN("unknown", PhysicalType.BYTES),
+  /** 0 or 1. */
+  BOOLEAN("boolean", PhysicalType.LONG),
+  SMALLINT("smallint", PhysicalType.LONG),
+  INTEGER("integer", PhysicalType.LONG),
+  BIGINT("bigint", PhysicalType.LONG),
+  /** A double that is exactly a float. */
+  REAL("real", PhysicalType.DOUBLE),
+  DOUBLE("double precision", PhysicalType.DOUBLE),
+  /** The unscaled value: LONG up to 18 digits, else INT128 in two's complement. */
+  DECIMAL("numeric", PhysicalType.INT128),
+  /** UTF-8, ordered by bytes. */
+  VARCHAR("character varying", PhysicalType.BYTES),
+  /** UTF-8, ordered by bytes. */
+  TEXT("text", PhysicalType.BYTES),
+  BYTEA("bytea", PhysicalType.BYTES),
+  /** Days since 1970-01-01. */
+  DATE("date", PhysicalType.LONG),
+  /** Microseconds since midnight. */
+  TIME("time without time zone", PhysicalType.LONG),
+  /** Microseconds since 1970-01-01 00:00. */
+  TIMESTAMP("timestamp without time zone", PhysicalType.LONG),
+  /** Microseconds since 1970-01-01 00:00 UTC. */
+  TIMESTAMPTZ("timestamp with time zone", PhysicalType.LONG),
+  /** Months and days in the high word, microseconds in the low word: see {@link Intervals}. */
+  INTERVAL("interval", PhysicalType.INT128),
+  /** The first eight bytes in the high word, ordered as unsigned. */
+  UUID("uuid", PhysicalType.INT128);
+
+  private final String sqlName;
+  private final PhysicalType physicalType;
+
+  TypeKind(String sqlName, PhysicalType physicalType) {
+    this.sqlName = sqlName;
+    this.physicalType = physicalType;
+  }
+
+  public String getSqlName() {
+    return sqlName;
+  }
+
+  PhysicalType getPhysicalType() {
+    return physicalType;
+  }
+}

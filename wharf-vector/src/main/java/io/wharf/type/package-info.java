@@ -1,0 +1,5 @@
+/** SQL types, scalar values, their ordering, and sets of values for pruning. */
+@NullMarked
+package io.wharf.type;
+
+import org.jspecify.annotations.NullMarked;

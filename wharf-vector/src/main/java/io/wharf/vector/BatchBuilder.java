@@ -1,0 +1,76 @@
+package io.wharf.vector;
+
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.Arrays;
+import java.util.List;
+
+/** Accumulates any number of rows in one {@link ColumnBuilder} per column. Not thread-safe. */
+public final class BatchBuilder {
+  private final ColumnBuilder[] columns;
+  private int rowCount;
+
+  public BatchBuilder(List<Type> types) {
+    columns = types.stream().map(ColumnBuilder::new).toArray(ColumnBuilder[]::new);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public long getRetainedBytes() {
+    long bytes = 0;
+    for (ColumnBuilder column : columns) {
+      bytes += column.getRetainedBytes();
+    }
+    return bytes;
+  }
+
+  /** Returns a column to append one value to; {@link #finishRow} follows the row's last value. */
+  public ColumnBuilder getColumn(int index) {
+    return columns[index];
+  }
+
+  public void finishRow() {
+    rowCount++;
+  }
+
+  public void appendValues(List<Value> row) {
+    for (int i = 0; i < columns.length; i++) {
+      columns[i].appendValue(row.get(i));
+    }
+    rowCount++;
+  }
+
+  public void append(Batch batch) {
+    appendRange(batch, 0, batch.rowCount());
+  }
+
+  public void appendRange(Batch batch, int start, int count) {
+    for (int i = 0; i < columns.length; i++) {
+      columns[i].appendRange(batch.getColumn(i), start, count);
+    }
+    rowCount += count;
+  }
+
+  public void appendSelected(Batch batch, int[] rows, int offset, int count) {
+    for (int i = 0; i < columns.length; i++) {
+      columns[i].appendSelected(batch.getColumn(i), rows, offset, count);
+    }
+    rowCount += count;
+  }
+
+  /** Returns the rows without copying them. The view is valid until the next {@link #reset}. */
+  public Batch getView() {
+    ColumnVector[] views = new ColumnVector[columns.length];
+    Arrays.setAll(views, i -> columns[i].getView());
+    return new Batch(rowCount, views);
+  }
+
+  public void reset() {
+    for (ColumnBuilder column : columns) {
+      column.reset();
+    }
+    rowCount = 0;
+  }
+}

@@ -1,0 +1,236 @@
+package io.wharf.vector;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.PhysicalType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serializes batches for exchanges and spill files. Integers are stored as offsets from their
+ * minimum in the fewest of 0, 1, 2, 4 or 8 bytes. The format is never durable, so it has no
+ * version.
+ */
+public final class BatchCodec {
+  private static final PhysicalType[] PHYSICAL_TYPES = PhysicalType.values();
+  private static final VarHandle SHORT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int COLUMN_OVERHEAD_BYTES = 40;
+
+  private ByteBuffer scratch = ByteBuffer.allocate(0);
+  private long[] lengths = {};
+
+  /** Returns the serialized batch. An instance reuses its buffers and is not thread-safe. */
+  public byte[] encode(Batch batch) {
+    int rowCount = batch.rowCount();
+    int sizeBound = computeSizeBound(batch);
+    if (scratch.capacity() < sizeBound) {
+      scratch = ByteBuffer.allocate(sizeBound).order(ByteOrder.LITTLE_ENDIAN);
+    }
+    scratch.clear().putInt(rowCount).putInt(batch.columns().length);
+    for (ColumnVector column : batch.columns()) {
+      writeNulls(column.nulls(), rowCount);
+      switch (column) {
+        case LongColumn longs -> {
+          scratch.put((byte) PhysicalType.LONG.ordinal());
+          writeLongs(longs.values(), rowCount);
+        }
+        case DoubleColumn doubles -> {
+          scratch.put((byte) PhysicalType.DOUBLE.ordinal());
+          scratch.asDoubleBuffer().put(doubles.values(), 0, rowCount);
+          scratch.position(scratch.position() + rowCount * Double.BYTES);
+        }
+        case Int128Column wide -> {
+          scratch.put((byte) PhysicalType.INT128.ordinal());
+          writeLongs(wide.high(), rowCount);
+          writeLongs(wide.low(), rowCount);
+        }
+        case BytesColumn bytes -> {
+          scratch.put((byte) PhysicalType.BYTES.ordinal());
+          writeBytes(bytes, rowCount);
+        }
+      }
+    }
+    return Arrays.copyOf(scratch.array(), scratch.position());
+  }
+
+  /** Returns a batch that stays valid; its strings refer to {@code encoded}. */
+  public static Batch decode(byte[] encoded) {
+    ByteBuffer input = ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN);
+    int rowCount = input.getInt();
+    ColumnVector[] columns = new ColumnVector[input.getInt()];
+    for (int i = 0; i < columns.length; i++) {
+      boolean[] nulls = readNulls(input, rowCount);
+      columns[i] =
+          switch (PHYSICAL_TYPES[input.get()]) {
+            case LONG -> readLongs(input, rowCount, nulls);
+            case DOUBLE -> {
+              double[] values = new double[rowCount];
+              input.asDoubleBuffer().get(values);
+              input.position(input.position() + rowCount * Double.BYTES);
+              yield new DoubleColumn(values, nulls);
+            }
+            case INT128 ->
+                new Int128Column(
+                    readLongs(input, rowCount, null).values(),
+                    readLongs(input, rowCount, null).values(),
+                    nulls);
+            case BYTES -> readBytes(input, rowCount, nulls);
+          };
+    }
+    return new Batch(rowCount, columns);
+  }
+
+  private static int computeSizeBound(Batch batch) {
+    long size = 2 * Integer.BYTES;
+    for (ColumnVector column : batch.columns()) {
+      size += COLUMN_OVERHEAD_BYTES + 17L * batch.rowCount();
+      if (column instanceof BytesColumn bytes) {
+        for (int row = 0; row < batch.rowCount(); row++) {
+          size += bytes.getEnd(row) - bytes.getStart(row);
+        }
+      }
+    }
+    if (size > Integer.MAX_VALUE - 16) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "batch of %d rows and %d bytes exceeds the limit of 2 GiB",
+          batch.rowCount(),
+          size);
+    }
+    return (int) size;
+  }
+
+  private void writeNulls(boolean @Nullable [] nulls, int rowCount) {
+    scratch.put((byte) (nulls == null ? 0 : 1));
+    if (nulls != null) {
+      byte[] output = scratch.array();
+      int start = scratch.position();
+      for (int row = 0; row < rowCount; row++) {
+        output[start + row] = (byte) (nulls[row] ? 1 : 0);
+      }
+      scratch.position(start + rowCount);
+    }
+  }
+
+  private static boolean @Nullable [] readNulls(ByteBuffer input, int rowCount) {
+    if (input.get() == 0) {
+      return null;
+    }
+    boolean[] nulls = new boolean[rowCount];
+    byte[] encoded = input.array();
+    int start = input.position();
+    for (int row = 0; row < rowCount; row++) {
+      nulls[row] = encoded[start + row] != 0;
+    }
+    input.position(start + rowCount);
+    return nulls;
+  }
+
+  private static int computeWidth(long minimum, long maximum) {
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    return bitCount == 0 ? 0 : bitCount <= 8 ? 1 : bitCount <= 16 ? 2 : bitCount <= 32 ? 4 : 8;
+  }
+
+  private void writeLongs(long[] values, int rowCount) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int row = 0; row < rowCount; row++) {
+      minimum = Math.min(minimum, values[row]);
+      maximum = Math.max(maximum, values[row]);
+    }
+    int width = computeWidth(minimum, maximum);
+    int start = scratch.putLong(minimum).putLong(maximum).position();
+    byte[] output = scratch.array();
+    switch (width) {
+      case 0 -> {}
+      case 1 -> {
+        for (int row = 0; row < rowCount; row++) {
+          output[start + row] = (byte) (values[row] - minimum);
+        }
+      }
+      case 2 -> {
+        for (int row = 0; row < rowCount; row++) {
+          SHORT_VIEW.set(output, start + 2 * row, (short) (values[row] - minimum));
+        }
+      }
+      case 4 -> {
+        for (int row = 0; row < rowCount; row++) {
+          INT_VIEW.set(output, start + 4 * row, (int) (values[row] - minimum));
+        }
+      }
+      default -> scratch.asLongBuffer().put(values, 0, rowCount);
+    }
+    scratch.position(start + width * rowCount);
+  }
+
+  private static LongColumn readLongs(ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
+    long minimum = input.getLong();
+    long maximum = input.getLong();
+    int width = computeWidth(minimum, maximum);
+    int start = input.position();
+    byte[] encoded = input.array();
+    long[] values = new long[rowCount];
+    switch (width) {
+      case 0 -> Arrays.fill(values, minimum);
+      case 1 -> {
+        for (int row = 0; row < rowCount; row++) {
+          values[row] = minimum + (encoded[start + row] & 0xFF);
+        }
+      }
+      case 2 -> {
+        for (int row = 0; row < rowCount; row++) {
+          values[row] = minimum + ((short) SHORT_VIEW.get(encoded, start + 2 * row) & 0xFFFF);
+        }
+      }
+      case 4 -> {
+        for (int row = 0; row < rowCount; row++) {
+          values[row] =
+              minimum + Integer.toUnsignedLong((int) INT_VIEW.get(encoded, start + 4 * row));
+        }
+      }
+      default -> input.asLongBuffer().get(values);
+    }
+    input.position(start + width * rowCount);
+    return new LongColumn(values, nulls, minimum, maximum);
+  }
+
+  private void writeBytes(BytesColumn column, int rowCount) {
+    if (lengths.length < rowCount) {
+      lengths = new long[Gatherer.roundCapacity(rowCount)];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      lengths[row] = column.getEnd(row) - column.getStart(row);
+    }
+    writeLongs(lengths, rowCount);
+    byte[] output = scratch.array();
+    int position = scratch.position();
+    for (int row = 0; row < rowCount; row++) {
+      int length = (int) lengths[row];
+      System.arraycopy(column.data(), column.getStart(row), output, position, length);
+      position += length;
+    }
+    scratch.position(position);
+  }
+
+  private static FlatBytesColumn readBytes(
+      ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
+    long[] lengths = readLongs(input, rowCount, null).values();
+    int[] starts = new int[rowCount];
+    int[] ends = new int[rowCount];
+    int position = input.position();
+    for (int row = 0; row < rowCount; row++) {
+      starts[row] = position;
+      position += (int) lengths[row];
+      ends[row] = position;
+    }
+    input.position(position);
+    return new FlatBytesColumn(input.array(), starts, ends, nulls);
+  }
+}

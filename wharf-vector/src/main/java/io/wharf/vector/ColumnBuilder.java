@@ -1,0 +1,224 @@
+package io.wharf.vector;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.Arrays;
+
+/** A growable, reusable column that owns copies of the values appended to it. Not thread-safe. */
+public final class ColumnBuilder {
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
+
+  private final PhysicalType physicalType;
+  private int rowCount;
+  private int capacity;
+  private boolean hasNulls;
+  private boolean[] nulls = {};
+  private long[] longs = {};
+  private long[] highs = {};
+  private double[] doubles = {};
+  private byte[] data = {};
+  private int[] starts = {};
+  private int[] ends = {};
+  private int dataLength;
+
+  public ColumnBuilder(Type type) {
+    this.physicalType = type.getPhysicalType();
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public long getRetainedBytes() {
+    return nulls.length
+        + 8L * longs.length
+        + 8L * highs.length
+        + 8L * doubles.length
+        + data.length
+        + 8L * starts.length;
+  }
+
+  /** Returns the rows without copying them. The view is valid until the next {@link #reset}. */
+  public ColumnVector getView() {
+    boolean[] viewNulls = hasNulls ? nulls : null;
+    return switch (physicalType) {
+      case LONG -> new LongColumn(longs, viewNulls);
+      case DOUBLE -> new DoubleColumn(doubles, viewNulls);
+      case INT128 -> new Int128Column(highs, longs, viewNulls);
+      case BYTES -> new FlatBytesColumn(data, starts, ends, viewNulls);
+    };
+  }
+
+  /** Removes all rows and keeps the arrays. */
+  public void reset() {
+    if (hasNulls) {
+      Arrays.fill(nulls, 0, rowCount, false);
+    }
+    hasNulls = false;
+    rowCount = 0;
+    dataLength = 0;
+  }
+
+  public void appendNull() {
+    reserveRows(1);
+    if (physicalType == PhysicalType.BYTES) {
+      starts[rowCount] = dataLength;
+      ends[rowCount] = dataLength;
+    }
+    enableNulls()[rowCount++] = true;
+  }
+
+  public void appendLong(long value) {
+    reserveRows(1);
+    longs[rowCount++] = value;
+  }
+
+  public void appendDouble(double value) {
+    reserveRows(1);
+    doubles[rowCount++] = value;
+  }
+
+  public void appendInt128(long high, long low) {
+    reserveRows(1);
+    highs[rowCount] = high;
+    longs[rowCount++] = low;
+  }
+
+  public void appendBytes(byte[] source, int start, int end) {
+    reserveRows(1);
+    copyBytes(rowCount++, source, start, end);
+  }
+
+  public void appendValue(Value value) {
+    switch (value) {
+      case Value.NullValue() -> appendNull();
+      case Value.LongValue(long number) -> appendLong(number);
+      case Value.DoubleValue(double number) -> appendDouble(number);
+      case Value.Int128Value(long high, long low) -> appendInt128(high, low);
+      case Value.BytesValue(byte[] bytes) -> appendBytes(bytes, 0, bytes.length);
+    }
+  }
+
+  public void appendRow(ColumnVector source, int row) {
+    if (source.isNull(row)) {
+      appendNull();
+      return;
+    }
+    switch (source) {
+      case LongColumn column -> appendLong(column.values()[row]);
+      case DoubleColumn column -> appendDouble(column.values()[row]);
+      case Int128Column column -> appendInt128(column.high()[row], column.low()[row]);
+      case BytesColumn column ->
+          appendBytes(column.data(), column.getStart(row), column.getEnd(row));
+    }
+  }
+
+  /** Appends rows [start, start + count) of {@code source}. */
+  public void appendRange(ColumnVector source, int start, int count) {
+    reserveRows(count);
+    switch (source) {
+      case LongColumn column -> System.arraycopy(column.values(), start, longs, rowCount, count);
+      case DoubleColumn column ->
+          System.arraycopy(column.values(), start, doubles, rowCount, count);
+      case Int128Column column -> {
+        System.arraycopy(column.high(), start, highs, rowCount, count);
+        System.arraycopy(column.low(), start, longs, rowCount, count);
+      }
+      case BytesColumn column -> {
+        for (int i = 0; i < count; i++) {
+          copyBytes(
+              rowCount + i, column.data(), column.getStart(start + i), column.getEnd(start + i));
+        }
+      }
+    }
+    boolean[] sourceNulls = source.nulls();
+    if (sourceNulls != null) {
+      System.arraycopy(sourceNulls, start, enableNulls(), rowCount, count);
+    }
+    rowCount += count;
+  }
+
+  /** Appends the rows of {@code source} named by {@code rows[offset, offset + count)}. */
+  public void appendSelected(ColumnVector source, int[] rows, int offset, int count) {
+    reserveRows(count);
+    switch (source) {
+      case LongColumn column ->
+          Gatherer.gather(column.values(), rows, offset, count, longs, rowCount);
+      case DoubleColumn column ->
+          Gatherer.gather(column.values(), rows, offset, count, doubles, rowCount);
+      case Int128Column column -> {
+        Gatherer.gather(column.high(), rows, offset, count, highs, rowCount);
+        Gatherer.gather(column.low(), rows, offset, count, longs, rowCount);
+      }
+      case BytesColumn column -> {
+        for (int i = 0; i < count; i++) {
+          int row = rows[offset + i];
+          copyBytes(rowCount + i, column.data(), column.getStart(row), column.getEnd(row));
+        }
+      }
+    }
+    boolean[] sourceNulls = source.nulls();
+    if (sourceNulls != null) {
+      Gatherer.gather(sourceNulls, rows, offset, count, enableNulls(), rowCount);
+    }
+    rowCount += count;
+  }
+
+  private void copyBytes(int row, byte[] source, int start, int end) {
+    int length = end - start;
+    if (length > data.length - dataLength) {
+      data = Arrays.copyOf(data, computeCapacity(data.length, (long) dataLength + length));
+    }
+    System.arraycopy(source, start, data, dataLength, length);
+    starts[row] = dataLength;
+    dataLength += length;
+    ends[row] = dataLength;
+  }
+
+  private boolean[] enableNulls() {
+    if (nulls.length < capacity) {
+      nulls = Arrays.copyOf(nulls, capacity);
+    }
+    hasNulls = true;
+    return nulls;
+  }
+
+  private void reserveRows(int count) {
+    if (count > capacity - rowCount) {
+      growRows((long) rowCount + count);
+    }
+  }
+
+  private void growRows(long requiredCapacity) {
+    capacity = computeCapacity(capacity, requiredCapacity);
+    switch (physicalType) {
+      case LONG -> longs = Arrays.copyOf(longs, capacity);
+      case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
+      case INT128 -> {
+        highs = Arrays.copyOf(highs, capacity);
+        longs = Arrays.copyOf(longs, capacity);
+      }
+      case BYTES -> {
+        starts = Arrays.copyOf(starts, capacity);
+        ends = Arrays.copyOf(ends, capacity);
+      }
+    }
+    if (hasNulls) {
+      enableNulls();
+    }
+  }
+
+  private static int computeCapacity(int currentCapacity, long requiredCapacity) {
+    if (requiredCapacity > MAX_ARRAY_LENGTH) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "column buffer of %d elements exceeds the limit of %d",
+          requiredCapacity,
+          MAX_ARRAY_LENGTH);
+    }
+    return Math.clamp(Math.max(2L * currentCapacity, requiredCapacity), 8, MAX_ARRAY_LENGTH);
+  }
+}

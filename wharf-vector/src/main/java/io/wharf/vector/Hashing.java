@@ -1,0 +1,96 @@
+package io.wharf.vector;
+
+import io.wharf.type.Intervals;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * 64-bit hashes that agree on every node. Values that SQL holds equal hash equally, whatever their
+ * encoding. Exchanges partition by the high bits, so hash tables index by the low bits.
+ */
+public final class Hashing {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  private static final long NULL_HASH = 0x5BD1E9955BD1E995L;
+
+  private Hashing() {}
+
+  /** A bijection in which every input bit affects every output bit. */
+  public static long mix(long value) {
+    long hash = (value ^ (value >>> 32)) * 0xD6E8FEB86659FD93L;
+    hash = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
+    return hash ^ (hash >>> 32);
+  }
+
+  public static long hashBytes(byte[] data, int start, int end) {
+    long hash = (end - start) * GOLDEN_RATIO;
+    int index = start;
+    for (; index + Long.BYTES <= end; index += Long.BYTES) {
+      hash = mix(hash + (long) LONG_VIEW.get(data, index));
+    }
+    long tail = 0;
+    if (index + Long.BYTES <= data.length) {
+      tail = (long) LONG_VIEW.get(data, index) & ((1L << (8 * (end - index))) - 1);
+    } else {
+      for (int i = end - 1; i >= index; i--) {
+        tail = (tail << 8) | (data[i] & 0xFF);
+      }
+    }
+    return mix(hash + tail);
+  }
+
+  /**
+   * Stores in {@code hashes} the hash of each row of {@code keys}, whose columns have {@code
+   * types}.
+   */
+  public static void hashRows(List<Type> types, Batch keys, long[] hashes) {
+    Arrays.fill(hashes, 0, keys.rowCount(), 0);
+    for (int i = 0; i < types.size(); i++) {
+      combineColumn(types.get(i), keys.getColumn(i), keys.rowCount(), hashes);
+    }
+  }
+
+  /** Maps a hash to [0, bucketCount) by its high bits. */
+  public static int toBucket(long hash, int bucketCount) {
+    return (int) (((hash >>> 32) * bucketCount) >>> 32);
+  }
+
+  private static void combineColumn(Type type, ColumnVector column, int rowCount, long[] hashes) {
+    if (column instanceof LongColumn longs && column.nulls() == null) {
+      long[] values = longs.values();
+      for (int row = 0; row < rowCount; row++) {
+        hashes[row] = mix(hashes[row] * GOLDEN_RATIO + values[row]);
+      }
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] =
+          mix(
+              hashes[row] * GOLDEN_RATIO
+                  + (column.isNull(row) ? NULL_HASH : reduceValue(type, column, row)));
+    }
+  }
+
+  private static long reduceValue(Type type, ColumnVector column, int row) {
+    if (column instanceof BytesColumn bytes) {
+      return hashBytes(bytes.data(), bytes.getStart(row), bytes.getEnd(row));
+    }
+    if (column instanceof LongColumn longs) {
+      return longs.values()[row];
+    }
+    if (column instanceof DoubleColumn doubles) {
+      return Double.doubleToLongBits(doubles.values()[row] + 0.0);
+    }
+    long high = ((Int128Column) column).high()[row];
+    long low = ((Int128Column) column).low()[row];
+    return type.kind() == TypeKind.INTERVAL
+        ? mix(Intervals.normalizeHigh(high, low)) + Intervals.normalizeLow(low)
+        : mix(high) + low;
+  }
+}

@@ -14,17 +14,33 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code wharf bench} command. Exits with 1 on a wrong answer or a failed statement. */
-@Command(name = "wharf bench", description = "Runs the shipments workload over JDBC and checks every answer. Replaces the tables shipments, hubs, customers, corrections and scattered_corrections.")
+@Command(
+    name = "wharf bench",
+    description =
+        "Runs the shipments workload over JDBC and checks every answer. Replaces the tables shipments, hubs, customers, corrections and scattered_corrections.")
 public final class BenchCommand implements Callable<Integer> {
-  enum Scenario { LOAD, MIXED, CAPACITY, DEBRIS, WRITERS, MERGE, QUERIES }
+  enum Scenario {
+    LOAD,
+    MIXED,
+    CAPACITY,
+    DEBRIS,
+    WRITERS,
+    MERGE,
+    QUERIES
+  }
 
-  @Parameters(paramLabel = "SCENARIO", description = "load, mixed, capacity, debris, writers, merge or queries.")
+  @Parameters(
+      paramLabel = "SCENARIO",
+      description = "load, mixed, capacity, debris, writers, merge or queries.")
   Scenario scenario = Scenario.MIXED;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the results to FILE.")
   Optional<Path> jsonFile = Optional.empty();
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Shows this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help.")
   boolean showsHelp;
 
   @Mixin Options options = new Options();
@@ -37,10 +53,11 @@ public final class BenchCommand implements Callable<Integer> {
   public static int execute(String... arguments) {
     return new CommandLine(new BenchCommand())
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler((error, _, _) -> {
-          System.err.println("error: " + error);
-          return 1;
-        })
+        .setExecutionExceptionHandler(
+            (error, _, _) -> {
+              System.err.println("error: " + error);
+              return 1;
+            })
         .execute(arguments);
   }
 
@@ -62,7 +79,9 @@ public final class BenchCommand implements Callable<Integer> {
       Report report = scenarios.report;
       report.print();
       report.metrics.put("errors", report.errors);
-      jsonFile.ifPresent(file -> new JsonMapper().writerWithDefaultPrettyPrinter().writeValue(file, report.metrics));
+      jsonFile.ifPresent(
+          file ->
+              new JsonMapper().writerWithDefaultPrettyPrinter().writeValue(file, report.metrics));
       return report.errors.isEmpty() ? 0 : 1;
     }
   }

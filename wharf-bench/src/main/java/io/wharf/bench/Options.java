@@ -14,7 +14,9 @@ import picocli.CommandLine.Option;
 /** The options that scenarios share. */
 final class Options {
   enum Scale {
-    SMALL(2_000_000, 365), STANDARD(200_000_000, 365), WIDE(400_000_000, 400_000);
+    SMALL(2_000_000, 365),
+    STANDARD(200_000_000, 365),
+    WIDE(400_000_000, 400_000);
 
     private final long rowCount;
     private final int fileCount;
@@ -28,7 +30,11 @@ final class Options {
   @Option(names = "--scale", description = "small (default), standard or wide.")
   Scale scale = Scale.SMALL;
 
-  @Option(names = "--url", paramLabel = "JDBC_URL", defaultValue = "jdbc:postgresql://localhost:5433/wharf?user=wharf", description = "Repeat to spread connections. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--url",
+      paramLabel = "JDBC_URL",
+      defaultValue = "jdbc:postgresql://localhost:5433/wharf?user=wharf",
+      description = "Repeat to spread connections. Default: ${DEFAULT-VALUE}")
   List<String> urls = new ArrayList<>();
 
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every session.")
@@ -40,16 +46,22 @@ final class Options {
   @Option(names = "--files", description = "Overrides the scale's file count.")
   Optional<Integer> fileCount = Optional.empty();
 
-  @Option(names = "--seed", description = "Of the data and the statements. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--seed",
+      description = "Of the data and the statements. Default: ${DEFAULT-VALUE}")
   long seed = 1;
 
-  @Option(names = "--duration", description = "Seconds per timed phase. Default: 300 for mixed, else 30")
+  @Option(
+      names = "--duration",
+      description = "Seconds per timed phase. Default: 300 for mixed, else 30")
   Optional<Integer> durationSeconds = Optional.empty();
 
   @Option(names = "--warm-up", description = "Seconds. Default: ${DEFAULT-VALUE}")
   int warmUpSeconds = 20;
 
-  @Option(names = "--rate", description = "Dashboard queries per second; capacity starts here. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--rate",
+      description = "Dashboard queries per second; capacity starts here. Default: ${DEFAULT-VALUE}")
   double readRate = 40;
 
   @Option(names = "--connections", description = "Connections for reads. Default: ${DEFAULT-VALUE}")
@@ -61,10 +73,14 @@ final class Options {
   @Option(names = "--commits", description = "Commits in debris. Default: ${DEFAULT-VALUE}")
   int debrisCommitCount = 5000;
 
-  @Option(names = "--repeats", description = "Executions of each query in queries and debris. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--repeats",
+      description = "Executions of each query in queries and debris. Default: ${DEFAULT-VALUE}")
   int repeatCount = 11;
 
-  @Option(names = "--data-directory", description = "Holds the generated files. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--data-directory",
+      description = "Holds the generated files. Default: ${DEFAULT-VALUE}")
   Path dataDirectory = Path.of("target", "bench-data");
 
   @Option(names = "--no-load", description = "The tables are freshly loaded: skip the first load.")

@@ -17,11 +17,16 @@ final class Report {
   }
 
   void print() {
-    metrics.forEach((name, value) -> {
-      if (value instanceof Number) {
-        System.out.printf(value instanceof Double ? "%-36s %14.2f%n" : "%-36s %11d%n", name, value);
-      }
-    });
-    errors.stream().limit(MAX_PRINTED_ERROR_COUNT).forEach(error -> System.err.println("error: " + error));
+    metrics.forEach(
+        (name, value) -> {
+          if (value instanceof Double number) {
+            System.out.printf("%-36s %14.2f%n", name, number);
+          } else if (value instanceof Long number) {
+            System.out.printf("%-36s %11d%n", name, number);
+          }
+        });
+    errors.stream()
+        .limit(MAX_PRINTED_ERROR_COUNT)
+        .forEach(error -> System.err.println("error: " + error));
   }
 }

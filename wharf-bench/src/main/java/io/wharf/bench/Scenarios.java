@@ -53,7 +53,8 @@ final class Scenarios {
 
   void runMixed() throws IOException, SQLException {
     Trial trial = startTrial(true);
-    Result result = trial.runMixed(options.readRate, options.getWarmUp(), options.getDuration(300), true);
+    Result result =
+        trial.runMixed(options.readRate, options.getWarmUp(), options.getDuration(300), true);
     report.metrics.putAll(result.metrics());
     report.errors.addAll(result.violations());
     trial.verify(report);
@@ -67,7 +68,8 @@ final class Scenarios {
     double failedRate = Double.POSITIVE_INFINITY;
     double rate = options.readRate;
     while (rate >= 1 && failedRate > passedRate * CAPACITY_RESOLUTION) {
-      if (runCapacityStep(trial, rate, steps.isEmpty() ? options.getWarmUp() : Duration.ZERO, false, steps)) {
+      if (runCapacityStep(
+          trial, rate, steps.isEmpty() ? options.getWarmUp() : Duration.ZERO, false, steps)) {
         passedRate = rate;
       } else {
         failedRate = rate;
@@ -86,11 +88,34 @@ final class Scenarios {
     trial.verify(report);
   }
 
-  private boolean runCapacityStep(Trial trial, double rate, Duration warmUp, boolean includesMerge, List<Map<String, Object>> steps) throws SQLException {
+  private boolean runCapacityStep(
+      Trial trial,
+      double rate,
+      Duration warmUp,
+      boolean includesMerge,
+      List<Map<String, Object>> steps)
+      throws SQLException {
     Result result = trial.runMixed(rate, warmUp, options.getDuration(30), includesMerge);
-    boolean isPassed = result.violations().isEmpty() && result.dashboardP99Millis() < MAX_P99_MILLIS && trial.client.getFailures().isEmpty();
-    System.out.printf("%.0f queries/s%s: p99 %.1f ms, %s%n", rate, includesMerge ? " with the MERGE" : "", result.dashboardP99Millis(), isPassed ? "passed" : "failed " + result.violations());
-    steps.add(Map.of("rate", rate, "merge", includesMerge, "passed", isPassed, "dashboard_p99_ms", result.dashboardP99Millis()));
+    boolean isPassed =
+        result.violations().isEmpty()
+            && result.dashboardP99Millis() < MAX_P99_MILLIS
+            && trial.client.getFailures().isEmpty();
+    System.out.printf(
+        "%.0f queries/s%s: p99 %.1f ms, %s%n",
+        rate,
+        includesMerge ? " with the MERGE" : "",
+        result.dashboardP99Millis(),
+        isPassed ? "passed" : "failed " + result.violations());
+    steps.add(
+        Map.of(
+            "rate",
+            rate,
+            "merge",
+            includesMerge,
+            "passed",
+            isPassed,
+            "dashboard_p99_ms",
+            result.dashboardP99Millis()));
     if (isPassed && includesMerge) {
       report.metrics.putAll(result.metrics());
     }
@@ -109,7 +134,8 @@ final class Scenarios {
     trial.runQueries(WARM_UP_SEED, options.repeatCount);
     Latencies before = trial.runQueries(MEASURED_SEED, options.repeatCount);
     AtomicInteger remainingCount = new AtomicInteger(options.debrisCommitCount);
-    trial.runWriters(trial.generator::drawDisjointWrite, () -> remainingCount.getAndDecrement() > 0);
+    trial.runWriters(
+        trial.generator::drawDisjointWrite, () -> remainingCount.getAndDecrement() > 0);
     trial.runQueries(WARM_UP_SEED, options.repeatCount);
     Latencies after = trial.runQueries(MEASURED_SEED, options.repeatCount);
     double logarithmSum = 0;
@@ -130,11 +156,14 @@ final class Scenarios {
     measureWriters("hot_", hot, hot.generator::drawHotWrite);
   }
 
-  private void measureWriters(String prefix, Trial trial, Supplier<Write> source) throws SQLException {
+  private void measureWriters(String prefix, Trial trial, Supplier<Write> source)
+      throws SQLException {
     long startNanos = System.nanoTime();
     long endNanos = startNanos + options.getDuration(30).toNanos();
     Latencies latencies = trial.runWriters(source, () -> System.nanoTime() < endNanos);
-    report.metrics.put(prefix + "commits_per_second", (double) latencies.getCount("commit") / getSecondsSince(startNanos));
+    report.metrics.put(
+        prefix + "commits_per_second",
+        (double) latencies.getCount("commit") / getSecondsSince(startNanos));
     latencies.summarize().forEach((name, value) -> report.metrics.put(prefix + name, value));
     trial.verify(report);
   }
@@ -147,7 +176,11 @@ final class Scenarios {
   private void measureMerge(String name, Corrections corrections) throws IOException, SQLException {
     Trial trial = startTrial(true);
     Dataset dataset = options.getDataset();
-    long sourceRowCount = LongStream.rangeClosed(1, 2 * dataset.rowCount()).parallel().filter(id -> dataset.getAction(id, corrections) != Dataset.Action.NONE).count();
+    long sourceRowCount =
+        LongStream.rangeClosed(1, 2 * dataset.rowCount())
+            .parallel()
+            .filter(id -> dataset.getAction(id, corrections) != Dataset.Action.NONE)
+            .count();
     System.out.printf("merging %d rows from %s%n", sourceRowCount, corrections.tableName);
     long startNanos = System.nanoTime();
     if (trial.client.write(adminSession, new Write.Merge(corrections))) {
@@ -185,7 +218,12 @@ final class Scenarios {
   }
 
   private void loadTables(boolean autoCompaction) throws IOException, SQLException {
-    List<String> tableOptions = new ArrayList<>(List.of("partitioning = 'ship_date'", "sorted_by = 'shipment_id'", "index_columns = 'customer_id'"));
+    List<String> tableOptions =
+        new ArrayList<>(
+            List.of(
+                "partitioning = 'ship_date'",
+                "sorted_by = 'shipment_id'",
+                "index_columns = 'customer_id'"));
     if (options.scale == Options.Scale.WIDE) {
       tableOptions.add("target_file_rows = 1000");
     }
@@ -193,7 +231,8 @@ final class Scenarios {
       tableOptions.add("auto_compaction = false");
     }
     try (Statement statement = adminSession.getConnection().createStatement()) {
-      System.out.printf("preparing %d rows in %s%n", options.getDataset().rowCount(), options.dataDirectory);
+      System.out.printf(
+          "preparing %d rows in %s%n", options.getDataset().rowCount(), options.dataDirectory);
       Path directory = ParquetGenerator.generate(options.getDataset(), options.dataDirectory);
       long startNanos = System.nanoTime();
       for (Table table : Table.values()) {

@@ -37,10 +37,13 @@ final class Trial {
     generator = new StatementGenerator(dataset);
   }
 
-  OpenLoopRun.Result runMixed(double readRate, Duration warmUp, Duration duration, boolean includesMerge) throws SQLException {
+  OpenLoopRun.Result runMixed(
+      double readRate, Duration warmUp, Duration duration, boolean includesMerge)
+      throws SQLException {
     try (SessionPool readers = new SessionPool(options.getEndpoints(), options.connectionCount);
         SessionPool writers = new SessionPool(options.getEndpoints(), options.writerCount)) {
-      return new OpenLoopRun(client, generator, readers, writers).run(readRate, warmUp, duration, includesMerge);
+      return new OpenLoopRun(client, generator, readers, writers)
+          .run(readRate, warmUp, duration, includesMerge);
     }
   }
 
@@ -48,17 +51,25 @@ final class Trial {
   Latencies runWriters(Supplier<Write> source, BooleanSupplier shouldContinue) throws SQLException {
     Latencies latencies = new Latencies();
     try (SessionPool writers = new SessionPool(options.getEndpoints(), options.writerCount)) {
-      CompletableFuture<?> all = CompletableFuture.allOf(Stream.generate(() -> writers.submit(session -> {
-        while (shouldContinue.getAsBoolean()) {
-          Write write = source.get();
-          long startNanos = System.nanoTime();
-          if (client.write(session, write)) {
-            latencies.record("commit", System.nanoTime() - startNanos);
-          }
-        }
-      })).limit(options.writerCount).toArray(CompletableFuture<?>[]::new));
+      CompletableFuture<?> all =
+          CompletableFuture.allOf(
+              Stream.generate(
+                      () ->
+                          writers.submit(
+                              session -> {
+                                while (shouldContinue.getAsBoolean()) {
+                                  Write write = source.get();
+                                  long startNanos = System.nanoTime();
+                                  if (client.write(session, write)) {
+                                    latencies.record("commit", System.nanoTime() - startNanos);
+                                  }
+                                }
+                              }))
+                  .limit(options.writerCount)
+                  .toArray(CompletableFuture<?>[]::new));
       while (!all.thenApply(_ -> true).completeOnTimeout(false, 5, TimeUnit.SECONDS).join()) {
-        System.out.printf("%d commits, %d refusals%n", latencies.getCount("commit"), client.refusalCount.sum());
+        System.out.printf(
+            "%d commits, %d refusals%n", latencies.getCount("commit"), client.refusalCount.sum());
       }
     }
     return latencies;
@@ -66,7 +77,9 @@ final class Trial {
 
   /** Runs each query kind {@code repeatCount} times. Equal seeds give equal parameters. */
   Latencies runQueries(long parameterSeed, int repeatCount) throws SQLException {
-    StatementGenerator parameters = new StatementGenerator(new Dataset(dataset.seed() + parameterSeed, dataset.rowCount(), dataset.fileCount()));
+    StatementGenerator parameters =
+        new StatementGenerator(
+            new Dataset(dataset.seed() + parameterSeed, dataset.rowCount(), dataset.fileCount()));
     Latencies latencies = new Latencies();
     try (Session session = new Session(options.getEndpoints(), 0)) {
       session.getConnection();
@@ -87,19 +100,24 @@ final class Trial {
     System.out.println("reading the final table");
     try (SessionPool pool = new SessionPool(options.getEndpoints(), VERIFICATION_SESSION_COUNT)) {
       List<CompletableFuture<?>> reads = new ArrayList<>();
-      Oracle.getFinalQueries(dataset, client.history).forEach(query -> reads.add(pool.submit(session -> client.read(session, query))));
+      Oracle.getFinalQueries(dataset, client.history)
+          .forEach(query -> reads.add(pool.submit(session -> client.read(session, query))));
       reads.forEach(CompletableFuture::join);
     }
     System.out.println("checking answers");
     long startNanos = System.nanoTime();
     Oracle.Verdict verdict = Oracle.check(dataset, client.history);
-    System.out.printf("checked %d answers in %.1f s%n", verdict.checkedCount(), Scenarios.getSecondsSince(startNanos));
+    System.out.printf(
+        "checked %d answers in %.1f s%n",
+        verdict.checkedCount(), Scenarios.getSecondsSince(startNanos));
     report.addToCounter("refusals", client.refusalCount.sum());
     report.addToCounter("connection_errors", client.connectionErrorCount.sum());
     report.addToCounter("failed_statements", client.getFailures().size());
     report.addToCounter("checked_answers", verdict.checkedCount());
     report.addToCounter("wrong_answers", verdict.wrongCount());
-    verdict.descriptions().forEach(description -> report.errors.add("wrong answer: " + description));
+    verdict
+        .descriptions()
+        .forEach(description -> report.errors.add("wrong answer: " + description));
     report.errors.addAll(client.getFailures());
   }
 }

@@ -1,4 +1,7 @@
-/** The benchmark command and its scenarios. The module reaches an engine through JDBC alone and shares no code with Wharf. */
+/**
+ * The benchmark command and its scenarios. The module reaches an engine through JDBC alone and
+ * shares no code with Wharf.
+ */
 @NullMarked
 package io.wharf.bench;
 

@@ -31,7 +31,8 @@ class BenchCommandTest {
     assertThat(runBench("load")).isZero();
     try (Connection connection = DriverManager.getConnection(getUrl());
         Statement statement = connection.createStatement()) {
-      statement.execute("UPDATE shipments SET created_at = created_at + INTERVAL 1 SECOND WHERE shipment_id = 77");
+      statement.execute(
+          "UPDATE shipments SET created_at = created_at + INTERVAL 1 SECOND WHERE shipment_id = 77");
     }
 
     assertThat(runBench("load", "--no-load")).isOne();
@@ -39,7 +40,13 @@ class BenchCommandTest {
   }
 
   private int runBench(String... arguments) {
-    Stream<String> common = Stream.of("--rows=20000", "--files=4", "--url=" + getUrl(), "--data-directory=" + directory, "--json=" + directory.resolve("results.json"));
+    Stream<String> common =
+        Stream.of(
+            "--rows=20000",
+            "--files=4",
+            "--url=" + getUrl(),
+            "--data-directory=" + directory,
+            "--json=" + directory.resolve("results.json"));
     return BenchCommand.execute(Stream.concat(Stream.of(arguments), common).toArray(String[]::new));
   }
 

@@ -60,12 +60,16 @@ public final class Client {
         PreparedStatement statement = session.bind(write.getSql(), write.getParameters());
         sentNanos = OptionalLong.of(System.nanoTime());
         long rowCount = statement.executeLargeUpdate();
-        history.add(new WriteEvent(write, sentNanos.orElseThrow(), System.nanoTime(), OptionalLong.of(rowCount)));
+        history.add(
+            new WriteEvent(
+                write, sentNanos.orElseThrow(), System.nanoTime(), OptionalLong.of(rowCount)));
         return true;
       } catch (SQLException error) {
         boolean isUnknown = sentNanos.isPresent() && isConnectionError(error);
         if (isUnknown) {
-          history.add(new WriteEvent(write, sentNanos.orElseThrow(), System.nanoTime(), OptionalLong.empty()));
+          history.add(
+              new WriteEvent(
+                  write, sentNanos.orElseThrow(), System.nanoTime(), OptionalLong.empty()));
         }
         if (!prepareRetry(session, write, error, attempt, startNanos) || isUnknown) {
           return false;
@@ -79,7 +83,8 @@ public final class Client {
     return List.copyOf(failures);
   }
 
-  private boolean prepareRetry(Session session, Object statement, SQLException error, int attempt, long startNanos) {
+  private boolean prepareRetry(
+      Session session, Object statement, SQLException error, int attempt, long startNanos) {
     boolean isRefusal = session.dialect.isRefusal(error);
     if (isRefusal) {
       refusalCount.increment();
@@ -91,8 +96,11 @@ public final class Client {
         error.addSuppressed(closeError);
       }
     }
-    if (!(isRefusal || isConnectionError(error)) || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
-      failures.add("%s failed with SQLSTATE %s: %s".formatted(statement, error.getSQLState(), error.getMessage()));
+    if (!(isRefusal || isConnectionError(error))
+        || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+      failures.add(
+          "%s failed with SQLSTATE %s: %s"
+              .formatted(statement, error.getSQLState(), error.getMessage()));
       return false;
     }
     LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2_000_000L << Math.min(attempt, 8)));

@@ -10,7 +10,9 @@ import java.util.Objects;
 
 /** What differs between engines: loading, session settings and error reporting. */
 public enum Dialect {
-  WHARF, DUCKDB, TRINO;
+  WHARF,
+  DUCKDB,
+  TRINO;
 
   public static Dialect fromUrl(String url) {
     if (url.startsWith("jdbc:duckdb:")) {
@@ -20,14 +22,19 @@ public enum Dialect {
   }
 
   /** Replaces {@code table} with the generated files. Only Wharf takes {@code shipmentOptions}. */
-  public void loadTable(Statement statement, Table table, Path directory, List<String> shipmentOptions) throws SQLException {
+  public void loadTable(
+      Statement statement, Table table, Path directory, List<String> shipmentOptions)
+      throws SQLException {
     String name = table.getName();
     String files = directory.resolve(name).toString().replace("'", "''") + "/*.parquet";
     String create = "CREATE TABLE %s (%s)".formatted(name, table.getColumnDefinitions());
     statement.execute("DROP TABLE IF EXISTS " + name);
     switch (this) {
       case WHARF -> {
-        statement.execute(table == Table.SHIPMENTS ? create + " WITH (" + String.join(", ", shipmentOptions) + ")" : create);
+        statement.execute(
+            table == Table.SHIPMENTS
+                ? create + " WITH (" + String.join(", ", shipmentOptions) + ")"
+                : create);
         statement.execute("COPY %s FROM '%s' (FORMAT parquet)".formatted(name, files));
       }
       case DUCKDB -> {
@@ -42,22 +49,34 @@ public enum Dialect {
   /** Dropping the imported table would delete the generated files, so it is created only once. */
   private static void loadIcebergTable(Statement statement, Table table) throws SQLException {
     String name = table.getName();
-    statement.execute("CREATE TABLE IF NOT EXISTS imported_%s (%s)".formatted(name, table.getColumnDefinitions().replace(" NOT NULL", "")));
+    statement.execute(
+        "CREATE TABLE IF NOT EXISTS imported_%s (%s)"
+            .formatted(name, table.getColumnDefinitions().replace(" NOT NULL", "")));
     boolean isImported;
-    try (ResultSet resultSet = statement.executeQuery("SELECT 1 FROM imported_" + name + " LIMIT 1")) {
+    try (ResultSet resultSet =
+        statement.executeQuery("SELECT 1 FROM imported_" + name + " LIMIT 1")) {
       isImported = resultSet.next();
     }
     if (!isImported) {
-      statement.execute("ALTER TABLE imported_%1$s EXECUTE add_files(location => 'local:///import/%1$s', format => 'PARQUET')".formatted(name));
+      statement.execute(
+          "ALTER TABLE imported_%1$s EXECUTE add_files(location => 'local:///import/%1$s', format => 'PARQUET')"
+              .formatted(name));
     }
     statement.execute("SET SESSION task_scale_writers_enabled = false");
     statement.execute("SET SESSION scale_writers = false");
-    String layout = table == Table.SHIPMENTS ? ", partitioning = ARRAY['ship_date'], parquet_bloom_filter_columns = ARRAY['customer_id']" : "";
-    statement.execute("CREATE TABLE %1$s WITH (format_version = 3, max_commit_retry = 20%2$s) AS SELECT * FROM imported_%1$s".formatted(name, layout));
+    String layout =
+        table == Table.SHIPMENTS
+            ? ", partitioning = ARRAY['ship_date'], parquet_bloom_filter_columns = ARRAY['customer_id']"
+            : "";
+    statement.execute(
+        "CREATE TABLE %1$s WITH (format_version = 3, max_commit_retry = 20%2$s) AS SELECT * FROM imported_%1$s"
+            .formatted(name, layout));
   }
 
   String formatSetting(String name, String value) {
-    return this == TRINO ? "SET SESSION %s = %s".formatted(name, value) : "SET %s = '%s'".formatted(name, value.replace("'", "''"));
+    return this == TRINO
+        ? "SET SESSION %s = %s".formatted(name, value)
+        : "SET %s = '%s'".formatted(name, value.replace("'", "''"));
   }
 
   /** The peers' drivers report no SQLSTATE 40001, so their refusals are recognized by message. */

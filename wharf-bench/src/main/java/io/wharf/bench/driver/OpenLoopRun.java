@@ -41,7 +41,8 @@ public final class OpenLoopRun {
   private final Latencies latencies = new Latencies();
   private final Map<Long, Latencies> latenciesBySecond = new ConcurrentSkipListMap<>();
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
-  private final PriorityQueue<Arrival> arrivals = new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
+  private final PriorityQueue<Arrival> arrivals =
+      new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
   private final LongAdder timelyCommitCount = new LongAdder();
   private long offeredWriteCount;
   private long startNanos;
@@ -53,9 +54,11 @@ public final class OpenLoopRun {
   private record Arrival(long nanos, LongSupplier gap, LongConsumer action) {}
 
   /** The measurements, and the reasons, if any, why they do not count. */
-  public record Result(double dashboardP99Millis, Map<String, Object> metrics, List<String> violations) {}
+  public record Result(
+      double dashboardP99Millis, Map<String, Object> metrics, List<String> violations) {}
 
-  public OpenLoopRun(Client client, StatementGenerator generator, SessionPool readers, SessionPool writers) {
+  public OpenLoopRun(
+      Client client, StatementGenerator generator, SessionPool readers, SessionPool writers) {
     this.client = client;
     this.generator = generator;
     this.readers = readers;
@@ -66,17 +69,38 @@ public final class OpenLoopRun {
     long originNanos = System.nanoTime();
     startNanos = originNanos + warmUp.toNanos();
     endNanos = startNanos + duration.toNanos();
-    arrivals.add(new Arrival(originNanos, () -> generator.drawArrivalGapNanos(readRate), nanos -> submitRead(generator.drawDashboardQuery(), nanos)));
-    arrivals.add(new Arrival(startNanos, () -> 2 * SLOW_PERIOD, nanos -> submitRead(generator.drawQuery(Kind.A1), nanos)));
-    arrivals.add(new Arrival(startNanos + SLOW_PERIOD, () -> 2 * SLOW_PERIOD, nanos -> submitRead(generator.drawQuery(Kind.A2), nanos)));
-    scheduleWrites("w1", originNanos, () -> generator.drawArrivalGapNanos(2), generator::drawDelete);
-    scheduleWrites("w2", originNanos, () -> generator.drawArrivalGapNanos(2), generator::drawUpdate);
-    scheduleWrites("w3", startNanos + Math.min(SLOW_PERIOD, duration.toNanos()) / 4, () -> SLOW_PERIOD, generator::drawRangeUpdate);
-    scheduleWrites("w5", originNanos, () -> generator.drawArrivalGapNanos(1), generator::drawIngest);
+    arrivals.add(
+        new Arrival(
+            originNanos,
+            () -> generator.drawArrivalGapNanos(readRate),
+            nanos -> submitRead(generator.drawDashboardQuery(), nanos)));
+    arrivals.add(
+        new Arrival(
+            startNanos,
+            () -> 2 * SLOW_PERIOD,
+            nanos -> submitRead(generator.drawQuery(Kind.A1), nanos)));
+    arrivals.add(
+        new Arrival(
+            startNanos + SLOW_PERIOD,
+            () -> 2 * SLOW_PERIOD,
+            nanos -> submitRead(generator.drawQuery(Kind.A2), nanos)));
+    scheduleWrites(
+        "w1", originNanos, () -> generator.drawArrivalGapNanos(2), generator::drawDelete);
+    scheduleWrites(
+        "w2", originNanos, () -> generator.drawArrivalGapNanos(2), generator::drawUpdate);
+    scheduleWrites(
+        "w3",
+        startNanos + Math.min(SLOW_PERIOD, duration.toNanos()) / 4,
+        () -> SLOW_PERIOD,
+        generator::drawRangeUpdate);
+    scheduleWrites(
+        "w5", originNanos, () -> generator.drawArrivalGapNanos(1), generator::drawIngest);
     if (includesMerge) {
-      arrivals.add(new Arrival(startNanos + duration.toNanos() / 2, duration::toNanos, this::submitMerge));
+      arrivals.add(
+          new Arrival(startNanos + duration.toNanos() / 2, duration::toNanos, this::submitMerge));
     }
-    arrivals.add(new Arrival(originNanos + PROGRESS_PERIOD, () -> PROGRESS_PERIOD, this::printProgress));
+    arrivals.add(
+        new Arrival(originNanos + PROGRESS_PERIOD, () -> PROGRESS_PERIOD, this::printProgress));
 
     while (arrivals.element().nanos() < endNanos && !isOverloaded) {
       Arrival arrival = arrivals.remove();
@@ -84,7 +108,9 @@ public final class OpenLoopRun {
         LockSupport.parkNanos(arrival.nanos() - System.nanoTime());
       }
       arrival.action().accept(arrival.nanos());
-      arrivals.add(new Arrival(arrival.nanos() + arrival.gap().getAsLong(), arrival.gap(), arrival.action()));
+      arrivals.add(
+          new Arrival(
+              arrival.nanos() + arrival.gap().getAsLong(), arrival.gap(), arrival.action()));
       isOverloaded = readers.getBacklogSize() > MAX_BACKLOG_SECONDS * readRate;
     }
     tasks.forEach(CompletableFuture::join);
@@ -94,12 +120,17 @@ public final class OpenLoopRun {
   private Result summarize(Duration duration, boolean includesMerge) {
     List<String> violations = new ArrayList<>();
     Map<String, Object> metrics = new LinkedHashMap<>(latencies.summarize());
-    metrics.put("commits_per_second", (double) timelyCommitCount.sum() * SECOND / (double) duration.toNanos());
+    metrics.put(
+        "commits_per_second",
+        (double) timelyCommitCount.sum() * SECOND / (double) duration.toNanos());
     if (isOverloaded) {
       violations.add("reads fell more than " + MAX_BACKLOG_SECONDS + " s behind their arrivals");
     }
-    if (timelyCommitCount.doubleValue() < Math.floor(MIN_COMMITTED_FRACTION * (double) offeredWriteCount)) {
-      violations.add("writes did not keep their rate: %d of %d committed in time".formatted(timelyCommitCount.sum(), offeredWriteCount));
+    if (timelyCommitCount.doubleValue()
+        < Math.floor(MIN_COMMITTED_FRACTION * (double) offeredWriteCount)) {
+      violations.add(
+          "writes did not keep their rate: %d of %d committed in time"
+              .formatted(timelyCommitCount.sum(), offeredWriteCount));
     }
     if (mergeEndNanos != Long.MAX_VALUE) {
       metrics.put("merge_seconds", (double) (mergeEndNanos - mergeStartNanos) / SECOND);
@@ -108,57 +139,73 @@ public final class OpenLoopRun {
       violations.add("the MERGE did not commit while the other writes were running");
     }
     List<Map<String, Object>> timeline = new ArrayList<>();
-    latenciesBySecond.forEach((second, sample) -> {
-      Map<String, Object> point = sample.summarize();
-      point.put("second", second);
-      timeline.add(point);
-    });
+    latenciesBySecond.forEach(
+        (second, sample) -> {
+          Map<String, Object> point = sample.summarize();
+          point.put("second", second);
+          timeline.add(point);
+        });
     metrics.put("timeline", timeline);
     return new Result(latencies.getPercentileMillis("dashboard", 99), metrics, violations);
   }
 
   private void submitRead(Query query, long arrivalNanos) {
-    tasks.add(readers.submit(session -> {
-      if (isOverloaded || !client.read(session, query) || arrivalNanos < startNanos) {
-        return;
-      }
-      long now = System.nanoTime();
-      latencies.record(query.kind().name().toLowerCase(Locale.ROOT), now - arrivalNanos);
-      if (query.kind().isDashboard()) {
-        recordInTimeline("dashboard", arrivalNanos, now);
-        boolean overlapsMerge = now >= mergeStartNanos && arrivalNanos <= mergeEndNanos;
-        latencies.record(overlapsMerge ? "dashboard_during_merge" : "dashboard_outside_merge", now - arrivalNanos);
-      }
-    }));
+    tasks.add(
+        readers.submit(
+            session -> {
+              if (isOverloaded || !client.read(session, query) || arrivalNanos < startNanos) {
+                return;
+              }
+              long now = System.nanoTime();
+              latencies.record(query.kind().name().toLowerCase(Locale.ROOT), now - arrivalNanos);
+              if (query.kind().isDashboard()) {
+                recordInTimeline("dashboard", arrivalNanos, now);
+                boolean overlapsMerge = now >= mergeStartNanos && arrivalNanos <= mergeEndNanos;
+                latencies.record(
+                    overlapsMerge ? "dashboard_during_merge" : "dashboard_outside_merge",
+                    now - arrivalNanos);
+              }
+            }));
   }
 
-  private void scheduleWrites(String name, long firstNanos, LongSupplier gap, Supplier<Write> source) {
-    arrivals.add(new Arrival(firstNanos, gap, arrivalNanos -> {
-      Write write = source.get();
-      offeredWriteCount += arrivalNanos < startNanos ? 0 : 1;
-      tasks.add(writers.submit(session -> {
-        if (client.write(session, write) && arrivalNanos >= startNanos) {
-          long now = System.nanoTime();
-          latencies.record(name, now - arrivalNanos);
-          recordInTimeline("commit", arrivalNanos, now);
-          timelyCommitCount.add(now <= endNanos + SECOND ? 1 : 0);
-        }
-      }));
-    }));
+  private void scheduleWrites(
+      String name, long firstNanos, LongSupplier gap, Supplier<Write> source) {
+    arrivals.add(
+        new Arrival(
+            firstNanos,
+            gap,
+            arrivalNanos -> {
+              Write write = source.get();
+              offeredWriteCount += arrivalNanos < startNanos ? 0 : 1;
+              tasks.add(
+                  writers.submit(
+                      session -> {
+                        if (client.write(session, write) && arrivalNanos >= startNanos) {
+                          long now = System.nanoTime();
+                          latencies.record(name, now - arrivalNanos);
+                          recordInTimeline("commit", arrivalNanos, now);
+                          timelyCommitCount.add(now <= endNanos + SECOND ? 1 : 0);
+                        }
+                      }));
+            }));
   }
 
   private void submitMerge(long arrivalNanos) {
     mergeStartNanos = arrivalNanos;
-    tasks.add(writers.submit(session -> {
-      if (client.write(session, new Write.Merge(Corrections.RECENT))) {
-        mergeEndNanos = System.nanoTime();
-      }
-    }));
+    tasks.add(
+        writers.submit(
+            session -> {
+              if (client.write(session, new Write.Merge(Corrections.RECENT))) {
+                mergeEndNanos = System.nanoTime();
+              }
+            }));
   }
 
   private void recordInTimeline(String name, long arrivalNanos, long completedNanos) {
     latencies.record(name, completedNanos - arrivalNanos);
-    latenciesBySecond.computeIfAbsent((arrivalNanos - startNanos) / SECOND, _ -> new Latencies()).record(name, completedNanos - arrivalNanos);
+    latenciesBySecond
+        .computeIfAbsent((arrivalNanos - startNanos) / SECOND, _ -> new Latencies())
+        .record(name, completedNanos - arrivalNanos);
   }
 
   private void printProgress(long nanos) {
@@ -166,9 +213,14 @@ public final class OpenLoopRun {
       System.out.printf("warming up, %d s left%n", (startNanos - nanos) / SECOND);
       return;
     }
-    System.out.printf("%4d s: %d queries, p50 %.1f ms, p99 %.1f ms; %d commits, p99 %.1f ms%s%n",
-        (nanos - startNanos) / SECOND, latencies.getCount("dashboard"), latencies.getPercentileMillis("dashboard", 50),
-        latencies.getPercentileMillis("dashboard", 99), latencies.getCount("commit"), latencies.getPercentileMillis("commit", 99),
+    System.out.printf(
+        "%4d s: %d queries, p50 %.1f ms, p99 %.1f ms; %d commits, p99 %.1f ms%s%n",
+        (nanos - startNanos) / SECOND,
+        latencies.getCount("dashboard"),
+        latencies.getPercentileMillis("dashboard", 50),
+        latencies.getPercentileMillis("dashboard", 99),
+        latencies.getCount("commit"),
+        latencies.getPercentileMillis("commit", 99),
         nanos >= mergeStartNanos && nanos < mergeEndNanos ? "; MERGE running" : "");
   }
 }

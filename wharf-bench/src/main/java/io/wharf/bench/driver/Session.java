@@ -32,7 +32,8 @@ public final class Session implements AutoCloseable {
 
   public Connection getConnection() throws SQLException {
     if (connection == null) {
-      connection = DriverManager.getConnection(endpoints.urls().get(urlIndex++ % endpoints.urls().size()));
+      connection =
+          DriverManager.getConnection(endpoints.urls().get(urlIndex++ % endpoints.urls().size()));
       try (Statement statement = connection.createStatement()) {
         for (Map.Entry<String, String> setting : endpoints.settings().entrySet()) {
           statement.execute(dialect.formatSetting(setting.getKey(), setting.getValue()));
@@ -42,7 +43,8 @@ public final class Session implements AutoCloseable {
     return connection;
   }
 
-  PreparedStatement bind(String sql, List<? extends @Nullable Object> parameters) throws SQLException {
+  PreparedStatement bind(String sql, List<? extends @Nullable Object> parameters)
+      throws SQLException {
     PreparedStatement statement = statementsBySql.get(sql);
     // DuckDB closes a statement when its execution fails.
     if (statement == null || statement.isClosed()) {

@@ -20,19 +20,23 @@ public final class SessionPool implements AutoCloseable {
       session.getConnection();
       idleSessions.add(session);
     }
-    executor = (ThreadPoolExecutor) Executors.newFixedThreadPool(size, Thread.ofPlatform().daemon().factory());
+    executor =
+        (ThreadPoolExecutor)
+            Executors.newFixedThreadPool(size, Thread.ofPlatform().daemon().factory());
     executor.prestartAllCoreThreads();
   }
 
   public CompletableFuture<?> submit(Consumer<Session> task) {
-    return CompletableFuture.runAsync(() -> {
-      Session session = idleSessions.remove();
-      try {
-        task.accept(session);
-      } finally {
-        idleSessions.add(session);
-      }
-    }, executor);
+    return CompletableFuture.runAsync(
+        () -> {
+          Session session = idleSessions.remove();
+          try {
+            task.accept(session);
+          } finally {
+            idleSessions.add(session);
+          }
+        },
+        executor);
   }
 
   int getBacklogSize() {

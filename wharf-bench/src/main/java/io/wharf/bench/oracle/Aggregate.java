@@ -45,7 +45,11 @@ final class Aggregate {
     long id = row.id;
     switch (kind) {
       case D1 -> addToGroup(row.status, row.chargeCents, 0);
-      case D2 -> addToGroup(pack(dataset.getDay(id), dataset.getCarrier(id)), row.chargeCents, dataset.getWeightGrams(id));
+      case D2 ->
+          addToGroup(
+              pack(dataset.getDay(id), dataset.getCarrier(id)),
+              row.chargeCents,
+              dataset.getWeightGrams(id));
       case D3 -> {
         if (row.status == Dataset.DELIVERED) {
           addToGroup(Dataset.getRegion(dataset.getDestinationHub(id)), row.isOnTime() ? 1 : 0, 0);
@@ -57,10 +61,19 @@ final class Aggregate {
       case D7 -> {
         int level = dataset.getServiceLevel(id);
         customersByServiceLevel[level].set(Math.toIntExact(dataset.getCustomer(id)));
-        maxWeightsByServiceLevel[level] = Math.max(maxWeightsByServiceLevel[level], dataset.getWeightGrams(id));
+        maxWeightsByServiceLevel[level] =
+            Math.max(maxWeightsByServiceLevel[level], dataset.getWeightGrams(id));
       }
-      case A1 -> addToGroup(pack(Dataset.getDate(dataset.getDay(id)).getMonthValue(), dataset.getCarrier(id)), row.chargeCents, 0);
-      case A2 -> addToGroup(pack(dataset.getSegment(dataset.getCustomer(id)), dataset.getCountry(id)), row.chargeCents, 0);
+      case A1 ->
+          addToGroup(
+              pack(Dataset.getDate(dataset.getDay(id)).getMonthValue(), dataset.getCarrier(id)),
+              row.chargeCents,
+              0);
+      case A2 ->
+          addToGroup(
+              pack(dataset.getSegment(dataset.getCustomer(id)), dataset.getCountry(id)),
+              row.chargeCents,
+              0);
       case CHECKSUM -> {
         long[] terms = row.getChecksumTerms();
         long[] sums = getGroup(dataset.getDay(id), 1 + terms.length);
@@ -83,27 +96,47 @@ final class Aggregate {
     selectedRows.addAll(other.selectedRows);
     for (int level = 0; level < customersByServiceLevel.length; level++) {
       customersByServiceLevel[level].or(other.customersByServiceLevel[level]);
-      maxWeightsByServiceLevel[level] = Math.max(maxWeightsByServiceLevel[level], other.maxWeightsByServiceLevel[level]);
+      maxWeightsByServiceLevel[level] =
+          Math.max(maxWeightsByServiceLevel[level], other.maxWeightsByServiceLevel[level]);
     }
   }
 
   List<List<?>> getRows() {
     Comparator<Long> byKey = Comparator.naturalOrder();
     return switch (kind) {
-      case D4 -> formatGroups(Comparator.<Long>comparingInt(id -> -dataset.getDay(id)).thenComparing(byKey), 100);
+      case D4 ->
+          formatGroups(
+              Comparator.<Long>comparingInt(id -> -dataset.getDay(id)).thenComparing(byKey), 100);
       case D5 -> selectedRows;
-      case D6 -> formatGroups(Comparator.<Long>comparingLong(customer -> -groups.get(customer.longValue())[1]).thenComparing(byKey), 20);
-      case D7 -> IntStream.range(0, customersByServiceLevel.length)
-          .filter(level -> !customersByServiceLevel[level].isEmpty())
-          .<List<?>>mapToObj(level -> List.of(Dataset.SERVICE_LEVELS.get(level), customersByServiceLevel[level].cardinality(), BigDecimal.valueOf(maxWeightsByServiceLevel[level], 3)))
-          .toList();
+      case D6 ->
+          formatGroups(
+              Comparator.<Long>comparingLong(customer -> -groups.get(customer.longValue())[1])
+                  .thenComparing(byKey),
+              20);
+      case D7 ->
+          IntStream.range(0, customersByServiceLevel.length)
+              .filter(level -> !customersByServiceLevel[level].isEmpty())
+              .<List<?>>mapToObj(
+                  level ->
+                      List.of(
+                          Dataset.SERVICE_LEVELS.get(level),
+                          customersByServiceLevel[level].cardinality(),
+                          BigDecimal.valueOf(maxWeightsByServiceLevel[level], 3)))
+              .toList();
       case ROW_COUNT -> List.of(List.of(groups.isEmpty() ? 0 : groups.get(0)[0]));
       case D1, D2, D3, A1, A2, CHECKSUM -> formatGroups(byKey, groups.size());
     };
   }
 
   private List<List<?>> formatGroups(Comparator<Long> order, int limit) {
-    return groups.keySet().longStream().boxed().sorted(order).limit(limit).<List<?>>map(this::formatGroup).toList();
+    return groups
+        .keySet()
+        .longStream()
+        .boxed()
+        .sorted(order)
+        .limit(limit)
+        .<List<?>>map(this::formatGroup)
+        .toList();
   }
 
   private List<?> formatGroup(long key) {
@@ -114,11 +147,27 @@ final class Aggregate {
     long secondKey = key % RADIX;
     return switch (kind) {
       case D1 -> List.of(Dataset.STATUSES.get((int) key), rowCount, charge);
-      case D2 -> List.of(Dataset.getDate(firstKey), Dataset.formatCarrier(secondKey), rowCount, charge, (double) sums[2] / (double) (1000 * rowCount));
+      case D2 ->
+          List.of(
+              Dataset.getDate(firstKey),
+              Dataset.formatCarrier(secondKey),
+              rowCount,
+              charge,
+              (double) sums[2] / (double) (1000 * rowCount));
       case D3 -> List.of("REGION_" + key, rowCount, sums[1]);
-      case D4 -> List.of(key, Dataset.getDate(dataset.getDay(key)), Dataset.STATUSES.get((int) sums[2]), charge);
+      case D4 ->
+          List.of(
+              key,
+              Dataset.getDate(dataset.getDay(key)),
+              Dataset.STATUSES.get((int) sums[2]),
+              charge);
       case D6 -> List.of(key, charge);
-      case A1 -> List.of(YearMonth.from(Dataset.getDate(0)).withMonth(firstKey), Dataset.formatCarrier(secondKey), rowCount, charge);
+      case A1 ->
+          List.of(
+              YearMonth.from(Dataset.getDate(0)).withMonth(firstKey),
+              Dataset.formatCarrier(secondKey),
+              rowCount,
+              charge);
       case A2 -> List.of("SEGMENT_" + firstKey, Dataset.formatCountry(secondKey), rowCount, charge);
       case CHECKSUM -> {
         List<Object> cells = new ArrayList<>(List.of(Dataset.getDate((int) key)));

@@ -22,13 +22,17 @@ public record Answer(String text) {
     boolean[] isTimestamp = new boolean[resultSet.getMetaData().getColumnCount()];
     for (int index = 0; index < isTimestamp.length; index++) {
       // The PostgreSQL driver reports timestamptz as TIMESTAMP too.
-      isTimestamp[index] = resultSet.getMetaData().getColumnType(index + 1) == Types.TIMESTAMP
-          && !resultSet.getMetaData().getColumnTypeName(index + 1).equals("timestamptz");
+      isTimestamp[index] =
+          resultSet.getMetaData().getColumnType(index + 1) == Types.TIMESTAMP
+              && !resultSet.getMetaData().getColumnTypeName(index + 1).equals("timestamptz");
     }
     StringBuilder text = new StringBuilder();
     while (resultSet.next()) {
       for (int index = 0; index < isTimestamp.length; index++) {
-        Object cell = isTimestamp[index] ? resultSet.getObject(index + 1, LocalDateTime.class) : resultSet.getString(index + 1);
+        Object cell =
+            isTimestamp[index]
+                ? resultSet.getObject(index + 1, LocalDateTime.class)
+                : resultSet.getString(index + 1);
         text.append(cell).append(index + 1 < isTimestamp.length ? '\t' : '\n');
       }
     }
@@ -70,9 +74,14 @@ public record Answer(String text) {
       return switch (expected) {
         case null -> actual.equals("null");
         // Trino rounds an average to the scale of its argument.
-        case Double average -> Math.abs(Double.parseDouble(actual) - average) <= AVERAGE_TOLERANCE * average
-            || BigDecimal.valueOf(average).setScale(3, RoundingMode.HALF_UP).equals(new BigDecimal(actual));
-        case Number number -> new BigDecimal(actual).compareTo(new BigDecimal(number.toString())) == 0;
+        case Double average ->
+            Math.abs(Double.parseDouble(actual) - average) <= AVERAGE_TOLERANCE * average
+                || BigDecimal.valueOf(average)
+                    .setScale(3, RoundingMode.HALF_UP)
+                    .toPlainString()
+                    .equals(actual);
+        case Number number ->
+            new BigDecimal(actual).compareTo(new BigDecimal(number.toString())) == 0;
         // date_trunc of a date is a date, a timestamp or a timestamptz, depending on the engine.
         case YearMonth month -> actual.startsWith(month.atDay(1).toString());
         default -> actual.equals(expected.toString());

@@ -23,7 +23,8 @@ public final class History {
    * @param rowCount empty if the outcome is unknown: the write may then take effect at any time
    *     after it was sent, or never
    */
-  public record WriteEvent(Write write, long sentNanos, long completedNanos, OptionalLong rowCount) {}
+  public record WriteEvent(
+      Write write, long sentNanos, long completedNanos, OptionalLong rowCount) {}
 
   public synchronized void add(ReadEvent read) {
     reads.add(read);

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -36,19 +37,66 @@ public final class Oracle {
   /** The result of a check, with descriptions of the first wrong answers. */
   public record Verdict(int checkedCount, int wrongCount, List<String> descriptions) {}
 
-  private sealed interface Observation {}
+  private sealed interface Observation {
+    long getSentNanos();
 
-  private record Read(ReadEvent event) implements Observation {}
+    long getCompletedNanos();
+  }
 
-  private record RowCount(OrderedWrite write) implements Observation {}
+  private record Read(ReadEvent event) implements Observation {
+    @Override
+    public long getSentNanos() {
+      return event.sentNanos();
+    }
 
-  /** Commits {@code write} just before or after {@code other}, which may be {@code write}. */
-  private record Move(OrderedWrite write, OrderedWrite other) {}
+    @Override
+    public long getCompletedNanos() {
+      return event.completedNanos();
+    }
+  }
+
+  private record RowCount(OrderedWrite write) implements Observation {
+    @Override
+    public long getSentNanos() {
+      return write.event.sentNanos();
+    }
+
+    @Override
+    public long getCompletedNanos() {
+      return write.event.completedNanos();
+    }
+  }
+
+  /** New commit times for two writes, which are the same write if only one moves. */
+  private record Move(OrderedWrite write, long writeNanos, OrderedWrite other, long otherNanos) {
+    /** Reverses the order of two overlapping writes. */
+    static Move swap(OrderedWrite write, OrderedWrite other) {
+      int direction = OrderedWrite.SERIAL_ORDER.compare(write, other) < 0 ? 1 : -1;
+      long writeNanos =
+          Math.clamp(
+              other.getCommitNanos() + direction, write.event.sentNanos(), write.acknowledgedNanos);
+      return new Move(write, writeNanos, other, writeNanos - direction);
+    }
+
+    /**
+     * Commits an unknown write when its connection failed, or just before or after an observation.
+     */
+    static List<Move> resolve(OrderedWrite write, Observation observation) {
+      return LongStream.of(
+              write.event.completedNanos(),
+              observation.getSentNanos() - 1,
+              observation.getCompletedNanos() + 1)
+          .mapToObj(nanos -> new Move(write, nanos, write, nanos))
+          .toList();
+    }
+  }
 
   private Oracle(Dataset dataset, History history) {
     List<ReadEvent> reads = history.getReads();
     model = new TableModel(dataset, history.getWrites(), reads);
-    model.writes.stream().filter(write -> write.event.rowCount().isPresent()).forEach(write -> observations.add(new RowCount(write)));
+    model.writes.stream()
+        .filter(write -> write.event.rowCount().isPresent())
+        .forEach(write -> observations.add(new RowCount(write)));
     reads.forEach(read -> observations.add(new Read(read)));
   }
 
@@ -62,7 +110,10 @@ public final class Oracle {
     for (int round = 0; round < MAX_ROUND_COUNT && repairOrder(wrong); round++) {
       wrong = findWrongObservations();
     }
-    return new Verdict(observations.size(), wrong.size(), wrong.stream().limit(MAX_DESCRIPTION_COUNT).map(this::describe).toList());
+    return new Verdict(
+        observations.size(),
+        wrong.size(),
+        wrong.stream().limit(MAX_DESCRIPTION_COUNT).map(this::describe).toList());
   }
 
   /**
@@ -74,15 +125,18 @@ public final class Oracle {
     Set<Long> updatedIds = new HashSet<>();
     for (History.WriteEvent event : history.getWrites()) {
       boolean isUnknown = event.rowCount().isEmpty();
-      if (event.write() instanceof Write.UpdateStatus(long id, _) && (!updatedIds.add(id) || isUnknown)) {
+      if (event.write() instanceof Write.UpdateStatus(long id, _)
+          && (!updatedIds.add(id) || isUnknown)) {
         queries.add(new Query(Kind.D5, dataset.getDay(id), id));
       } else if (isUnknown && event.write() instanceof Write.Ingest(_, long batch)) {
         queries.add(new Query(Kind.D5, Dataset.LAST_DAY, dataset.getFirstIngestedId(batch)));
       } else if (isUnknown && event.write() instanceof Write.DeleteCustomer(long customer)) {
-        IntStream.iterate(Dataset.LAST_DAY, day -> day >= 0, day -> day - 90).forEach(day -> queries.add(new Query(Kind.D4, day, customer)));
+        IntStream.iterate(Dataset.LAST_DAY, day -> day >= 0, day -> day - 90)
+            .forEach(day -> queries.add(new Query(Kind.D4, day, customer)));
       }
     }
-    IntStream.range(0, Dataset.DAY_COUNT).forEach(day -> queries.add(new Query(Kind.CHECKSUM, day, 0)));
+    IntStream.range(0, Dataset.DAY_COUNT)
+        .forEach(day -> queries.add(new Query(Kind.CHECKSUM, day, 0)));
     queries.add(new Query(Kind.ROW_COUNT, 0, 0));
     return List.copyOf(queries);
   }
@@ -99,13 +153,20 @@ public final class Oracle {
   }
 
   private long getRowCountError(OrderedWrite write) {
-    return write.event.rowCount().isEmpty() ? 0 : Math.abs(model.getRowCount(write) - write.event.rowCount().orElseThrow());
+    return write.event.rowCount().isEmpty()
+        ? 0
+        : Math.abs(model.getRowCount(write) - write.event.rowCount().orElseThrow());
   }
 
   private String describe(Observation observation) {
     return switch (observation) {
       case Read(ReadEvent event) -> new ReadChecker(model, event).describeMismatch();
-      case RowCount(OrderedWrite write) -> "%s: expected row count %d, actual %d".formatted(write.event.write(), model.getRowCount(write), write.event.rowCount().orElseThrow());
+      case RowCount(OrderedWrite write) ->
+          "%s: expected row count %d, actual %d"
+              .formatted(
+                  write.event.write(),
+                  model.getRowCount(write),
+                  write.event.rowCount().orElseThrow());
     };
   }
 
@@ -113,7 +174,8 @@ public final class Oracle {
   private boolean repairOrder(List<Observation> wrong) {
     boolean isChanged = false;
     int failureCount = 0;
-    for (Observation observation : wrong.stream().sorted(Comparator.comparing(Oracle::isScan)).toList()) {
+    for (Observation observation :
+        wrong.stream().sorted(Comparator.comparing(Oracle::isScan)).toList()) {
       if (isExplained(observation)) {
         continue;
       }
@@ -127,38 +189,44 @@ public final class Oracle {
   }
 
   private static boolean isScan(Observation observation) {
-    return observation instanceof Read(ReadEvent event) && event.query().kind() != Kind.D4 && event.query().kind() != Kind.D5;
+    return observation instanceof Read(ReadEvent event)
+        && event.query().kind() != Kind.D4
+        && event.query().kind() != Kind.D5;
   }
 
   /** Returns the moves that can change {@code observation}, those of its nearest writes first. */
   private List<Move> findMoves(Observation observation) {
-    List<ChangedRow> rows = switch (observation) {
-      case Read(ReadEvent event) -> model.findChangedRows(event.query());
-      case RowCount(OrderedWrite write) -> write.rows;
-    };
-    long observedNanos = switch (observation) {
-      case Read(ReadEvent event) -> event.completedNanos();
-      case RowCount(OrderedWrite write) -> write.acknowledgedNanos;
-    };
+    List<ChangedRow> rows =
+        switch (observation) {
+          case Read(ReadEvent event) -> model.findChangedRows(event.query());
+          case RowCount(OrderedWrite write) -> write.rows;
+        };
+    long observedNanos = observation.getCompletedNanos();
     Set<Move> moves = new LinkedHashSet<>();
     if (model.merge != null && model.merge.acknowledgedNanos == OrderedWrite.NEVER) {
-      moves.add(new Move(model.merge, model.merge));
+      moves.addAll(Move.resolve(model.merge, observation));
     }
     for (ChangedRow row : rows) {
-      List<OrderedWrite> writes = Arrays.stream(row.writes())
-          .filter(write -> write.event.sentNanos() <= observedNanos)
-          .sorted(Comparator.comparingLong(write -> Math.abs(write.event.completedNanos() - observedNanos)))
-          .limit(MAX_MOVES_PER_OBSERVATION).toList();
+      List<OrderedWrite> writes =
+          Arrays.stream(row.writes())
+              .filter(write -> write.event.sentNanos() <= observedNanos)
+              .sorted(
+                  Comparator.comparingLong(
+                      write -> Math.abs(write.event.completedNanos() - observedNanos)))
+              .limit(MAX_MOVES_PER_OBSERVATION)
+              .toList();
       for (OrderedWrite write : writes) {
         if (write.acknowledgedNanos == OrderedWrite.NEVER) {
-          moves.add(new Move(write, write));
+          moves.addAll(Move.resolve(write, observation));
         }
         for (OrderedWrite other : writes) {
-          if (moves.size() == MAX_MOVES_PER_OBSERVATION) {
+          if (moves.size() >= MAX_MOVES_PER_OBSERVATION) {
             return List.copyOf(moves);
           }
-          if (!other.equals(write) && other.overlaps(write) && other.getCommitNanos() != OrderedWrite.NEVER) {
-            moves.add(new Move(write, other));
+          if (!other.equals(write)
+              && other.overlaps(write)
+              && other.getCommitNanos() != OrderedWrite.NEVER) {
+            moves.add(Move.swap(write, other));
           }
         }
       }
@@ -166,22 +234,21 @@ public final class Oracle {
     return List.copyOf(moves);
   }
 
-  /** Keeps the move if it improves {@code observation} and the moved writes' row counts allow it. */
+  /**
+   * Keeps the move if it improves {@code observation} and the moved writes' row counts allow it.
+   */
   private boolean tryMove(Move move, Observation observation) {
     OrderedWrite write = move.write();
     OrderedWrite other = move.other();
     long writeNanos = write.getCommitNanos();
     long otherNanos = other.getCommitNanos();
     long errorBefore = sumRowCountErrors(move, observation);
-    if (write.equals(other)) {
-      write.setCommitNanos(writeNanos == OrderedWrite.NEVER ? write.event.completedNanos() : OrderedWrite.NEVER);
-    } else {
-      int direction = OrderedWrite.SERIAL_ORDER.compare(write, other) < 0 ? 1 : -1;
-      write.setCommitNanos(otherNanos + direction);
-      other.setCommitNanos(write.getCommitNanos() - direction);
-    }
+    write.setCommitNanos(move.writeNanos());
+    other.setCommitNanos(move.otherNanos());
     long errorAfter = sumRowCountErrors(move, observation);
-    if (observation instanceof RowCount ? errorAfter < errorBefore : errorAfter <= errorBefore && isExplained(observation)) {
+    if (observation instanceof RowCount
+        ? errorAfter < errorBefore
+        : errorAfter <= errorBefore && isExplained(observation)) {
       return true;
     }
     other.setCommitNanos(otherNanos);
@@ -190,7 +257,11 @@ public final class Oracle {
   }
 
   private long sumRowCountErrors(Move move, Observation observation) {
-    OrderedWrite observed = observation instanceof RowCount(OrderedWrite write) ? write : move.write();
-    return Stream.of(move.write(), move.other(), observed).distinct().mapToLong(this::getRowCountError).sum();
+    OrderedWrite observed =
+        observation instanceof RowCount(OrderedWrite write) ? write : move.write();
+    return Stream.of(move.write(), move.other(), observed)
+        .distinct()
+        .mapToLong(this::getRowCountError)
+        .sum();
   }
 }

@@ -16,7 +16,9 @@ import java.util.function.Predicate;
  */
 final class OrderedWrite {
   static final long NEVER = Long.MAX_VALUE;
-  static final Comparator<OrderedWrite> SERIAL_ORDER = Comparator.<OrderedWrite>comparingLong(write -> write.commitNanos).thenComparingInt(write -> write.index);
+  static final Comparator<OrderedWrite> SERIAL_ORDER =
+      Comparator.<OrderedWrite>comparingLong(write -> write.commitNanos)
+          .thenComparingInt(write -> write.index);
 
   final WriteEvent event;
   final long acknowledgedNanos;
@@ -55,6 +57,7 @@ final class OrderedWrite {
   }
 
   boolean overlaps(OrderedWrite other) {
-    return event.sentNanos() <= other.acknowledgedNanos && other.event.sentNanos() <= acknowledgedNanos;
+    return event.sentNanos() <= other.acknowledgedNanos
+        && other.event.sentNanos() <= acknowledgedNanos;
   }
 }

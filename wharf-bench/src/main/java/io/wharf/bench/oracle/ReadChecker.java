@@ -76,7 +76,14 @@ final class ReadChecker {
     List<String> expected = Answer.format(computeRows()).text().lines().toList();
     List<String> actual = read.answer().text().lines().toList();
     return "%s %s, with %d concurrent writes%n  expected %d rows without them, including %s%n  actual %d rows, including %s"
-        .formatted(read.query().kind(), read.query().getParameters(), concurrentWrites.size(), expected.size(), sampleDifference(expected, actual), actual.size(), sampleDifference(actual, expected));
+        .formatted(
+            read.query().kind(),
+            read.query().getParameters(),
+            concurrentWrites.size(),
+            expected.size(),
+            sampleDifference(expected, actual),
+            actual.size(),
+            sampleDifference(actual, expected));
   }
 
   private static List<String> sampleDifference(List<String> lines, List<String> otherLines) {
@@ -96,7 +103,9 @@ final class ReadChecker {
       return true;
     }
     visibleWrites.add(write);
-    boolean isFound = write.event.sentNanos() <= omittedAcknowledgedNanos && searchSubsets(index + 1, omittedAcknowledgedNanos);
+    boolean isFound =
+        write.event.sentNanos() <= omittedAcknowledgedNanos
+            && searchSubsets(index + 1, omittedAcknowledgedNanos);
     visibleWrites.remove(write);
     return isFound;
   }
@@ -108,7 +117,10 @@ final class ReadChecker {
 
   private List<List<?>> computeRows() {
     Aggregate total = new Aggregate(model.dataset, read.query().kind());
-    total.merge(stableAggregatesByMergeVisibility.computeIfAbsent(model.merge != null && isVisible(model.merge), isMerged -> model.aggregateStableRows(read.query(), isMerged)));
+    total.merge(
+        stableAggregatesByMergeVisibility.computeIfAbsent(
+            model.merge != null && isVisible(model.merge),
+            isMerged -> model.aggregateStableRows(read.query(), isMerged)));
     total.merge(settledAggregate);
     unsettledRows.forEach(row -> total.add(row.replay(cursor, this::isVisible)));
     return total.getRows();
@@ -123,6 +135,8 @@ final class ReadChecker {
   }
 
   private boolean isConcurrent(OrderedWrite write) {
-    return !isRequired(write) && write.event.sentNanos() <= read.completedNanos() && write.getCommitNanos() != OrderedWrite.NEVER;
+    return !isRequired(write)
+        && write.event.sentNanos() <= read.completedNanos()
+        && write.getCommitNanos() <= Math.max(write.event.completedNanos(), read.completedNanos());
   }
 }

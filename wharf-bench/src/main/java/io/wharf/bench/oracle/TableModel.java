@@ -37,9 +37,12 @@ final class TableModel {
   final @Nullable OrderedWrite merge;
 
   private final Write.Merge mergeStatement;
-  private final Long2ObjectOpenHashMap<List<OrderedWrite>> writesByCustomer = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectOpenHashMap<List<OrderedWrite>> writesById = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectOpenHashMap<List<OrderedWrite>> writesByDayAndHub = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<List<OrderedWrite>> writesByCustomer =
+      new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<List<OrderedWrite>> writesById =
+      new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<List<OrderedWrite>> writesByDayAndHub =
+      new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet queriedCustomers = new LongOpenHashSet();
   private final Map<PartialKey, Aggregate> stablePartials = new ConcurrentHashMap<>();
   private final List<Day> days;
@@ -47,7 +50,8 @@ final class TableModel {
   private static final class Day {
     final Long2ObjectOpenHashMap<ChangedRow> changedRowsById = new Long2ObjectOpenHashMap<>();
     final List<ChangedRow> changedRows = new ArrayList<>();
-    final Long2ObjectOpenHashMap<LongArrayList> idsByQueriedCustomer = new Long2ObjectOpenHashMap<>();
+    final Long2ObjectOpenHashMap<LongArrayList> idsByQueriedCustomer =
+        new Long2ObjectOpenHashMap<>();
     final LongArrayList stableInsertedIds = new LongArrayList();
     long stableMergedRowCount;
   }
@@ -65,9 +69,12 @@ final class TableModel {
       switch (event.write()) {
         case Write.DeleteCustomer(long customer) -> addToIndex(writesByCustomer, customer, write);
         case Write.UpdateStatus(long id, _) -> addToIndex(writesById, id, write);
-        case Write.UpdateCharges(int day, int hub) -> addToIndex(writesByDayAndHub, pack(day, hub), write);
+        case Write.UpdateCharges(int day, int hub) ->
+            addToIndex(writesByDayAndHub, pack(day, hub), write);
         case Write.Ingest(_, long batch) -> {
-          for (long id = dataset.getFirstIngestedId(batch); id < dataset.getFirstIngestedId(batch + 1); id++) {
+          for (long id = dataset.getFirstIngestedId(batch);
+              id < dataset.getFirstIngestedId(batch + 1);
+              id++) {
             addToIndex(writesById, id, write);
             ingestedIds.add(id);
           }
@@ -83,8 +90,15 @@ final class TableModel {
     }
     merge = foundMerge;
     mergeStatement = foundStatement;
-    reads.stream().map(ReadEvent::query).filter(query -> query.kind() == Kind.D4).forEach(query -> queriedCustomers.add(query.argument()));
-    days = IntStream.range(0, Dataset.DAY_COUNT).parallel().mapToObj(day -> indexDay(day, ingestedIds)).toList();
+    reads.stream()
+        .map(ReadEvent::query)
+        .filter(query -> query.kind() == Kind.D4)
+        .forEach(query -> queriedCustomers.add(query.argument()));
+    days =
+        IntStream.range(0, Dataset.DAY_COUNT)
+            .parallel()
+            .mapToObj(day -> indexDay(day, ingestedIds))
+            .toList();
     for (Day day : days) {
       for (ChangedRow row : day.changedRows) {
         for (OrderedWrite write : row.writes()) {
@@ -96,7 +110,8 @@ final class TableModel {
 
   /** Returns the row count that {@code write} reports in the current serial order. */
   long getRowCount(OrderedWrite write) {
-    long rowCount = write.equals(merge) ? days.stream().mapToLong(day -> day.stableMergedRowCount).sum() : 0;
+    long rowCount =
+        write.equals(merge) ? days.stream().mapToLong(day -> day.stableMergedRowCount).sum() : 0;
     Shipment cursor = new Shipment(dataset);
     for (ChangedRow row : write.rows) {
       row.replay(cursor, other -> OrderedWrite.SERIAL_ORDER.compare(other, write) < 0);
@@ -110,7 +125,8 @@ final class TableModel {
     for (int index = Math.max(0, query.getFirstDay()); index <= query.getLastDay(); index++) {
       Day day = days.get(index);
       if (query.kind() == Kind.D4 || query.kind() == Kind.D5) {
-        forEachLookupId(query, day, id -> Stream.ofNullable(day.changedRowsById.get(id)).forEach(rows::add));
+        forEachLookupId(
+            query, day, id -> Stream.ofNullable(day.changedRowsById.get(id)).forEach(rows::add));
         continue;
       }
       for (ChangedRow row : day.changedRows) {
@@ -130,12 +146,15 @@ final class TableModel {
         case D4, D5 -> forEachLookupId(query, day, createStableRowAdder(total, day, isMerged));
         // Weights rarely repeat, so these are not worth memoizing.
         case D7, A1 -> scanDay(query, index, isMerged, total);
-        case D1, D2, D3, D6, A2, CHECKSUM, ROW_COUNT -> total.merge(
-            stablePartials.computeIfAbsent(new PartialKey(query.kind(), index, query.argument(), isMerged), key -> {
-              Aggregate partial = new Aggregate(dataset, key.kind());
-              scanDay(query, key.day(), isMerged, partial);
-              return partial;
-            }));
+        case D1, D2, D3, D6, A2, CHECKSUM, ROW_COUNT ->
+            total.merge(
+                stablePartials.computeIfAbsent(
+                    new PartialKey(query.kind(), index, query.argument(), isMerged),
+                    key -> {
+                      Aggregate partial = new Aggregate(dataset, key.kind());
+                      scanDay(query, key.day(), isMerged, partial);
+                      return partial;
+                    }));
       }
     }
     return total;
@@ -177,31 +196,33 @@ final class TableModel {
   private Day indexDay(int index, LongArrayList ingestedIds) {
     Day day = new Day();
     List<OrderedWrite> selecting = new ArrayList<>();
-    LongConsumer indexer = id -> {
-      long customer = dataset.getCustomer(id);
-      if (queriedCustomers.contains(customer)) {
-        day.idsByQueriedCustomer.computeIfAbsent(customer, _ -> new LongArrayList(1)).add(id);
-      }
-      selecting.clear();
-      selecting.addAll(writesByCustomer.getOrDefault(customer, List.of()));
-      selecting.addAll(writesById.getOrDefault(id, List.of()));
-      selecting.addAll(writesByDayAndHub.getOrDefault(pack(index, dataset.getOriginHub(id)), List.of()));
-      Action action = dataset.getAction(id, mergeStatement.corrections());
-      if (selecting.isEmpty()) {
-        day.stableMergedRowCount += action == Action.NONE ? 0 : 1;
-        if (action == Action.INSERT) {
-          day.stableInsertedIds.add(id);
-        }
-        return;
-      }
-      if (merge != null && action != Action.NONE) {
-        selecting.add(merge);
-      }
-      selecting.sort(OrderedWrite.SERIAL_ORDER);
-      ChangedRow row = new ChangedRow(id, selecting.toArray(OrderedWrite[]::new));
-      day.changedRows.add(row);
-      day.changedRowsById.put(id, row);
-    };
+    LongConsumer indexer =
+        id -> {
+          long customer = dataset.getCustomer(id);
+          if (queriedCustomers.contains(customer)) {
+            day.idsByQueriedCustomer.computeIfAbsent(customer, _ -> new LongArrayList(1)).add(id);
+          }
+          selecting.clear();
+          selecting.addAll(writesByCustomer.getOrDefault(customer, List.of()));
+          selecting.addAll(writesById.getOrDefault(id, List.of()));
+          selecting.addAll(
+              writesByDayAndHub.getOrDefault(pack(index, dataset.getOriginHub(id)), List.of()));
+          Action action = dataset.getAction(id, mergeStatement.corrections());
+          if (selecting.isEmpty()) {
+            day.stableMergedRowCount += action == Action.NONE ? 0 : 1;
+            if (action == Action.INSERT) {
+              day.stableInsertedIds.add(id);
+            }
+            return;
+          }
+          if (merge != null && action != Action.NONE) {
+            selecting.add(merge);
+          }
+          selecting.sort(OrderedWrite.SERIAL_ORDER);
+          ChangedRow row = new ChangedRow(id, selecting.toArray(OrderedWrite[]::new));
+          day.changedRows.add(row);
+          day.changedRowsById.put(id, row);
+        };
     dataset.forEachId(index, mergeStatement.corrections(), indexer);
     if (index == Dataset.LAST_DAY) {
       ingestedIds.forEach(indexer);
@@ -213,7 +234,8 @@ final class TableModel {
     return day << 32 | hub;
   }
 
-  private static void addToIndex(Long2ObjectOpenHashMap<List<OrderedWrite>> index, long key, OrderedWrite write) {
+  private static void addToIndex(
+      Long2ObjectOpenHashMap<List<OrderedWrite>> index, long key, OrderedWrite write) {
     index.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(write);
   }
 }

@@ -17,8 +17,18 @@ public record Dataset(long seed, long rowCount, int fileCount) {
   public static final int MAX_WEIGHT_GRAMS = 50_000;
   public static final int INGEST_ROW_COUNT = 1000;
   public static final int DELIVERED = 0;
-  public static final List<String> STATUSES = List.of("DELIVERED", "CREATED", "PICKED_UP", "IN_TRANSIT", "AT_HUB", "OUT_FOR_DELIVERY", "RETURNED", "LOST");
-  public static final List<String> SERVICE_LEVELS = List.of("SAME_DAY", "OVERNIGHT", "EXPRESS", "STANDARD", "ECONOMY");
+  public static final List<String> STATUSES =
+      List.of(
+          "DELIVERED",
+          "CREATED",
+          "PICKED_UP",
+          "IN_TRANSIT",
+          "AT_HUB",
+          "OUT_FOR_DELIVERY",
+          "RETURNED",
+          "LOST");
+  public static final List<String> SERVICE_LEVELS =
+      List.of("SAME_DAY", "OVERNIGHT", "EXPRESS", "STANDARD", "ECONOMY");
   static final int HUB_COUNT = 500;
   static final int SECONDS_PER_DAY = 86_400;
   static final LocalDate FIRST_DATE = LocalDate.of(2026, 1, 1);
@@ -43,11 +53,18 @@ public record Dataset(long seed, long rowCount, int fileCount) {
   }
 
   /** What a MERGE does to one shipment id. */
-  public enum Action { NONE, UPDATE, INSERT, DELETE }
+  public enum Action {
+    NONE,
+    UPDATE,
+    INSERT,
+    DELETE
+  }
 
   public Dataset {
     if (fileCount < 1 || rowCount < Math.max(fileCount, 1000)) {
-      throw new IllegalArgumentException("need at least 1 file, 1000 rows and one row per file, got %d rows and %d files".formatted(rowCount, fileCount));
+      throw new IllegalArgumentException(
+          "need at least 1 file, 1000 rows and one row per file, got %d rows and %d files"
+              .formatted(rowCount, fileCount));
     }
   }
 
@@ -111,7 +128,8 @@ public record Dataset(long seed, long rowCount, int fileCount) {
   /** Zipf(0.8), by the inverse of the asymptotic harmonic sum, with shuffled ids. */
   public long getCustomer(long id) {
     long customerCount = getCustomerCount();
-    double root = drawUniform(id, 1) * (Math.pow((double) customerCount + 0.5, 0.2) - 0.8875) + 0.8875;
+    double root =
+        drawUniform(id, 1) * (Math.pow((double) customerCount + 0.5, 0.2) - 0.8875) + 0.8875;
     double square = root * root;
     return shuffle(Math.max(1, (long) (square * square * root + 0.5)), customerCount);
   }

@@ -37,7 +37,9 @@ public final class ParquetGenerator {
 
   /** Returns the dataset's absolute directory under {@code dataDirectory}, generated if absent. */
   public static Path generate(Dataset dataset, Path dataDirectory) throws IOException {
-    String name = "v%d-seed%d-rows%d-files%d".formatted(FORMAT_VERSION, dataset.seed(), dataset.rowCount(), dataset.fileCount());
+    String name =
+        "v%d-seed%d-rows%d-files%d"
+            .formatted(FORMAT_VERSION, dataset.seed(), dataset.rowCount(), dataset.fileCount());
     Path directory = dataDirectory.toAbsolutePath().normalize().resolve(name);
     Path marker = directory.resolve("complete");
     if (!Files.exists(marker)) {
@@ -54,18 +56,39 @@ public final class ParquetGenerator {
     List<Runnable> tasks = new ArrayList<>();
     tasks.add(() -> writeFiles(Table.HUBS, 0, 1, (_, appender) -> appendHubs(appender)));
     tasks.add(() -> writeFiles(Table.CUSTOMERS, 0, 1, (_, appender) -> appendCustomers(appender)));
-    tasks.add(() -> writeFiles(Table.CORRECTIONS, 0, 1, (_, appender) -> appendCorrections(Corrections.RECENT, appender)));
-    tasks.add(() -> writeFiles(Table.SCATTERED_CORRECTIONS, 0, 1, (_, appender) -> appendCorrections(Corrections.SCATTERED, appender)));
+    tasks.add(
+        () ->
+            writeFiles(
+                Table.CORRECTIONS,
+                0,
+                1,
+                (_, appender) -> appendCorrections(Corrections.RECENT, appender)));
+    tasks.add(
+        () ->
+            writeFiles(
+                Table.SCATTERED_CORRECTIONS,
+                0,
+                1,
+                (_, appender) -> appendCorrections(Corrections.SCATTERED, appender)));
     int fileCount = dataset.fileCount();
     int filesPerTask = Math.ceilDiv(fileCount, 4 * Runtime.getRuntime().availableProcessors());
     IntStream.iterate(0, first -> first < fileCount, first -> first + filesPerTask)
-        .forEach(first -> tasks.add(() -> writeFiles(Table.SHIPMENTS, first, Math.min(first + filesPerTask, fileCount), this::appendShipments)));
+        .forEach(
+            first ->
+                tasks.add(
+                    () ->
+                        writeFiles(
+                            Table.SHIPMENTS,
+                            first,
+                            Math.min(first + filesPerTask, fileCount),
+                            this::appendShipments)));
     tasks.parallelStream().forEach(Runnable::run);
   }
 
   private void writeFiles(Table table, int firstIndex, int endIndex, RowSource source) {
     boolean isShuffled = table == Table.CORRECTIONS || table == Table.SCATTERED_CORRECTIONS;
-    try (DuckDBConnection connection = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:;threads=1");
+    try (DuckDBConnection connection =
+            (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:;threads=1");
         Statement statement = connection.createStatement()) {
       for (int index = firstIndex; index < endIndex; index++) {
         statement.execute("CREATE OR REPLACE TABLE staged (" + table.getColumnDefinitions() + ")");
@@ -74,10 +97,16 @@ public final class ParquetGenerator {
           appender.flush();
         }
         Path file = directory.resolve(table.getName(), Dataset.padWithZeros(index, 7) + ".parquet");
-        statement.execute("COPY (FROM staged %s) TO '%s' (COMPRESSION zstd)".formatted(isShuffled ? "ORDER BY tracking_number" : "", file.toString().replace("'", "''")));
+        statement.execute(
+            "COPY (FROM staged %s) TO '%s' (COMPRESSION zstd)"
+                .formatted(
+                    isShuffled ? "ORDER BY tracking_number" : "",
+                    file.toString().replace("'", "''")));
       }
     } catch (SQLException e) {
-      throw new IllegalStateException("cannot write table %s in %s: %s".formatted(table.getName(), directory, e.getMessage()), e);
+      throw new IllegalStateException(
+          "cannot write table %s in %s: %s".formatted(table.getName(), directory, e.getMessage()),
+          e);
     }
   }
 
@@ -102,7 +131,8 @@ public final class ParquetGenerator {
     }
   }
 
-  private void appendCorrections(Corrections corrections, DuckDBAppender appender) throws SQLException {
+  private void appendCorrections(Corrections corrections, DuckDBAppender appender)
+      throws SQLException {
     Shipment row = new Shipment(dataset);
     for (long id = 1; id <= 2 * dataset.rowCount(); id++) {
       Action action = dataset.getAction(id, corrections);
@@ -123,11 +153,14 @@ public final class ParquetGenerator {
 
   private void appendCustomers(DuckDBAppender appender) throws SQLException {
     for (long customer = 1; customer <= dataset.getCustomerCount(); customer++) {
-      appendRow(appender, List.of(customer, "Customer " + customer, "SEGMENT_" + dataset.getSegment(customer)));
+      appendRow(
+          appender,
+          List.of(customer, "Customer " + customer, "SEGMENT_" + dataset.getSegment(customer)));
     }
   }
 
-  private static void appendRow(DuckDBAppender appender, List<? extends @Nullable Object> values) throws SQLException {
+  private static void appendRow(DuckDBAppender appender, List<? extends @Nullable Object> values)
+      throws SQLException {
     appender.beginRow();
     for (Object value : values) {
       switch (value) {

@@ -18,12 +18,29 @@ public record Query(Kind kind, int day, long argument) {
 
   private static final String CHECKSUM_SQL =
       Shipment.getChecksumExpressions().stream()
-          .map(term -> "sum(CAST(%s AS BIGINT) * (shipment_id %% %d + 1))".formatted(term, CHECKSUM_MODULUS))
-          .collect(joining(", ", "SELECT ship_date, count(*), ", " FROM shipments WHERE ship_date = ? GROUP BY 1"));
+          .map(
+              term ->
+                  "sum(CAST(%s AS BIGINT) * (shipment_id %% %d + 1))"
+                      .formatted(term, CHECKSUM_MODULUS))
+          .collect(
+              joining(
+                  ", ",
+                  "SELECT ship_date, count(*), ",
+                  " FROM shipments WHERE ship_date = ? GROUP BY 1"));
 
   /** The dashboard queries, the analyst queries, and the two that verify the final table. */
   public enum Kind {
-    D1(20), D2(20), D3(15), D4(15), D5(15), D6(10), D7(5), A1(0), A2(0), CHECKSUM(0), ROW_COUNT(0);
+    D1(20),
+    D2(20),
+    D3(15),
+    D4(15),
+    D5(15),
+    D6(10),
+    D7(5),
+    A1(0),
+    A2(0),
+    CHECKSUM(0),
+    ROW_COUNT(0);
 
     public static final List<Kind> MEASURED = List.of(D1, D2, D3, D4, D5, D6, D7, A1, A2);
     final int dashboardPercent;
@@ -43,15 +60,23 @@ public record Query(Kind kind, int day, long argument) {
 
   public String getSql() {
     return switch (kind) {
-      case D1 -> "SELECT status, count(*), sum(charge) FROM shipments WHERE ship_date BETWEEN ? AND ? GROUP BY status";
-      case D2 -> "SELECT ship_date, carrier, count(*), sum(charge), avg(weight_kg) FROM shipments WHERE ship_date BETWEEN ? AND ? AND destination_country = ? GROUP BY 1, 2 ORDER BY 1, 2";
-      case D3 -> "SELECT h.region, count(*), sum(CASE WHEN CAST(s.delivered_at AS DATE) <= s.promised_date THEN 1 ELSE 0 END) FROM shipments s JOIN hubs h ON s.destination_hub_id = h.hub_id WHERE s.ship_date BETWEEN ? AND ? AND s.carrier = ? AND s.status = 'DELIVERED' GROUP BY 1";
-      case D4 -> "SELECT shipment_id, ship_date, status, charge FROM shipments WHERE customer_id = ? AND ship_date BETWEEN ? AND ? ORDER BY ship_date DESC, shipment_id LIMIT 100";
+      case D1 ->
+          "SELECT status, count(*), sum(charge) FROM shipments WHERE ship_date BETWEEN ? AND ? GROUP BY status";
+      case D2 ->
+          "SELECT ship_date, carrier, count(*), sum(charge), avg(weight_kg) FROM shipments WHERE ship_date BETWEEN ? AND ? AND destination_country = ? GROUP BY 1, 2 ORDER BY 1, 2";
+      case D3 ->
+          "SELECT h.region, count(*), sum(CASE WHEN CAST(s.delivered_at AS DATE) <= s.promised_date THEN 1 ELSE 0 END) FROM shipments s JOIN hubs h ON s.destination_hub_id = h.hub_id WHERE s.ship_date BETWEEN ? AND ? AND s.carrier = ? AND s.status = 'DELIVERED' GROUP BY 1";
+      case D4 ->
+          "SELECT shipment_id, ship_date, status, charge FROM shipments WHERE customer_id = ? AND ship_date BETWEEN ? AND ? ORDER BY ship_date DESC, shipment_id LIMIT 100";
       case D5 -> "SELECT * FROM shipments WHERE shipment_id = ?";
-      case D6 -> "SELECT customer_id, sum(charge) AS revenue FROM shipments WHERE ship_date BETWEEN ? AND ? AND origin_hub_id = ? GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20";
-      case D7 -> "SELECT service_level, count(DISTINCT customer_id), max(weight_kg) FROM shipments WHERE ship_date BETWEEN ? AND ? AND weight_kg > ? GROUP BY 1";
-      case A1 -> "SELECT date_trunc('month', ship_date), carrier, count(*), sum(charge) FROM shipments WHERE weight_kg > ? GROUP BY 1, 2";
-      case A2 -> "SELECT c.segment, s.destination_country, count(*), sum(s.charge) FROM shipments s JOIN customers c USING (customer_id) WHERE s.ship_date >= ? GROUP BY 1, 2";
+      case D6 ->
+          "SELECT customer_id, sum(charge) AS revenue FROM shipments WHERE ship_date BETWEEN ? AND ? AND origin_hub_id = ? GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20";
+      case D7 ->
+          "SELECT service_level, count(DISTINCT customer_id), max(weight_kg) FROM shipments WHERE ship_date BETWEEN ? AND ? AND weight_kg > ? GROUP BY 1";
+      case A1 ->
+          "SELECT date_trunc('month', ship_date), carrier, count(*), sum(charge) FROM shipments WHERE weight_kg > ? GROUP BY 1, 2";
+      case A2 ->
+          "SELECT c.segment, s.destination_country, count(*), sum(s.charge) FROM shipments s JOIN customers c USING (customer_id) WHERE s.ship_date >= ? GROUP BY 1, 2";
       case CHECKSUM -> CHECKSUM_SQL;
       case ROW_COUNT -> "SELECT count(*) FROM shipments";
     };

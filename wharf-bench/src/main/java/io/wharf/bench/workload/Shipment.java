@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shipment {
   private static final long NOT_DELIVERED = -1;
-  private static final String[] SYLLABLES = {"Ra", "len", "mi", "nor", "sa", "ti", "van", "do", "ke", "lu"};
+  private static final String[] SYLLABLES = {
+    "Ra", "len", "mi", "nor", "sa", "ti", "van", "do", "ke", "lu"
+  };
 
   public final Dataset dataset;
   public long id;
@@ -35,8 +37,15 @@ public final class Shipment {
     int serviceLevel = dataset.getServiceLevel(id);
     boolean isDelivered = dataset.drawInteger(id, 7, 100) < 85;
     status = isDelivered ? Dataset.DELIVERED : 1 + dataset.drawInteger(id, 8, 7);
-    chargeCents = 500L + dataset.getWeightGrams(id) * (5L - serviceLevel) / 10 + dataset.drawInteger(id, 10, 1000);
-    deliveredSecond = isDelivered ? dataset.getCreatedSecond(id) + dataset.drawInteger(id, 11, (2 + 2 * serviceLevel) * SECONDS_PER_DAY) : NOT_DELIVERED;
+    chargeCents =
+        500L
+            + dataset.getWeightGrams(id) * (5L - serviceLevel) / 10
+            + dataset.drawInteger(id, 10, 1000);
+    deliveredSecond =
+        isDelivered
+            ? dataset.getCreatedSecond(id)
+                + dataset.drawInteger(id, 11, (2 + 2 * serviceLevel) * SECONDS_PER_DAY)
+            : NOT_DELIVERED;
     revision = 0;
     return this;
   }
@@ -55,38 +64,71 @@ public final class Shipment {
   }
 
   public boolean isOnTime() {
-    return deliveredSecond != NOT_DELIVERED && deliveredSecond / SECONDS_PER_DAY <= dataset.getPromisedDay(id);
+    return deliveredSecond != NOT_DELIVERED
+        && deliveredSecond / SECONDS_PER_DAY <= dataset.getPromisedDay(id);
   }
 
   /** Returns the columns in table order; {@code delivered_at} is null unless delivered. */
   public List<@Nullable Object> getValues() {
     return Arrays.<@Nullable Object>asList(
-        id, dataset.getCustomer(id), Dataset.getDate(dataset.getDay(id)), toTimestamp(dataset.getCreatedSecond(id)),
-        dataset.getOriginHub(id), dataset.getDestinationHub(id), Dataset.formatCountry(dataset.getCountry(id)),
-        Dataset.formatCarrier(dataset.getCarrier(id)), Dataset.SERVICE_LEVELS.get(dataset.getServiceLevel(id)),
-        Dataset.STATUSES.get(status), BigDecimal.valueOf(dataset.getWeightGrams(id), 3), BigDecimal.valueOf(chargeCents, 2),
-        Dataset.getDate(dataset.getPromisedDay(id)), deliveredSecond == NOT_DELIVERED ? null : toTimestamp(deliveredSecond),
-        "SV" + Dataset.padWithZeros(dataset.getTrackingNumber(id), 16), formatRecipient(getRecipient()), revision);
+        id,
+        dataset.getCustomer(id),
+        Dataset.getDate(dataset.getDay(id)),
+        toTimestamp(dataset.getCreatedSecond(id)),
+        dataset.getOriginHub(id),
+        dataset.getDestinationHub(id),
+        Dataset.formatCountry(dataset.getCountry(id)),
+        Dataset.formatCarrier(dataset.getCarrier(id)),
+        Dataset.SERVICE_LEVELS.get(dataset.getServiceLevel(id)),
+        Dataset.STATUSES.get(status),
+        BigDecimal.valueOf(dataset.getWeightGrams(id), 3),
+        BigDecimal.valueOf(chargeCents, 2),
+        Dataset.getDate(dataset.getPromisedDay(id)),
+        deliveredSecond == NOT_DELIVERED ? null : toTimestamp(deliveredSecond),
+        "SV" + Dataset.padWithZeros(dataset.getTrackingNumber(id), 16),
+        formatRecipient(getRecipient()),
+        revision);
   }
 
   /** Returns the SQL expressions whose values {@link #getChecksumTerms} computes. */
   static List<String> getChecksumExpressions() {
     return List.of(
-        "shipment_id % 1000003", "customer_id", encodeTimestampInSql("created_at"), "origin_hub_id", "destination_hub_id",
-        "CAST(substr(destination_country, 2) AS BIGINT)", "CAST(substr(carrier, 9) AS BIGINT)",
-        encodeEnumInSql("service_level", Dataset.SERVICE_LEVELS), encodeEnumInSql("status", Dataset.STATUSES),
-        "weight_kg * 1000", "charge * 100", "extract(day FROM promised_date)",
+        "shipment_id % 1000003",
+        "customer_id",
+        encodeTimestampInSql("created_at"),
+        "origin_hub_id",
+        "destination_hub_id",
+        "CAST(substr(destination_country, 2) AS BIGINT)",
+        "CAST(substr(carrier, 9) AS BIGINT)",
+        encodeEnumInSql("service_level", Dataset.SERVICE_LEVELS),
+        encodeEnumInSql("status", Dataset.STATUSES),
+        "weight_kg * 1000",
+        "charge * 100",
+        "extract(day FROM promised_date)",
         "coalesce(" + encodeTimestampInSql("delivered_at") + ", 0)",
-        "CAST(substr(tracking_number, 3) AS BIGINT) % 1000003", "CAST(substr(recipient_name, 1, 6) AS BIGINT)", "revision");
+        "CAST(substr(tracking_number, 3) AS BIGINT) % 1000003",
+        "CAST(substr(recipient_name, 1, 6) AS BIGINT)",
+        "revision");
   }
 
   public long[] getChecksumTerms() {
     return new long[] {
-      id % 1_000_003, dataset.getCustomer(id), encodeTimestamp(dataset.getCreatedSecond(id)), dataset.getOriginHub(id),
-      dataset.getDestinationHub(id), dataset.getCountry(id), dataset.getCarrier(id), dataset.getServiceLevel(id), status,
-      dataset.getWeightGrams(id), chargeCents, Dataset.getDate(dataset.getPromisedDay(id)).getDayOfMonth(),
+      id % 1_000_003,
+      dataset.getCustomer(id),
+      encodeTimestamp(dataset.getCreatedSecond(id)),
+      dataset.getOriginHub(id),
+      dataset.getDestinationHub(id),
+      dataset.getCountry(id),
+      dataset.getCarrier(id),
+      dataset.getServiceLevel(id),
+      status,
+      dataset.getWeightGrams(id),
+      chargeCents,
+      Dataset.getDate(dataset.getPromisedDay(id)).getDayOfMonth(),
       deliveredSecond == NOT_DELIVERED ? 0 : encodeTimestamp(deliveredSecond),
-      dataset.getTrackingNumber(id) % 1_000_003, getRecipient(), revision
+      dataset.getTrackingNumber(id) % 1_000_003,
+      getRecipient(),
+      revision
     };
   }
 
@@ -95,7 +137,11 @@ public final class Shipment {
   }
 
   private static String formatRecipient(int recipient) {
-    return Dataset.padWithZeros(recipient, 6) + " " + SYLLABLES[recipient / 100 % 10] + SYLLABLES[recipient / 10 % 10] + SYLLABLES[recipient % 10];
+    return Dataset.padWithZeros(recipient, 6)
+        + " "
+        + SYLLABLES[recipient / 100 % 10]
+        + SYLLABLES[recipient / 10 % 10]
+        + SYLLABLES[recipient % 10];
   }
 
   private static LocalDateTime toTimestamp(long second) {
@@ -103,11 +149,14 @@ public final class Shipment {
   }
 
   private static long encodeTimestamp(long second) {
-    return (long) Dataset.getDate((int) (second / SECONDS_PER_DAY)).getDayOfMonth() * SECONDS_PER_DAY + second % SECONDS_PER_DAY;
+    return (long) Dataset.getDate((int) (second / SECONDS_PER_DAY)).getDayOfMonth()
+            * SECONDS_PER_DAY
+        + second % SECONDS_PER_DAY;
   }
 
   private static String encodeTimestampInSql(String column) {
-    return "extract(day FROM %1$s) * 86400 + extract(hour FROM %1$s) * 3600 + extract(minute FROM %1$s) * 60 + extract(second FROM %1$s)".formatted(column);
+    return "extract(day FROM %1$s) * 86400 + extract(hour FROM %1$s) * 3600 + extract(minute FROM %1$s) * 60 + extract(second FROM %1$s)"
+        .formatted(column);
   }
 
   private static String encodeEnumInSql(String column, List<String> values) {

@@ -36,15 +36,16 @@ public final class StatementGenerator {
   }
 
   public synchronized Query drawQuery(Kind kind) {
-    long argument = switch (kind) {
-      case D1, A2, CHECKSUM, ROW_COUNT -> 0;
-      case D2 -> Dataset.COUNTRIES.getRank(random.nextLong());
-      case D3 -> Dataset.CARRIERS.getRank(random.nextLong());
-      case D4 -> 1 + random.nextLong(dataset.getCustomerCount());
-      case D5 -> 1 + random.nextLong(dataset.rowCount());
-      case D6 -> Dataset.HUBS.getRank(random.nextLong());
-      case D7, A1 -> random.nextInt(Dataset.MAX_WEIGHT_GRAMS / 2, Dataset.MAX_WEIGHT_GRAMS);
-    };
+    long argument =
+        switch (kind) {
+          case D1, A2, CHECKSUM, ROW_COUNT -> 0;
+          case D2 -> Dataset.COUNTRIES.getRank(random.nextLong());
+          case D3 -> Dataset.CARRIERS.getRank(random.nextLong());
+          case D4 -> 1 + random.nextLong(dataset.getCustomerCount());
+          case D5 -> 1 + random.nextLong(dataset.rowCount());
+          case D6 -> Dataset.HUBS.getRank(random.nextLong());
+          case D7, A1 -> random.nextInt(Dataset.MAX_WEIGHT_GRAMS / 2, Dataset.MAX_WEIGHT_GRAMS);
+        };
     return new Query(kind, kind == Kind.D5 ? dataset.getDay(argument) : drawDay(), argument);
   }
 
@@ -86,7 +87,11 @@ public final class StatementGenerator {
 
   /** Returns W1 or W2 with a Zipf(1.0) key. */
   public synchronized Write drawHotWrite() {
-    return random.nextBoolean() ? new Write.DeleteCustomer(drawZipfRank(dataset.getCustomerCount())) : createUpdate(Dataset.shuffle(Math.min(drawZipfRank(dataset.rowCount()), Integer.MAX_VALUE), dataset.rowCount()));
+    return random.nextBoolean()
+        ? new Write.DeleteCustomer(drawZipfRank(dataset.getCustomerCount()))
+        : createUpdate(
+            Dataset.shuffle(
+                Math.min(drawZipfRank(dataset.rowCount()), Integer.MAX_VALUE), dataset.rowCount()));
   }
 
   private long drawZipfRank(long rankCount) {

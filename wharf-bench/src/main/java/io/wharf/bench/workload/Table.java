@@ -4,9 +4,14 @@ import java.util.Locale;
 
 /** The workload's tables. The files of each are in a directory of the table's name. */
 public enum Table {
-  SHIPMENTS, HUBS, CUSTOMERS, CORRECTIONS, SCATTERED_CORRECTIONS;
+  SHIPMENTS,
+  HUBS,
+  CUSTOMERS,
+  CORRECTIONS,
+  SCATTERED_CORRECTIONS;
 
-  private static final String SHIPMENT_COLUMNS = """
+  private static final String SHIPMENT_COLUMNS =
+      """
       shipment_id BIGINT NOT NULL, customer_id BIGINT NOT NULL, ship_date DATE NOT NULL,
       created_at TIMESTAMP NOT NULL, origin_hub_id INTEGER NOT NULL,
       destination_hub_id INTEGER NOT NULL, destination_country VARCHAR NOT NULL,
@@ -24,7 +29,8 @@ public enum Table {
     return switch (this) {
       case SHIPMENTS -> SHIPMENT_COLUMNS;
       case HUBS -> "hub_id INTEGER NOT NULL, name VARCHAR NOT NULL, region VARCHAR NOT NULL";
-      case CUSTOMERS -> "customer_id BIGINT NOT NULL, name VARCHAR NOT NULL, segment VARCHAR NOT NULL";
+      case CUSTOMERS ->
+          "customer_id BIGINT NOT NULL, name VARCHAR NOT NULL, segment VARCHAR NOT NULL";
       case CORRECTIONS, SCATTERED_CORRECTIONS -> SHIPMENT_COLUMNS + ", action VARCHAR NOT NULL";
     };
   }

@@ -19,15 +19,18 @@ public sealed interface Write {
 
   /** W1. */
   record DeleteCustomer(long customer) implements Write {
-    @Override public String getSql() {
+    @Override
+    public String getSql() {
       return "DELETE FROM shipments WHERE customer_id = ?";
     }
 
-    @Override public List<Object> getParameters() {
+    @Override
+    public List<Object> getParameters() {
       return List.of(customer);
     }
 
-    @Override public boolean apply(Shipment row) {
+    @Override
+    public boolean apply(Shipment row) {
       boolean existed = row.exists;
       row.exists = false;
       return existed;
@@ -36,15 +39,18 @@ public sealed interface Write {
 
   /** W2. */
   record UpdateStatus(long id, int status) implements Write {
-    @Override public String getSql() {
+    @Override
+    public String getSql() {
       return "UPDATE shipments SET status = ?, revision = revision + 1 WHERE shipment_id = ?";
     }
 
-    @Override public List<Object> getParameters() {
+    @Override
+    public List<Object> getParameters() {
       return List.of(Dataset.STATUSES.get(status), id);
     }
 
-    @Override public boolean apply(Shipment row) {
+    @Override
+    public boolean apply(Shipment row) {
       if (row.exists) {
         row.status = status;
         row.revision++;
@@ -55,15 +61,18 @@ public sealed interface Write {
 
   /** W3. */
   record UpdateCharges(int day, int hub) implements Write {
-    @Override public String getSql() {
+    @Override
+    public String getSql() {
       return "UPDATE shipments SET charge = charge + 1.00, revision = revision + 1 WHERE ship_date = ? AND origin_hub_id = ?";
     }
 
-    @Override public List<Object> getParameters() {
+    @Override
+    public List<Object> getParameters() {
       return List.of(Dataset.getDate(day), hub);
     }
 
-    @Override public boolean apply(Shipment row) {
+    @Override
+    public boolean apply(Shipment row) {
       if (row.exists) {
         row.chargeCents += 100;
         row.revision++;
@@ -74,7 +83,8 @@ public sealed interface Write {
 
   /** W4. */
   record Merge(Corrections corrections) implements Write {
-    @Override public String getSql() {
+    @Override
+    public String getSql() {
       return """
           MERGE INTO shipments t USING %1$s s ON t.%2$s = s.%2$s
           WHEN MATCHED AND s.action = 'D' THEN DELETE
@@ -84,14 +94,17 @@ public sealed interface Write {
             s.ship_date, s.created_at, s.origin_hub_id, s.destination_hub_id, s.destination_country,
             s.carrier, s.service_level, s.status, s.weight_kg, s.charge, s.promised_date,
             s.delivered_at, s.tracking_number, s.recipient_name, s.revision)
-          """.formatted(corrections.tableName, corrections.joinColumn);
+          """
+          .formatted(corrections.tableName, corrections.joinColumn);
     }
 
-    @Override public List<Object> getParameters() {
+    @Override
+    public List<Object> getParameters() {
       return List.of();
     }
 
-    @Override public boolean apply(Shipment row) {
+    @Override
+    public boolean apply(Shipment row) {
       boolean existed = row.exists;
       return switch (row.dataset.getAction(row.id, corrections)) {
         case NONE -> false;
@@ -116,22 +129,31 @@ public sealed interface Write {
 
   /** W5. A history may use each {@code batch} once. */
   record Ingest(Dataset dataset, long batch) implements Write {
-    private static final String SQL = "INSERT INTO shipments VALUES " + String.join(", ", nCopies(Dataset.INGEST_ROW_COUNT, "(" + String.join(", ", nCopies(17, "?")) + ")"));
+    private static final String SQL =
+        "INSERT INTO shipments VALUES "
+            + String.join(
+                ", ",
+                nCopies(Dataset.INGEST_ROW_COUNT, "(" + String.join(", ", nCopies(17, "?")) + ")"));
 
-    @Override public String getSql() {
+    @Override
+    public String getSql() {
       return SQL;
     }
 
-    @Override public List<@Nullable Object> getParameters() {
+    @Override
+    public List<@Nullable Object> getParameters() {
       List<@Nullable Object> parameters = new ArrayList<>();
       Shipment row = new Shipment(dataset);
-      for (long id = dataset.getFirstIngestedId(batch); id < dataset.getFirstIngestedId(batch + 1); id++) {
+      for (long id = dataset.getFirstIngestedId(batch);
+          id < dataset.getFirstIngestedId(batch + 1);
+          id++) {
         parameters.addAll(row.reset(id).getValues());
       }
       return parameters;
     }
 
-    @Override public boolean apply(Shipment row) {
+    @Override
+    public boolean apply(Shipment row) {
       row.exists = true;
       return true;
     }

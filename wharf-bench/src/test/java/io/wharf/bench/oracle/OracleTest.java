@@ -40,7 +40,8 @@ class OracleTest {
 
   @TempDir static Path dataDirectory;
 
-  private final Session session = new Session(new Session.Endpoints(List.of("jdbc:duckdb:"), Map.of()), 0);
+  private final Session session =
+      new Session(new Session.Endpoints(List.of("jdbc:duckdb:"), Map.of()), 0);
   private final History history = new History();
 
   @BeforeEach
@@ -79,12 +80,24 @@ class OracleTest {
 
   @Test
   void rejectsDoubledRowInEveryQueryKind() throws SQLException {
-    long id = LongStream.iterate(ID, previous -> previous - 1).filter(candidate -> fetchAnswer(lookUp(candidate)).text().contains("DELIVERED")).findFirst().orElseThrow();
+    long id =
+        LongStream.iterate(ID, previous -> previous - 1)
+            .filter(candidate -> fetchAnswer(lookUp(candidate)).text().contains("DELIVERED"))
+            .findFirst()
+            .orElseThrow();
     int day = DATASET.getDay(id);
-    List<Query> queries = List.of(
-        LAST_WEEK, new Query(Kind.D2, day, DATASET.getCountry(id)), new Query(Kind.D3, day, DATASET.getCarrier(id)),
-        new Query(Kind.D4, day, DATASET.getCustomer(id)), lookUp(id), new Query(Kind.D6, day, DATASET.getOriginHub(id)),
-        new Query(Kind.A1, day, 0), new Query(Kind.A2, day, 0), new Query(Kind.CHECKSUM, day, 0), new Query(Kind.ROW_COUNT, day, 0));
+    List<Query> queries =
+        List.of(
+            LAST_WEEK,
+            new Query(Kind.D2, day, DATASET.getCountry(id)),
+            new Query(Kind.D3, day, DATASET.getCarrier(id)),
+            new Query(Kind.D4, day, DATASET.getCustomer(id)),
+            lookUp(id),
+            new Query(Kind.D6, day, DATASET.getOriginHub(id)),
+            new Query(Kind.A1, day, 0),
+            new Query(Kind.A2, day, 0),
+            new Query(Kind.CHECKSUM, day, 0),
+            new Query(Kind.ROW_COUNT, day, 0));
     queries.forEach(query -> read(query, 1, 2));
     assertThat(countWrongAnswers()).isZero();
 
@@ -123,7 +136,11 @@ class OracleTest {
 
   @Test
   void acceptsMergeInsertOfCustomerWhoseDeleteWasAcknowledgedLater() {
-    long insertedId = LongStream.rangeClosed(ID + 1, 2 * ID).filter(id -> DATASET.getAction(id, Corrections.RECENT) == Action.INSERT).findFirst().orElseThrow();
+    long insertedId =
+        LongStream.rangeClosed(ID + 1, 2 * ID)
+            .filter(id -> DATASET.getAction(id, Corrections.RECENT) == Action.INSERT)
+            .findFirst()
+            .orElseThrow();
     write(new Write.DeleteCustomer(DATASET.getCustomer(insertedId)), 10, 30);
     write(MERGE, 5, 20);
     read(lookUp(insertedId), 40, 50);
@@ -139,7 +156,12 @@ class OracleTest {
     history.add(new ReadEvent(lookUp(ID), 40, 50, answer));
     assertThat(countWrongAnswers()).isZero();
 
-    history.add(new ReadEvent(lookUp(ID), 60, 70, new Answer(answer.text().replace(Dataset.STATUSES.get(2), Dataset.STATUSES.get(1)))));
+    history.add(
+        new ReadEvent(
+            lookUp(ID),
+            60,
+            70,
+            new Answer(answer.text().replace(Dataset.STATUSES.get(2), Dataset.STATUSES.get(1)))));
     assertThat(countWrongAnswers()).isOne();
   }
 
@@ -164,7 +186,12 @@ class OracleTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int index = 0; index < 300; index++) {
       long commitNanos = 1000L * index;
-      Write write = index == 20 ? MERGE : index % 10 == 9 ? generator.drawHotWrite() : new Write.UpdateStatus(ID - random.nextInt(20), random.nextInt(8));
+      Write write =
+          index == 20
+              ? MERGE
+              : index % 10 == 9
+                  ? generator.drawHotWrite()
+                  : new Write.UpdateStatus(ID - random.nextInt(20), random.nextInt(8));
       write(write, commitNanos - random.nextInt(20_000), commitNanos + random.nextInt(20_000));
     }
     Oracle.getFinalQueries(DATASET, history).forEach(query -> read(query, 1_000_000, 1_000_001));
@@ -184,7 +211,8 @@ class OracleTest {
   }
 
   private void write(Write write, long sentNanos, long completedNanos) {
-    history.add(new WriteEvent(write, sentNanos, completedNanos, OptionalLong.of(executeWrite(write))));
+    history.add(
+        new WriteEvent(write, sentNanos, completedNanos, OptionalLong.of(executeWrite(write))));
   }
 
   private Answer fetchAnswer(Query query) {

@@ -41,6 +41,11 @@ public sealed interface PlanNode {
       List<Variable> outputs)
       implements PlanNode {
     public static final long CURRENT_VERSION = -1;
+
+    public Scan withFilter(Expression newFilter) {
+      return new Scan(
+          scanId, tableId, tableName, version, columns, newFilter, keyFilters, replicated, outputs);
+    }
   }
 
   /**

@@ -1,0 +1,83 @@
+package io.wharf.sql.explain;
+
+import io.wharf.sql.expression.Expression;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.StringJoiner;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.Expression.And;
+import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.expression.Expression.Case;
+import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.sql.expression.Expression.Coalesce;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.Fail;
+import io.wharf.sql.expression.Expression.InList;
+import io.wharf.sql.expression.Expression.IsNull;
+import io.wharf.sql.expression.Expression.Not;
+import io.wharf.sql.expression.Expression.Or;
+import io.wharf.sql.expression.Expression.Parameter;
+import io.wharf.sql.expression.Expression.Subquery;
+
+/** Renders expressions for people. A variable's id is shown only if its name is ambiguous. */
+final class ExpressionPrinter {
+  private static final int MAX_PRINTED_ELEMENTS = 10;
+
+  private final Map<String, Variable> firstVariablesByName = new HashMap<>();
+
+  String printAll(List<? extends Expression> expressions) {
+    return String.join(", ", PlanNodes.mapAll(expressions, this::print));
+  }
+
+  String print(Expression expression) {
+    return switch (expression) {
+      case Variable variable ->
+          firstVariablesByName.computeIfAbsent(variable.name(), _ -> variable).equals(variable)
+              ? variable.name()
+              : variable.name() + "#" + variable.id();
+      case Constant constant -> printConstant(constant);
+      case Parameter parameter -> "$" + (parameter.index() + 1);
+      case Call call -> toLowerCase(call.function()) + "(" + printAll(call.arguments()) + ")";
+      case Cast cast -> printOperand(cast.operand()) + "::" + cast.type();
+      case Comparison(var operator, var left, var right) -> printOperand(left) + " " + operator.getSymbol() + " " + printOperand(right);
+      case And(var operands) -> printConnective(" AND ", operands);
+      case Or(var operands) -> printConnective(" OR ", operands);
+      case Not(IsNull(var operand)) -> printOperand(operand) + " IS NOT NULL";
+      case Not(var operand) -> "NOT " + printOperand(operand);
+      case IsNull(var operand) -> printOperand(operand) + " IS NULL";
+      case InList(var operand, var elements) ->
+          printOperand(operand) + " IN (" + (elements.size() > MAX_PRINTED_ELEMENTS ? elements.size() + " elements" : printAll(elements)) + ")";
+      case Case searched -> {
+        StringJoiner text = new StringJoiner(" ", "CASE ", " END");
+        searched.branches().forEach(branch -> text.add("WHEN " + print(branch.condition()) + " THEN " + print(branch.result())));
+        yield text.add("ELSE " + print(searched.otherwise())).toString();
+      }
+      case Coalesce coalesce -> "coalesce(" + printAll(coalesce.operands()) + ")";
+      case Fail fail -> "fail('" + fail.message() + "')";
+      case Subquery subquery -> subquery.kind() + "(subquery)";
+    };
+  }
+
+  static String toLowerCase(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private String printConnective(String separator, List<Expression> operands) {
+    return String.join(separator, PlanNodes.mapAll(operands, operand -> operand instanceof And || operand instanceof Or ? printOperand(operand) : print(operand)));
+  }
+
+  private String printOperand(Expression operand) {
+    return switch (operand) {
+      case Comparison _, And _, Or _, Not _, IsNull _, InList _ -> "(" + print(operand) + ")";
+      default -> print(operand);
+    };
+  }
+
+  private static String printConstant(Constant constant) {
+    return constant.value().isNull() ? "NULL" : constant.value().toString();
+  }
+}

@@ -1,0 +1,148 @@
+package io.wharf.sql.plan;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.wharf.sql.expression.Expression;
+import java.util.function.Function;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.CteReference;
+import io.wharf.sql.plan.PlanNode.ExchangeInput;
+import io.wharf.sql.plan.PlanNode.Expand;
+import io.wharf.sql.plan.PlanNode.ExternalInput;
+import io.wharf.sql.plan.PlanNode.Filter;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.Limit;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNode.Series;
+import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.UnionAll;
+import io.wharf.sql.plan.PlanNode.Values;
+import io.wharf.sql.plan.PlanNode.Window;
+
+/** Traverses plans. The plan of a {@link CteReference} is a child; that of a subquery is not. */
+public final class PlanNodes {
+  private PlanNodes() {}
+
+  public static List<PlanNode> getChildren(PlanNode node) {
+    return switch (node) {
+      case Scan _, ExternalInput _, Values _, ExchangeInput _ -> List.of();
+      case Series series -> List.of(series.input());
+      case Filter filter -> List.of(filter.input());
+      case Project project -> List.of(project.input());
+      case Aggregate aggregate -> List.of(aggregate.input());
+      case Expand expand -> List.of(expand.input());
+      case Join join -> List.of(join.left(), join.right());
+      case Sort sort -> List.of(sort.input());
+      case Limit limit -> List.of(limit.input());
+      case Window window -> List.of(window.input());
+      case UnionAll union -> union.inputs();
+      case CteReference reference -> List.of(reference.plan());
+    };
+  }
+
+  /** Returns {@code node} with {@code mapper} applied to each child, from left to right. */
+  public static PlanNode mapChildren(PlanNode node, UnaryOperator<PlanNode> mapper) {
+    return switch (node) {
+      case Scan _, ExternalInput _, Values _, ExchangeInput _ -> node;
+      case Series(var input, var start, var stop, var step, var value, var partitioned) ->
+          new Series(mapper.apply(input), start, stop, step, value, partitioned);
+      case Filter(var input, var predicate) -> new Filter(mapper.apply(input), predicate);
+      case Project(var input, var assignments) -> new Project(mapper.apply(input), assignments);
+      case Aggregate(var input, var keys, var calls, var step) ->
+          new Aggregate(mapper.apply(input), keys, calls, step);
+      case Expand(var input, var projections, var outputs) ->
+          new Expand(mapper.apply(input), projections, outputs);
+      case Join(var kind, var left, var right, var keys, var condition, var mark, var outputs) ->
+          new Join(kind, mapper.apply(left), mapper.apply(right), keys, condition, mark, outputs);
+      case Sort(var input, var keys) -> new Sort(mapper.apply(input), keys);
+      case Limit(var input, var count, var offset) -> new Limit(mapper.apply(input), count, offset);
+      case Window(var input, var partitionKeys, var ordering, var calls) ->
+          new Window(mapper.apply(input), partitionKeys, ordering, calls);
+      case UnionAll(var inputs, var outputs) -> new UnionAll(mapAll(inputs, mapper), outputs);
+      case CteReference(var cteId, var plan, var outputs) ->
+          new CteReference(cteId, mapper.apply(plan), outputs);
+    };
+  }
+
+  /** Returns the components of {@code node} that are expressions, not just variables. */
+  public static List<Expression> getExpressions(PlanNode node) {
+    return switch (node) {
+      case Scan scan -> List.of(scan.filter());
+      case Values values -> flatten(values.rows());
+      case Filter filter -> List.of(filter.predicate());
+      case Project project -> mapAll(project.assignments(), Assignment::expression);
+      case Expand expand -> flatten(expand.projections());
+      case Join join -> List.of(join.condition());
+      case Limit limit -> List.of(limit.count(), limit.offset());
+      case ExternalInput _, Series _, Aggregate _, Sort _, Window _, UnionAll _, CteReference _, ExchangeInput _ -> List.of();
+    };
+  }
+
+  /** Returns {@code node} with {@code mapper} applied to each of {@link #getExpressions}. */
+  public static PlanNode mapExpressions(PlanNode node, UnaryOperator<Expression> mapper) {
+    return switch (node) {
+      case Scan scan -> scan.withFilter(mapper.apply(scan.filter()));
+      case Values(var rows, var outputs) -> new Values(mapAll(rows, row -> mapAll(row, mapper)), outputs);
+      case Filter(var input, var predicate) -> new Filter(input, mapper.apply(predicate));
+      case Project(var input, var assignments) ->
+          new Project(input, mapAll(assignments, old -> new Assignment(old.variable(), mapper.apply(old.expression()))));
+      case Expand(var input, var projections, var outputs) ->
+          new Expand(input, mapAll(projections, row -> mapAll(row, mapper)), outputs);
+      case Join(var kind, var left, var right, var keys, var condition, var mark, var outputs) ->
+          new Join(kind, left, right, keys, mapper.apply(condition), mark, outputs);
+      case Limit(var input, var count, var offset) -> new Limit(input, mapper.apply(count), mapper.apply(offset));
+      case ExternalInput _, Series _, Aggregate _, Sort _, Window _, UnionAll _, CteReference _, ExchangeInput _ -> node;
+    };
+  }
+
+  /** Returns the nodes of class {@code nodeClass} in the tree of {@code root}, in pre-order. */
+  public static <T extends PlanNode> List<T> collect(PlanNode root, Class<T> nodeClass) {
+    List<T> matches = new ArrayList<>();
+    visitAll(root, node -> {
+      if (nodeClass.isInstance(node)) {
+        matches.add(nodeClass.cast(node));
+      }
+    });
+    return matches;
+  }
+
+  /** Passes each node in the tree of {@code root} to {@code visitor}, in pre-order. */
+  public static void visitAll(PlanNode root, Consumer<PlanNode> visitor) {
+    visitor.accept(root);
+    for (PlanNode child : getChildren(root)) {
+      visitAll(child, visitor);
+    }
+  }
+
+  /** Returns whether {@code root} or any of its descendants satisfies {@code predicate}. */
+  public static boolean containsMatch(PlanNode root, Predicate<PlanNode> predicate) {
+    if (predicate.test(root)) {
+      return true;
+    }
+    for (PlanNode child : getChildren(root)) {
+      if (containsMatch(child, predicate)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Maps a list without the fixed cost of a stream. */
+  public static <T, R> List<R> mapAll(List<? extends T> elements, Function<T, R> mapper) {
+    List<R> mapped = new ArrayList<>(elements.size());
+    for (T element : elements) {
+      mapped.add(mapper.apply(element));
+    }
+    return mapped;
+  }
+
+  private static List<Expression> flatten(List<List<Expression>> rows) {
+    List<Expression> expressions = new ArrayList<>();
+    rows.forEach(expressions::addAll);
+    return expressions;
+  }
+}

@@ -1,0 +1,54 @@
+package io.wharf.sql.ast;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+/** A utility statement that names tables, types or other statements. */
+public sealed interface Command extends Statement {
+  /**
+   * COPY FROM.
+   *
+   * @param location null for STDIN
+   */
+  record CopyFrom(
+      QualifiedName table,
+      List<String> columnNames,
+      @Nullable String location,
+      Map<String, String> options)
+      implements Command {}
+
+  /**
+   * COPY TO. A table is represented by the query that selects it.
+   *
+   * @param location null for STDOUT
+   */
+  record CopyTo(Query query, @Nullable String location, Map<String, String> options)
+      implements Command {}
+
+  /** EXPLAIN. */
+  record Explain(Statement statement, boolean analyze) implements Command {}
+
+  /** PREPARE. */
+  record Prepare(String name, List<TypeName> parameterTypes, Statement statement)
+      implements Command {}
+
+  /** EXECUTE. */
+  record Execute(String name, List<Expr> arguments) implements Command {}
+
+  /** TRUNCATE. */
+  record Truncate(List<QualifiedName> tables) implements Command {}
+
+  /** OPTIMIZE. */
+  record Optimize(QualifiedName table) implements Command {}
+
+  /**
+   * VACUUM.
+   *
+   * @param retention null without a RETAIN clause
+   */
+  record Vacuum(List<QualifiedName> tables, @Nullable Expr retention, boolean dryRun)
+      implements Command {}
+
+  /** ANALYZE. */
+  record Analyze(List<QualifiedName> tables) implements Command {}
+}

@@ -1,0 +1,86 @@
+package io.wharf.sql.ast;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+/** A statement that changes the catalog. */
+public sealed interface Definition extends Statement {
+  /** An expression with its text, which the catalog stores. */
+  record StoredExpression(Expr expression, String text) {}
+
+  /**
+   * A column of CREATE TABLE or ADD COLUMN.
+   *
+   * @param defaultValue null without a DEFAULT clause
+   */
+  record ColumnDefinition(
+      String name, TypeName type, boolean nullable, @Nullable StoredExpression defaultValue) {}
+
+  /** What both forms of CREATE TABLE state about the new table. */
+  record TableHeader(
+      QualifiedName name, boolean temporary, boolean ifNotExists, Map<String, String> options) {}
+
+  /** CREATE TABLE. */
+  record CreateTable(TableHeader header, List<ColumnDefinition> columns) implements Definition {}
+
+  /** CREATE TABLE AS. */
+  record CreateTableAs(TableHeader header, List<String> columnNames, Query query, boolean withData)
+      implements Definition {}
+
+  /**
+   * CREATE [OR REPLACE] VIEW.
+   *
+   * @param queryPosition the position of the first character of {@code queryText}
+   */
+  record CreateView(
+      QualifiedName name,
+      boolean orReplace,
+      List<String> columnNames,
+      Query query,
+      String queryText,
+      int queryPosition)
+      implements Definition {}
+
+  /** CREATE SCHEMA. */
+  record CreateSchema(String name, boolean ifNotExists) implements Definition {}
+
+  /** DROP VIEW if {@code view}, else DROP TABLE. */
+  record DropRelations(boolean view, List<QualifiedName> names, boolean ifExists)
+      implements Definition {}
+
+  /** DROP SCHEMA. */
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements Definition {}
+
+  /** ALTER TABLE. */
+  record AlterTable(QualifiedName name, boolean ifExists, List<Alteration> alterations)
+      implements Definition {}
+
+  /** One action of ALTER TABLE. */
+  sealed interface Alteration {}
+
+  /** ADD COLUMN. */
+  record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
+
+  /** DROP COLUMN. */
+  record DropColumn(String columnName, boolean ifExists) implements Alteration {}
+
+  /** RENAME COLUMN. */
+  record RenameColumn(String columnName, String newName) implements Alteration {}
+
+  /** RENAME TO. */
+  record RenameTable(String newName) implements Alteration {}
+
+  /** SET (options). */
+  record SetOptions(Map<String, String> options) implements Alteration {}
+
+  /** ALTER COLUMN DROP NOT NULL. */
+  record DropNotNull(String columnName) implements Alteration {}
+
+  /**
+   * ALTER COLUMN SET DEFAULT.
+   *
+   * @param defaultValue null for DROP DEFAULT
+   */
+  record SetDefault(String columnName, @Nullable StoredExpression defaultValue)
+      implements Alteration {}
+}

@@ -1,0 +1,4 @@
+package io.wharf.sql.ast;
+
+/** One component of an ORDER BY clause. */
+public record OrderItem(Expr expression, boolean descending, boolean nullsFirst) {}

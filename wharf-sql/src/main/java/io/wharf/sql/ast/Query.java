@@ -1,0 +1,66 @@
+package io.wharf.sql.ast;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+/**
+ * A query with the clauses that apply to its whole result.
+ *
+ * @param limit null without a LIMIT or FETCH clause
+ * @param offset null without an OFFSET clause
+ */
+public record Query(
+    List<CommonTable> with,
+    Body body,
+    List<OrderItem> orderBy,
+    @Nullable Expr limit,
+    @Nullable Expr offset)
+    implements Statement {
+  public Query(Body body) {
+    this(List.of(), body, List.of(), null, null);
+  }
+
+  /**
+   * One entry of a WITH clause.
+   *
+   * @param recursive whether the clause is WITH RECURSIVE
+   */
+  public record CommonTable(
+      String name, List<String> columnNames, Query query, boolean recursive, int position) {}
+
+  /** What produces a query's rows. */
+  public sealed interface Body {}
+
+  /**
+   * SELECT.
+   *
+   * @param distinct whether DISTINCT appears without ON
+   * @param where null without a WHERE clause
+   * @param groupBy null without a GROUP BY clause; else its grouping sets, fully expanded
+   * @param having null without a HAVING clause
+   */
+  public record Select(
+      boolean distinct,
+      List<Expr> distinctOn,
+      List<SelectItem> items,
+      List<FromItem> from,
+      @Nullable Expr where,
+      @Nullable List<List<Expr>> groupBy,
+      @Nullable Expr having,
+      Map<String, WindowSpecification> windows)
+      implements Body {}
+
+  /** VALUES. All rows have the same length. */
+  public record ValuesList(List<List<Expr>> rows) implements Body {}
+
+  /** The set operators. */
+  public enum SetOperator {
+    UNION,
+    INTERSECT,
+    EXCEPT
+  }
+
+  /** Two or more operands, combined from left to right. */
+  public record SetOperation(SetOperator operator, boolean all, List<Query> operands)
+      implements Body {}
+}

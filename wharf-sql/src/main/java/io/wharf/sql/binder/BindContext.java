@@ -1,0 +1,36 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.expression.ConstantEvaluator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** The session state that binding reads. */
+public interface BindContext {
+  Catalog getCatalog();
+
+  /** Returns the schema names of search_path. They need not exist. */
+  List<String> getSearchPath();
+
+  /** Returns the schema of the session's temporary tables, which is searched first. */
+  String getTemporarySchemaName();
+
+  String getUserName();
+
+  String getDatabaseName();
+
+  /** Returns the result of {@code version()}. */
+  String getVersionText();
+
+  int getBackendProcessId();
+
+  /** Returns null if there is no setting with the lower-case {@code name}. */
+  @Nullable String findSetting(String name);
+
+  /** Returns null if PREPARE has defined no statement with this {@code name}. */
+  BoundStatement.@Nullable Prepare findPreparedStatement(String name);
+
+  /** Returns the id of a table that the statement will create. */
+  long allocateTableId();
+
+  /** Returns the evaluator for the operands of AS OF and RETAIN. */
+  ConstantEvaluator getConstantEvaluator();
+}

@@ -1,0 +1,178 @@
+package io.wharf.sql.binder;
+
+import java.time.Duration;
+import io.wharf.sql.expression.Expression;
+import io.wharf.schema.Field;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.wharf.sql.plan.LogicalStatement;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.ast.SessionCommand;
+import io.wharf.sql.ast.Statement;
+import io.wharf.schema.TableDefinition;
+import io.wharf.type.Type;
+import io.wharf.sql.expression.Variable;
+import io.wharf.schema.ViewDefinition;
+/**
+ * A statement whose names and types are resolved. Immutable.
+ *
+ * <p>Binding has checked the existence of objects against the catalog, with IF [NOT] EXISTS.
+ */
+public sealed interface BoundStatement {
+  /** Returns the types of $1, $2 and so on. None is unknown. */
+  default List<Type> parameterTypes() {
+    return List.of();
+  }
+
+  /** Returns the columns that the client receives. Those of SHOW are the session's concern. */
+  default List<ResultColumn> resultColumns() {
+    return List.of();
+  }
+
+  /**
+   * Returns whether binding again would give an equivalent statement while the catalog and the
+   * search path are unchanged. It would not after reading other session state or a table id.
+   */
+  default boolean reusable() {
+    return false;
+  }
+
+  /** SELECT, VALUES or TABLE. */
+  record Select(LogicalStatement.Query query, List<Type> parameterTypes, boolean reusable)
+      implements BoundStatement {
+    @Override
+    public List<ResultColumn> resultColumns() {
+      return describeColumns(query.columnNames(), query.root().outputs());
+    }
+  }
+
+  /** The DML statements, by the first word of their command tags. */
+  enum ModifyKind {
+    INSERT,
+    UPDATE,
+    DELETE,
+    MERGE
+  }
+
+  /** A DML statement. */
+  record Modify(
+      ModifyKind kind,
+      LogicalStatement.Modification modification,
+      List<Type> parameterTypes,
+      boolean reusable)
+      implements BoundStatement {
+    @Override
+    public List<ResultColumn> resultColumns() {
+      return describeColumns(modification.returningNames(), modification.returning());
+    }
+  }
+
+  /** CREATE TABLE, or CREATE TABLE AS ... WITH NO DATA. */
+  record CreateTable(TableDefinition table) implements BoundStatement {}
+
+  /** CREATE TABLE AS. The new table is that of {@code modification}. */
+  record CreateTableAs(LogicalStatement.Modification modification, List<Type> parameterTypes)
+      implements BoundStatement {}
+
+  /** DROP TABLE, with those of its tables that exist. */
+  record DropTables(List<TableDefinition> tables) implements BoundStatement {}
+
+  /** TRUNCATE. */
+  record Truncate(List<TableDefinition> tables) implements BoundStatement {}
+
+  /** ALTER TABLE. {@code table} has the id of {@code previous} and the next schema version. */
+  record AlterTable(TableDefinition previous, TableDefinition table) implements BoundStatement {}
+
+  /** CREATE SCHEMA. */
+  record CreateSchema(String name) implements BoundStatement {}
+
+  /** DROP SCHEMA, with those of its schemas that exist. They may still have relations. */
+  record DropSchemas(List<String> names, boolean cascade) implements BoundStatement {}
+
+  /** CREATE VIEW. If {@code replace}, a view with the same name exists and is replaced. */
+  record CreateView(ViewDefinition view, boolean replace) implements BoundStatement {}
+
+  /** DROP VIEW, with those of its views that exist. */
+  record DropViews(List<ViewDefinition> views) implements BoundStatement {}
+
+  /** A statement with nothing to do: ANALYZE, or one that IF [NOT] EXISTS has skipped. */
+  record NoOperation(String commandTag) implements BoundStatement {}
+
+  /**
+   * COPY FROM. The plan reads an ExternalInput named {@link #SOURCE_NAME} with one column for each
+   * of {@code fields}.
+   *
+   * @param location a path or URI; null for STDIN
+   * @param options by lower-case name. An option without a value is "true"; the value of a column
+   *     list is its names joined by commas, or "*".
+   */
+  record CopyFrom(
+      LogicalStatement.Modification modification,
+      List<Field> fields,
+      @Nullable String location,
+      Map<String, String> options)
+      implements BoundStatement {
+    public static final String SOURCE_NAME = "copy";
+  }
+
+  /**
+   * COPY TO.
+   *
+   * @param location a path or URI; null for STDOUT
+   * @param options as in {@link CopyFrom}
+   */
+  record CopyTo(Select select, @Nullable String location, Map<String, String> options)
+      implements BoundStatement {}
+
+  /** EXPLAIN of a Select, Modify, CreateTableAs or Execute. */
+  record Explain(BoundStatement statement, boolean analyze) implements BoundStatement {
+    @Override
+    public List<Type> parameterTypes() {
+      return statement.parameterTypes();
+    }
+
+    @Override
+    public List<ResultColumn> resultColumns() {
+      return List.of(new ResultColumn("QUERY PLAN", Type.TEXT));
+    }
+  }
+
+  /** PREPARE. The session keeps this record for {@link BindContext#findPreparedStatement}. */
+  record Prepare(String name, Statement statement, List<Type> statementParameterTypes)
+      implements BoundStatement {}
+
+  /**
+   * EXECUTE.
+   *
+   * @param statement a Select or a Modify
+   * @param arguments constant expressions of exactly the parameter types of {@code statement}
+   */
+  record Execute(BoundStatement statement, List<Expression> arguments) implements BoundStatement {
+    @Override
+    public List<ResultColumn> resultColumns() {
+      return statement.resultColumns();
+    }
+  }
+
+  /** OPTIMIZE. */
+  record Optimize(TableDefinition table) implements BoundStatement {}
+
+  /**
+   * VACUUM.
+   *
+   * @param tables empty for all tables
+   * @param retention null for the default
+   */
+  record Vacuum(List<TableDefinition> tables, @Nullable Duration retention, boolean dryRun)
+      implements BoundStatement {}
+
+  /** Transaction control, SET, RESET, SHOW, DISCARD or DEALLOCATE, as parsed. */
+  record Session(SessionCommand command) implements BoundStatement {}
+
+  private static List<ResultColumn> describeColumns(List<String> names, List<Variable> variables) {
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> new ResultColumn(names.get(index), variables.get(index).type()))
+        .toList();
+  }
+}

@@ -1,0 +1,32 @@
+package io.wharf.sql.binder;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+/** The schemas and relations of one snapshot, with the system tables. */
+public interface Catalog {
+  /** What a name in a schema refers to. */
+  sealed interface Relation {}
+
+  /** A stored table. */
+  record Table(TableDefinition definition) implements Relation {}
+
+  /** A view, stored or built in. */
+  record View(ViewDefinition definition) implements Relation {}
+
+  /** A read-only table whose rows the coordinator supplies under {@code sourceName}. */
+  record External(String sourceName, List<ResultColumn> columns, long estimatedRowCount)
+      implements Relation {}
+
+  boolean hasSchema(String schemaName);
+
+  /** Returns null if the schema or the relation does not exist. */
+  @Nullable Relation findRelation(String schemaName, String name);
+
+  /** Returns the catalog of the snapshot {@code sequence}, or throws if it is not retained. */
+  Catalog getVersion(long sequence);
+
+  /** Returns the sequence of the newest snapshot at {@code epochMicroseconds}, or throws. */
+  long getSequenceAt(long epochMicroseconds);
+}

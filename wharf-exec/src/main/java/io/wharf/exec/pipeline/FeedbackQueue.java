@@ -1,0 +1,60 @@
+package io.wharf.exec.pipeline;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+/**
+ * A multi-level queue with stride scheduling: while two adjacent levels both have entries, the
+ * lower one receives four times the CPU time of the higher. No level starves. Not thread-safe.
+ */
+final class FeedbackQueue<T> {
+  static final int NO_LEVEL = -1;
+
+  private final List<ArrayDeque<T>> levels =
+      Stream.generate(ArrayDeque<T>::new).limit(CpuAccount.LEVEL_COUNT).toList();
+  private final long[] virtualTimes = new long[CpuAccount.LEVEL_COUNT];
+  private long currentVirtualTime;
+
+  void add(int level, T entry) {
+    // An idle level accumulates no credit.
+    if (virtualTimes[level] - currentVirtualTime < 0) {
+      virtualTimes[level] = currentVirtualTime;
+    }
+    levels.get(level).add(entry);
+  }
+
+  /** Records that an entry of {@code level} ran for {@code nanos}. */
+  void charge(int level, long nanos) {
+    virtualTimes[level] += nanos << (2 * level);
+    // A level that ran without competition accumulates no debt.
+    int nextLevel = findNextLevel();
+    if (nextLevel == NO_LEVEL && virtualTimes[level] - currentVirtualTime > 0) {
+      currentVirtualTime = virtualTimes[level];
+    }
+  }
+
+  /** Returns the level that {@link #poll} would take from, or {@link #NO_LEVEL}. */
+  int findNextLevel() {
+    int nextLevel = NO_LEVEL;
+    for (int level = 0; level < virtualTimes.length; level++) {
+      if (!levels.get(level).isEmpty()
+          && (nextLevel == NO_LEVEL || virtualTimes[level] - virtualTimes[nextLevel] < 0)) {
+        nextLevel = level;
+      }
+    }
+    return nextLevel;
+  }
+
+  /** Returns null if the queue is empty. */
+  @Nullable T poll() {
+    int level = findNextLevel();
+    if (level == NO_LEVEL) {
+      return null;
+    }
+    if (virtualTimes[level] - currentVirtualTime > 0) {
+      currentVirtualTime = virtualTimes[level];
+    }
+    return levels.get(level).poll();
+  }
+}

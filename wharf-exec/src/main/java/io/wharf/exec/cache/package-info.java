@@ -1,0 +1,5 @@
+/** Caches of immutable objects. */
+@NullMarked
+package io.wharf.exec.cache;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,163 @@
+package io.wharf.exec.scan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import io.wharf.type.Domain;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.vector.Gatherer;
+import io.wharf.vector.Hashing;
+import io.wharf.vector.Int128Column;
+import java.util.List;
+import io.wharf.vector.LongColumn;
+import io.wharf.memory.MemoryPool;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.type.Ordering;
+import java.util.Queue;
+import io.wharf.type.Type;
+import io.wharf.sql.expression.Variable;
+/**
+ * Collects a {@link KeySet} from several threads. Each sink sorts its own keys, so that {@link
+ * #build} only merges. Thread-safe.
+ */
+public final class KeySetBuilder implements AutoCloseable {
+  private static final int MIN_COMPACTION_SIZE = 1 << 16;
+
+  private final List<Type> types;
+  private final int[] keyColumnIndexes;
+  private final MemoryPool memoryPool;
+  private final Queue<Sink> sinks = new ConcurrentLinkedQueue<>();
+
+  /** Creates a builder of the {@code keys} of batches whose columns are {@code inputs}. */
+  public KeySetBuilder(List<Variable> keys, List<Variable> inputs, MemoryPool memoryPool) {
+    this.types = Expressions.getTypes(keys);
+    this.keyColumnIndexes = keys.stream().mapToInt(inputs::indexOf).toArray();
+    this.memoryPool = memoryPool;
+  }
+
+  /** Returns a sink for one thread. */
+  public BatchSink createSink() {
+    Sink sink = new Sink();
+    sinks.add(sink);
+    return sink;
+  }
+
+  /** Returns the keys without a NULL. Called after every sink has finished. */
+  public KeySet build() {
+    List<KeySet> parts = new ArrayList<>();
+    for (Sink sink : sinks) {
+      parts.add(new KeySet(types, sink.keys, sink.bounds));
+    }
+    return parts.isEmpty() ? new KeySet(types, new long[0], List.of()) : KeySet.union(parts);
+  }
+
+  /** Releases the builder's memory reservations, after success or failure. */
+  @Override
+  public void close() {
+    sinks.forEach(sink -> sink.reservation.close());
+  }
+
+  /** Returns the bounds of {@code rows[0, count)} of {@code column}, none of which is NULL. */
+  private static Domain.Range computeBounds(Type type, ColumnVector column, int[] rows, int count) {
+    int leastRow = rows[0];
+    int greatestRow = rows[0];
+    for (int i = 1; i < count; i++) {
+      int row = rows[i];
+      leastRow = compareRows(type, column, row, leastRow) < 0 ? row : leastRow;
+      greatestRow = compareRows(type, column, row, greatestRow) > 0 ? row : greatestRow;
+    }
+    return Domain.Range.between(column.getValue(leastRow), column.getValue(greatestRow));
+  }
+
+  private static int compareRows(Type type, ColumnVector column, int left, int right) {
+    return switch (column) {
+      case LongColumn longs -> Long.compare(longs.values()[left], longs.values()[right]);
+      case DoubleColumn doubles -> Ordering.compareDoubles(doubles.values()[left], doubles.values()[right]);
+      case Int128Column wide ->
+          Ordering.compareInt128(type.kind(), wide.high()[left], wide.low()[left], wide.high()[right], wide.low()[right]);
+      case BytesColumn bytes ->
+          Arrays.compareUnsigned(
+              bytes.data(), bytes.getStart(left), bytes.getEnd(left),
+              bytes.data(), bytes.getStart(right), bytes.getEnd(right));
+    };
+  }
+
+  private final class Sink implements BatchSink {
+    private final MemoryReservation reservation = memoryPool.createReservation();
+    private final List<Domain.Range> bounds = new ArrayList<>();
+    private long[] keys = {};
+    private int keyCount;
+    private int[] rows = {};
+    private long[] hashes = {};
+
+    @Override
+    public boolean accept(Batch batch) {
+      Batch keyColumns = batch.selectColumns(keyColumnIndexes);
+      if (rows.length < batch.rowCount()) {
+        rows = new int[Gatherer.roundCapacity(batch.rowCount())];
+        hashes = new long[rows.length];
+      }
+      Arrays.setAll(rows, row -> row);
+      int count = KeySet.removeNullRows(keyColumns, rows, batch.rowCount());
+      if (count == 0) {
+        return true;
+      }
+      for (int i = 0; i < types.size(); i++) {
+        Domain.Range range = computeBounds(types.get(i), keyColumns.getColumn(i), rows, count);
+        if (i == bounds.size()) {
+          bounds.add(range);
+        } else {
+          bounds.set(i, KeySet.spanRanges(types.get(i), bounds.get(i), range));
+        }
+      }
+      long[] source = hashes;
+      if (KeySet.holdsValues(types)) {
+        source = ((LongColumn) keyColumns.getColumn(0)).values();
+      } else {
+        Hashing.hashRows(types, keyColumns, hashes);
+      }
+      reserveKeys(count);
+      for (int i = 0; i < count; i++) {
+        keys[keyCount++] = source[rows[i]];
+      }
+      return true;
+    }
+
+    @Override
+    public void finish() {
+      sortDistinct();
+      keys = Arrays.copyOf(keys, keyCount);
+    }
+
+    /** Removes duplicates before growing, so that memory follows the number of distinct keys. */
+    private void reserveKeys(int count) {
+      if (keyCount + count <= keys.length) {
+        return;
+      }
+      if (keyCount >= MIN_COMPACTION_SIZE) {
+        sortDistinct();
+      }
+      long capacity = 4L * (keyCount + count);
+      if (capacity > keys.length) {
+        reservation.resize(capacity * Long.BYTES);
+        keys = Arrays.copyOf(keys, Math.toIntExact(capacity));
+      }
+    }
+
+    private void sortDistinct() {
+      Arrays.sort(keys, 0, keyCount);
+      int distinctCount = Math.min(1, keyCount);
+      for (int i = 1; i < keyCount; i++) {
+        if (keys[i] != keys[distinctCount - 1]) {
+          keys[distinctCount++] = keys[i];
+        }
+      }
+      keyCount = distinctCount;
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.wharf.exec.scan;
+
+import java.util.Arrays;
+/** Tests membership in a fixed set of longs, a batch at a time. Immutable and thread-safe. */
+sealed interface LongLookup {
+  /** A range this small always gets a bitmap, which then fits the L1 cache. */
+  long SMALL_RANGE = 1 << 16;
+
+  long MAX_BITMAP_BITS_PER_KEY = 512;
+  long MAX_BITMAP_BITS = 1L << 30;
+
+  /** Stores the indexes of the members among {@code values[0, count)}, and returns how many there are. */
+  int selectContained(long[] values, int count, int[] selectedRows);
+
+  /** Returns a lookup of {@code keys}, which are distinct and ascending. */
+  static LongLookup create(long[] keys) {
+    if (keys.length == 0) {
+      return new Bitmap(0, new long[1]);
+    }
+    long span = keys[keys.length - 1] - keys[0];
+    long maxSpan = Math.clamp(keys.length * MAX_BITMAP_BITS_PER_KEY, SMALL_RANGE, MAX_BITMAP_BITS);
+    return span >= 0 && span < maxSpan ? new Bitmap(keys, span) : new Prefiltered(keys, span);
+  }
+
+  /** One bit for each value of the keys' range, then a zero word that other values are mapped to. */
+  final class Bitmap implements LongLookup {
+    private final long minimum;
+    private final long[] words;
+
+    private Bitmap(long minimum, long[] words) {
+      this.minimum = minimum;
+      this.words = words;
+    }
+
+    private Bitmap(long[] keys, long span) {
+      this(keys[0], new long[(int) (span >>> 6) + 2]);
+      for (long key : keys) {
+        words[(int) ((key - minimum) >>> 6)] |= 1L << (key - minimum);
+      }
+    }
+
+    @Override
+    public int selectContained(long[] values, int count, int[] selectedRows) {
+      int selectedCount = 0;
+      long lastWord = words.length - 1;
+      for (int row = 0; row < count; row++) {
+        long offset = values[row] - minimum;
+        selectedRows[selectedCount] = row;
+        selectedCount += (int) (words[(int) Math.min(offset >>> 6, lastWord)] >>> offset) & 1;
+      }
+      return selectedCount;
+    }
+  }
+
+  /**
+   * A Bloom filter with three bits in one word, at 8 to 16 bits per key so that it stays in the CPU
+   * cache. The few values that pass are searched in the sorted keys, from a radix directory.
+   */
+  final class Prefiltered implements LongLookup {
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final int MIN_WORD_BITS = 7;
+
+    private final long[] keys;
+    private final long[] filterWords;
+    private final int filterShift;
+    private final int[] bucketStarts;
+    private final int bucketShift;
+
+    private Prefiltered(long[] keys, long span) {
+      this.keys = keys;
+      int wordBits = Math.max(MIN_WORD_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(keys.length / 8));
+      filterWords = new long[1 << wordBits];
+      filterShift = Long.SIZE - wordBits;
+      bucketShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - wordBits - 1);
+      bucketStarts = new int[(int) (span >>> bucketShift) + 2];
+      for (long key : keys) {
+        long hash = key * MULTIPLIER;
+        filterWords[(int) (hash >>> filterShift)] |= computeFilterBits(hash);
+        bucketStarts[(int) ((key - keys[0]) >>> bucketShift) + 1]++;
+      }
+      for (int i = 1; i < bucketStarts.length; i++) {
+        bucketStarts[i] += bucketStarts[i - 1];
+      }
+    }
+
+    private static long computeFilterBits(long hash) {
+      return 1L << (hash >>> 18) | 1L << (hash >>> 24) | 1L << (hash >>> 30);
+    }
+
+    @Override
+    public int selectContained(long[] values, int count, int[] selectedRows) {
+      int candidateCount = 0;
+      for (int row = 0; row < count; row++) {
+        long hash = values[row] * MULTIPLIER;
+        long missingBits = computeFilterBits(hash) & ~filterWords[(int) (hash >>> filterShift)];
+        selectedRows[candidateCount] = row;
+        candidateCount += missingBits == 0 ? 1 : 0;
+      }
+      int selectedCount = 0;
+      for (int i = 0; i < candidateCount; i++) {
+        int row = selectedRows[i];
+        selectedRows[selectedCount] = row;
+        selectedCount += containsKey(values[row]) ? 1 : 0;
+      }
+      return selectedCount;
+    }
+
+    private boolean containsKey(long value) {
+      if (value < keys[0] || value > keys[keys.length - 1]) {
+        return false;
+      }
+      int bucket = (int) ((value - keys[0]) >>> bucketShift);
+      return Arrays.binarySearch(keys, bucketStarts[bucket], bucketStarts[bucket + 1], value) >= 0;
+    }
+  }
+}

@@ -37,6 +37,11 @@ public interface ObjectStore extends AutoCloseable {
    */
   byte[] getRange(String name, long offset, int length) throws IOException;
 
+  /** Like {@link #getRange}, but stores the bytes at the start of {@code target}. */
+  default void readRange(String name, long offset, int length, byte[] target) throws IOException {
+    System.arraycopy(getRange(name, offset, length), 0, target, 0, length);
+  }
+
   /** Returns the objects whose names start with {@code prefix}, ordered by name. */
   List<ObjectInfo> list(String prefix) throws IOException;
 

@@ -77,7 +77,8 @@ public final class Hashing {
     }
   }
 
-  private static long reduceValue(Type type, ColumnVector column, int row) {
+  /** Reduces a non-null value to 64 bits. Key indexes store the result, so it never changes. */
+  public static long reduceValue(Type type, ColumnVector column, int row) {
     if (column instanceof BytesColumn bytes) {
       return hashBytes(bytes.data(), bytes.getStart(row), bytes.getEnd(row));
     }

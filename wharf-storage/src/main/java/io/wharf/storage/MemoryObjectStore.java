@@ -1,0 +1,62 @@
+package io.wharf.storage;
+
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** An object store on the heap, for tests and simulation. */
+public final class MemoryObjectStore implements ObjectStore {
+  private final ConcurrentNavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+
+  @Override
+  public void put(String name, List<ByteBuffer> parts) {
+    objects.put(name, Ranges.concatenate(parts));
+  }
+
+  @Override
+  public boolean putIfAbsent(String name, byte[] content) {
+    return objects.putIfAbsent(name, content.clone()) == null;
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) {
+    byte[] content = objects.get(name);
+    return content == null ? null : content.clone();
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    byte[] range = new byte[length];
+    readRange(name, offset, length, range);
+    return range;
+  }
+
+  @Override
+  public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+    byte[] content = objects.get(name);
+    if (content == null) {
+      throw new NoSuchFileException(name);
+    }
+    RangeReader.of(name, content).read(offset, length, target);
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) {
+    return objects.tailMap(prefix).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().startsWith(prefix))
+        .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue().length))
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) {
+    objects.remove(name);
+  }
+
+  @Override
+  public void close() {}
+}

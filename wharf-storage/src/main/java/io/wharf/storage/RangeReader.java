@@ -1,0 +1,61 @@
+package io.wharf.storage;
+
+import java.io.IOException;
+
+/** Random access to one immutable object, possibly through a cache. Thread-safe. */
+public interface RangeReader {
+  /** Returns the name that error messages use. */
+  String getName();
+
+  long getSize();
+
+  /** Stores exactly {@code length} bytes at the start of {@code target}. */
+  void read(long offset, int length, byte[] target) throws IOException;
+
+  static RangeReader of(ObjectStore store, String name, long size) {
+    return new StoredObject(store, name, size);
+  }
+
+  static RangeReader of(String name, byte[] content) {
+    return new LoadedObject(name, content);
+  }
+
+  /** An object that is read from its store at each call. */
+  record StoredObject(ObjectStore store, String name, long size) implements RangeReader {
+    @Override
+    public String getName() {
+      return name;
+    }
+
+    @Override
+    public long getSize() {
+      return size;
+    }
+
+    @Override
+    public void read(long offset, int length, byte[] target) throws IOException {
+      store.readRange(name, offset, length, target);
+    }
+  }
+
+  /** An object that is held in memory. */
+  record LoadedObject(String name, byte[] content) implements RangeReader {
+    @Override
+    public String getName() {
+      return name;
+    }
+
+    @Override
+    public long getSize() {
+      return content.length;
+    }
+
+    @Override
+    public void read(long offset, int length, byte[] target) throws IOException {
+      if (offset < 0 || offset > content.length - length) {
+        throw Ranges.createPastEndError(name, offset, length);
+      }
+      System.arraycopy(content, (int) offset, target, 0, length);
+    }
+  }
+}

@@ -1,0 +1,16 @@
+/**
+ * Reads and writes Parquet files with flat schemas.
+ *
+ * <pre>
+ * ParquetFooter.read(input) -> RowGroup -> ColumnChunk -> PageIndex      immutable, cacheable
+ * ColumnReader.open(input, chunk) -> readPage | readRange | readSelected  one thread, reused
+ * ParquetWriter.append(batch) -> finish
+ * </pre>
+ *
+ * <p>Malformed bytes fail with SQLSTATE XX001, and failed reads with {@link
+ * java.io.UncheckedIOException}.
+ */
+@NullMarked
+package io.wharf.storage.parquet;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,15 +1,174 @@
 package io.wharf.sql.function;
 
-/** Scalar functions and operators. */
+import java.util.List;
+/**
+ * Scalar functions and operators, with their SQL names and signatures.
+ *
+ * <p>Signatures are separated by semicolons, and name types as {@code pg_type} does. A signature with
+ * {@code I} stands for one for each integer type, and one with {@code N} for one for each numeric
+ * type. {@code any...} accepts the remaining arguments unconverted. The precision and scale of a
+ * {@code numeric} result come from {@link NumericResultTypes}.
+ */
 public enum ScalarFunction {
-  ADD,
-  SUBTRACT,
-  MULTIPLY,
-  DIVIDE,
-  RANDOM;
+  ADD("+", "N N -> N; float4 float8 -> float8; float8 float4 -> float8; date int4 -> date; int4 date -> date;"
+      + "date interval -> timestamp; interval date -> timestamp; date time -> timestamp; time date -> timestamp;"
+      + "timestamp interval -> timestamp; interval timestamp -> timestamp; timestamptz interval -> timestamptz;"
+      + "interval timestamptz -> timestamptz; time interval -> time; interval time -> time; interval interval -> interval"),
+  SUBTRACT("-", "N N -> N; float4 float8 -> float8; float8 float4 -> float8; date int4 -> date; date date -> int4;"
+      + "date interval -> timestamp; timestamp interval -> timestamp; timestamptz interval -> timestamptz;"
+      + "timestamp timestamp -> interval; timestamptz timestamptz -> interval; time interval -> time;"
+      + "time time -> interval; interval interval -> interval"),
+  MULTIPLY("*", "N N -> N; float4 float8 -> float8; float8 float4 -> float8; interval float8 -> interval; float8 interval -> interval"),
+  DIVIDE("/", "N N -> N; float4 float8 -> float8; float8 float4 -> float8; interval float8 -> interval"),
+  MODULO("% mod", "I I -> I; numeric numeric -> numeric"),
+  NEGATE("-", "N -> N; interval -> interval"),
+  BIT_AND("&", "I I -> I"),
+  BIT_OR("|", "I I -> I"),
+  BIT_XOR("#", "I I -> I"),
+  BIT_NOT("~", "I -> I"),
+  SHIFT_LEFT("<<", "I int4 -> I"),
+  SHIFT_RIGHT(">>", "I int4 -> I"),
+
+  ABS("abs @", "N -> N"),
+  SIGN("sign", "float8 -> float8; numeric -> numeric"),
+  ROUND("round", "float8 -> float8; numeric -> numeric; numeric int4 -> numeric"),
+  TRUNC("trunc", "float8 -> float8; numeric -> numeric; numeric int4 -> numeric"),
+  CEIL("ceil ceiling", "float8 -> float8; numeric -> numeric"),
+  FLOOR("floor", "float8 -> float8; numeric -> numeric"),
+  DIV("div", "numeric numeric -> numeric"),
+  GCD("gcd", "int4 int4 -> int4; int8 int8 -> int8"),
+  POWER("^ power pow", "float8 float8 -> float8; numeric numeric -> numeric"),
+  SQRT("sqrt |/", "float8 -> float8; numeric -> numeric"),
+  CBRT("cbrt ||/", "float8 -> float8"),
+  EXP("exp", "float8 -> float8; numeric -> numeric"),
+  LN("ln", "float8 -> float8; numeric -> numeric"),
+  LOG10("log10 log", "float8 -> float8; numeric -> numeric"),
+  LOG("log", "numeric numeric -> numeric"),
+  PI("pi", "-> float8"),
+  DEGREES("degrees", "float8 -> float8"),
+  RADIANS("radians", "float8 -> float8"),
+  SIN("sin", "float8 -> float8"),
+  COS("cos", "float8 -> float8"),
+  TAN("tan", "float8 -> float8"),
+  COT("cot", "float8 -> float8"),
+  ASIN("asin", "float8 -> float8"),
+  ACOS("acos", "float8 -> float8"),
+  ATAN("atan", "float8 -> float8"),
+  ATAN2("atan2", "float8 float8 -> float8"),
+  SINH("sinh", "float8 -> float8"),
+  COSH("cosh", "float8 -> float8"),
+  TANH("tanh", "float8 -> float8"),
+  WIDTH_BUCKET("width_bucket", "float8 float8 float8 int4 -> int4; numeric numeric numeric int4 -> int4"),
+  RANDOM("random", "-> float8; int4 int4 -> int4; int8 int8 -> int8"),
+  /** The arguments and the result have their common type. */
+  GREATEST("greatest", "any... -> unknown"),
+  /** The arguments and the result have their common type. */
+  LEAST("least", "any... -> unknown"),
+
+  CONCATENATE("||", "text text -> text; bytea bytea -> bytea"),
+  CONCAT("concat", "any... -> text"),
+  CONCAT_WS("concat_ws", "text any... -> text"),
+  FORMAT("format", "text -> text; text any... -> text"),
+  LENGTH("length char_length character_length", "text -> int4; bytea -> int4"),
+  OCTET_LENGTH("octet_length", "text -> int4; bytea -> int4"),
+  LOWER("lower", "text -> text"),
+  UPPER("upper", "text -> text"),
+  INITCAP("initcap", "text -> text"),
+  SUBSTRING("substring substr", "text int4 -> text; text int4 int4 -> text; bytea int4 -> bytea; bytea int4 int4 -> bytea"),
+  SUBSTRING_REGEX("substring", "text text -> text"),
+  OVERLAY("overlay", "text text int4 -> text; text text int4 int4 -> text"),
+  LEFT("left", "text int4 -> text"),
+  RIGHT("right", "text int4 -> text"),
+  /** The string, then the substring. */
+  STRPOS("strpos position", "text text -> int4"),
+  BTRIM("btrim", "text -> text; text text -> text"),
+  LTRIM("ltrim", "text -> text; text text -> text"),
+  RTRIM("rtrim", "text -> text; text text -> text"),
+  LPAD("lpad", "text int4 -> text; text int4 text -> text"),
+  RPAD("rpad", "text int4 -> text; text int4 text -> text"),
+  REPLACE("replace", "text text text -> text"),
+  TRANSLATE("translate", "text text text -> text"),
+  REPEAT("repeat", "text int4 -> text"),
+  REVERSE("reverse", "text -> text"),
+  SPLIT_PART("split_part", "text text int4 -> text"),
+  STARTS_WITH("starts_with ^@", "text text -> bool"),
+  ASCII("ascii", "text -> int4"),
+  CHR("chr", "int4 -> text"),
+  MD5("md5", "text -> text; bytea -> text"),
+  SHA256("sha256", "bytea -> bytea"),
+  TO_HEX("to_hex", "int4 -> text; int8 -> text"),
+  QUOTE_IDENT("quote_ident", "text -> text"),
+  QUOTE_LITERAL("quote_literal", "text -> text"),
+  ENCODE("encode", "bytea text -> text"),
+  DECODE("decode", "text text -> bytea"),
+
+  /** The string, then a pattern whose escape character is a backslash. */
+  LIKE("~~ like", "text text -> bool"),
+  ILIKE("~~*", "text text -> bool"),
+  /** Rewrites a LIKE pattern with the given escape character to one with a backslash. */
+  LIKE_ESCAPE("like_escape", "text text -> text"),
+  /** Rewrites a SIMILAR TO pattern to a regular expression. */
+  SIMILAR_TO_ESCAPE("similar_to_escape", "text -> text; text text -> text"),
+  REGEXP_LIKE("~ regexp_like", "text text -> bool; text text text -> bool"),
+  REGEXP_ILIKE("~*", "text text -> bool"),
+  REGEXP_REPLACE("regexp_replace", "text text text -> text; text text text text -> text"),
+  REGEXP_SUBSTR("regexp_substr", "text text -> text; text text int4 -> text; text text int4 int4 -> text;"
+      + "text text int4 int4 text -> text; text text int4 int4 text int4 -> text"),
+  REGEXP_COUNT("regexp_count", "text text -> int4; text text int4 -> int4; text text int4 text -> int4"),
+
+  NOW("now transaction_timestamp statement_timestamp current_timestamp", "-> timestamptz"),
+  CURRENT_DATE("current_date", "-> date"),
+  LOCALTIMESTAMP("localtimestamp", "-> timestamp"),
+  LOCALTIME("localtime", "-> time"),
+  CLOCK_TIMESTAMP("clock_timestamp", "-> timestamptz"),
+  EXTRACT("extract", "text date -> numeric; text time -> numeric; text timestamp -> numeric; text timestamptz -> numeric; text interval -> numeric"),
+  DATE_PART("date_part", "text date -> float8; text time -> float8; text timestamp -> float8; text timestamptz -> float8; text interval -> float8"),
+  DATE_TRUNC("date_trunc", "text timestamp -> timestamp; text timestamptz -> timestamptz; text timestamptz text -> timestamptz; text interval -> interval"),
+  DATE_BIN("date_bin", "interval timestamp timestamp -> timestamp; interval timestamptz timestamptz -> timestamptz"),
+  AGE("age", "timestamp timestamp -> interval; timestamptz timestamptz -> interval; timestamp -> interval; timestamptz -> interval"),
+  MAKE_DATE("make_date", "int4 int4 int4 -> date"),
+  MAKE_TIME("make_time", "int4 int4 float8 -> time"),
+  MAKE_TIMESTAMP("make_timestamp", "int4 int4 int4 int4 int4 float8 -> timestamp"),
+  MAKE_TIMESTAMPTZ("make_timestamptz", "int4 int4 int4 int4 int4 float8 -> timestamptz; int4 int4 int4 int4 int4 float8 text -> timestamptz"),
+  MAKE_INTERVAL("make_interval", "int4 -> interval; int4 int4 -> interval; int4 int4 int4 -> interval; int4 int4 int4 int4 -> interval;"
+      + "int4 int4 int4 int4 int4 -> interval; int4 int4 int4 int4 int4 int4 -> interval; int4 int4 int4 int4 int4 int4 float8 -> interval"),
+  TO_CHAR("to_char", "timestamp text -> text; timestamptz text -> text; interval text -> text; N text -> text"),
+  TO_DATE("to_date", "text text -> date"),
+  TO_TIMESTAMP("to_timestamp", "float8 -> timestamptz; text text -> timestamptz"),
+  /** {@code AT TIME ZONE}: the zone, then the value. */
+  TIMEZONE("timezone", "text timestamp -> timestamptz; text timestamptz -> timestamp; interval timestamp -> timestamptz; interval timestamptz -> timestamp"),
+  JUSTIFY_DAYS("justify_days", "interval -> interval"),
+  JUSTIFY_HOURS("justify_hours", "interval -> interval"),
+  JUSTIFY_INTERVAL("justify_interval", "interval -> interval"),
+
+  GEN_RANDOM_UUID("gen_random_uuid", "-> uuid"),
+  /** Returns an empty string, which is the text of PostgreSQL's {@code void}. */
+  PG_SLEEP("pg_sleep", "float8 -> text");
+
+  private final String names;
+  private final String signatures;
+
+  ScalarFunction(String names, String signatures) {
+    this.names = names;
+    this.signatures = signatures;
+  }
+
+  /** Returns the function's main name, or the operator's symbol. */
+  public String getSqlName() { return getNames().getFirst(); }
+
+  public boolean isOperator() { return !Character.isLetter(names.charAt(0)); }
 
   /** Returns whether two evaluations on the same arguments in one statement may differ. */
   public boolean isVolatile() {
-    return this == RANDOM;
+    return this == RANDOM || this == CLOCK_TIMESTAMP || this == GEN_RANDOM_UUID || this == PG_SLEEP;
   }
+
+  /** Returns whether the result is NULL whenever an argument is. */
+  public boolean isStrict() {
+    return this != GREATEST && this != LEAST && this != CONCAT && this != CONCAT_WS && this != FORMAT;
+  }
+
+  public List<String> getNames() { return List.of(names.split(" ")); }
+
+  public List<Signature> getSignatures() { return Signature.parseAll(this, signatures); }
 }

@@ -25,24 +25,48 @@ public sealed interface Value {
     return new BytesValue(text.getBytes(UTF_8));
   }
 
-  default boolean isNull() {
-    return this instanceof NullValue;
-  }
+  // Not a default method: that would make the constants above a class initialization cycle.
+  boolean isNull();
 
   /** SQL NULL. */
-  record NullValue() implements Value {}
+  record NullValue() implements Value {
+    @Override
+    public boolean isNull() {
+      return true;
+    }
+  }
 
   /** A value of {@link PhysicalType#LONG}. */
-  record LongValue(long value) implements Value {}
+  record LongValue(long value) implements Value {
+    @Override
+    public boolean isNull() {
+      return false;
+    }
+  }
 
   /** A value of {@link PhysicalType#DOUBLE}. */
-  record DoubleValue(double value) implements Value {}
+  record DoubleValue(double value) implements Value {
+    @Override
+    public boolean isNull() {
+      return false;
+    }
+  }
 
   /** A value of {@link PhysicalType#INT128}. */
-  record Int128Value(long high, long low) implements Value {}
+  record Int128Value(long high, long low) implements Value {
+    @Override
+    public boolean isNull() {
+      return false;
+    }
+  }
 
   /** A value of {@link PhysicalType#BYTES}. The array is never modified. */
   record BytesValue(byte[] bytes) implements Value {
+    @Override
+    public boolean isNull() {
+      return false;
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof BytesValue value && Arrays.equals(bytes, value.bytes);

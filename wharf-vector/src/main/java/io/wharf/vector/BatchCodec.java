@@ -66,10 +66,10 @@ public final class BatchCodec {
     int rowCount = input.getInt();
     ColumnVector[] columns = new ColumnVector[input.getInt()];
     for (int i = 0; i < columns.length; i++) {
-      boolean[] nulls = readNulls(input, rowCount);
+      boolean[] nulls = readNulls(encoded, input, rowCount);
       columns[i] =
           switch (PHYSICAL_TYPES[input.get()]) {
-            case LONG -> readLongs(input, rowCount, nulls);
+            case LONG -> readLongs(encoded, input, rowCount, nulls);
             case DOUBLE -> {
               double[] values = new double[rowCount];
               input.asDoubleBuffer().get(values);
@@ -78,10 +78,10 @@ public final class BatchCodec {
             }
             case INT128 ->
                 new Int128Column(
-                    readLongs(input, rowCount, null).values(),
-                    readLongs(input, rowCount, null).values(),
+                    readLongs(encoded, input, rowCount, null).values(),
+                    readLongs(encoded, input, rowCount, null).values(),
                     nulls);
-            case BYTES -> readBytes(input, rowCount, nulls);
+            case BYTES -> readBytes(encoded, input, rowCount, nulls);
           };
     }
     return new Batch(rowCount, columns);
@@ -119,12 +119,11 @@ public final class BatchCodec {
     }
   }
 
-  private static boolean @Nullable [] readNulls(ByteBuffer input, int rowCount) {
+  private static boolean @Nullable [] readNulls(byte[] encoded, ByteBuffer input, int rowCount) {
     if (input.get() == 0) {
       return null;
     }
     boolean[] nulls = new boolean[rowCount];
-    byte[] encoded = input.array();
     int start = input.position();
     for (int row = 0; row < rowCount; row++) {
       nulls[row] = encoded[start + row] != 0;
@@ -170,12 +169,12 @@ public final class BatchCodec {
     scratch.position(start + width * rowCount);
   }
 
-  private static LongColumn readLongs(ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
+  private static LongColumn readLongs(
+      byte[] encoded, ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
     long minimum = input.getLong();
     long maximum = input.getLong();
     int width = computeWidth(minimum, maximum);
     int start = input.position();
-    byte[] encoded = input.array();
     long[] values = new long[rowCount];
     switch (width) {
       case 0 -> Arrays.fill(values, minimum);
@@ -206,7 +205,7 @@ public final class BatchCodec {
       lengths = new long[Gatherer.roundCapacity(rowCount)];
     }
     for (int row = 0; row < rowCount; row++) {
-      lengths[row] = column.getEnd(row) - column.getStart(row);
+      lengths[row] = (long) column.getEnd(row) - column.getStart(row);
     }
     writeLongs(lengths, rowCount);
     byte[] output = scratch.array();
@@ -220,8 +219,8 @@ public final class BatchCodec {
   }
 
   private static FlatBytesColumn readBytes(
-      ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
-    long[] lengths = readLongs(input, rowCount, null).values();
+      byte[] encoded, ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
+    long[] lengths = readLongs(encoded, input, rowCount, null).values();
     int[] starts = new int[rowCount];
     int[] ends = new int[rowCount];
     int position = input.position();
@@ -231,6 +230,6 @@ public final class BatchCodec {
       ends[row] = position;
     }
     input.position(position);
-    return new FlatBytesColumn(input.array(), starts, ends, nulls);
+    return new FlatBytesColumn(encoded, starts, ends, nulls);
   }
 }

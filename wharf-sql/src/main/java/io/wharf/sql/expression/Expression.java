@@ -15,12 +15,7 @@ public sealed interface Expression
         Expression.Parameter,
         Expression.Call,
         Expression.Cast,
-        Expression.Comparison,
-        Expression.And,
-        Expression.Or,
-        Expression.Not,
-        Expression.IsNull,
-        Expression.InList,
+        Expression.Condition,
         Expression.Case,
         Expression.Coalesce,
         Expression.Fail,
@@ -28,9 +23,14 @@ public sealed interface Expression
   Constant TRUE = new Constant(Type.BOOLEAN, Value.TRUE);
   Constant FALSE = new Constant(Type.BOOLEAN, Value.FALSE);
 
-  /** Returns the result type, which is boolean for the predicates that declare none. */
-  default Type type() {
-    return Type.BOOLEAN;
+  Type type();
+
+  /** An expression that is always boolean. */
+  sealed interface Condition extends Expression {
+    @Override
+    default Type type() {
+      return Type.BOOLEAN;
+    }
   }
 
   /** A literal, or a folded expression. */
@@ -53,28 +53,28 @@ public sealed interface Expression
    * scale.
    */
   record Comparison(ComparisonOperator operator, Expression left, Expression right)
-      implements Expression {}
+      implements Condition {}
 
   /**
    * Three-valued conjunction. An operand is evaluated only for rows that earlier ones left
    * undecided.
    */
-  record And(List<Expression> operands) implements Expression {}
+  record And(List<Expression> operands) implements Condition {}
 
   /**
    * Three-valued disjunction. An operand is evaluated only for rows that earlier ones left
    * undecided.
    */
-  record Or(List<Expression> operands) implements Expression {}
+  record Or(List<Expression> operands) implements Condition {}
 
   /** Three-valued negation. */
-  record Not(Expression operand) implements Expression {}
+  record Not(Expression operand) implements Condition {}
 
   /** Never NULL. */
-  record IsNull(Expression operand) implements Expression {}
+  record IsNull(Expression operand) implements Condition {}
 
   /** Three-valued {@code IN}, with elements in the representation of {@code operand}. */
-  record InList(Expression operand, List<Expression> elements) implements Expression {}
+  record InList(Expression operand, List<Expression> elements) implements Condition {}
 
   /** One branch of a {@link Case}. */
   record When(Expression condition, Expression result) {}

@@ -1,0 +1,6 @@
+package io.wharf.rpc;
+
+/** The reply to a request that returns nothing. */
+public enum Acknowledgement {
+  INSTANCE
+}

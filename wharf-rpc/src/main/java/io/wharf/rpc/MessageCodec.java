@@ -1,0 +1,145 @@
+package io.wharf.rpc;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.dataformat.smile.SmileFactory;
+import tools.jackson.dataformat.smile.SmileMapper;
+import tools.jackson.dataformat.smile.SmileWriteFeature;
+
+/**
+ * Serializes records without annotations. A record is the array of its components, and a value of a
+ * sealed interface is tagged with its record's name, so only classes that the declared types permit
+ * are instantiated.
+ */
+public final class MessageCodec {
+  private static final int MAX_NESTING_DEPTH = 20_000;
+
+  private static final ObjectMapper MAPPER =
+      SmileMapper.builder(
+              SmileFactory.builder()
+                  .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+                  .enable(SmileWriteFeature.CHECK_SHARED_STRING_VALUES)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(MAX_NESTING_DEPTH)
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .build())
+                  .streamWriteConstraints(
+                      StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                  .build())
+          .annotationIntrospector(new RecordIntrospector())
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(RoaringBitmap.class, new BitmapSerializer())
+                  .addDeserializer(RoaringBitmap.class, new BitmapDeserializer()))
+          .build();
+
+  private MessageCodec() {}
+
+  public static byte[] encode(Object message) {
+    return MAPPER.writeValueAsBytes(message);
+  }
+
+  public static <T> T decode(byte[] encoded, Class<T> messageClass) {
+    return MAPPER.readValue(encoded, messageClass);
+  }
+
+  /** Returns the type argument with which {@code requestClass} implements {@link Request}. */
+  static JavaType resolveReplyType(Class<?> requestClass) {
+    return MAPPER.constructType(requestClass).findTypeParameters(Request.class)[0];
+  }
+
+  static byte[] encodeReply(Object reply, JavaType replyType) {
+    return MAPPER.writerFor(replyType).writeValueAsBytes(reply);
+  }
+
+  static <T> T decodeReply(byte[] encoded, JavaType replyType) {
+    return MAPPER.readValue(encoded, replyType);
+  }
+
+  private static final class RecordIntrospector extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
+        MapperConfig<?> config, Annotated annotated) {
+      if (annotated instanceof AnnotatedClass && belongsToSealedHierarchy(annotated.getRawType())) {
+        return JsonTypeInfo.Value.construct(
+            JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.WRAPPER_ARRAY, null, null, false, null);
+      }
+      return null;
+    }
+
+    @Override
+    public @Nullable List<NamedType> findSubtypes(MapperConfig<?> config, Annotated annotated) {
+      Class<?> type = annotated.getRawType();
+      return isSealedInterface(type)
+          ? Arrays.stream(type.getPermittedSubclasses()).map(NamedType::new).toList()
+          : null;
+    }
+
+    @Override
+    public JsonFormat.@Nullable Value findFormat(MapperConfig<?> config, Annotated annotated) {
+      return annotated instanceof AnnotatedClass && annotated.getRawType().isRecord()
+          ? JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)
+          : null;
+    }
+
+    private static boolean belongsToSealedHierarchy(Class<?> type) {
+      return isSealedInterface(type)
+          || (type.isRecord() && Arrays.stream(type.getInterfaces()).anyMatch(Class::isSealed));
+    }
+
+    private static boolean isSealedInterface(Class<?> type) {
+      return type.isInterface() && type.isSealed();
+    }
+  }
+
+  private static final class BitmapSerializer extends ValueSerializer<RoaringBitmap> {
+    @Override
+    public void serialize(
+        RoaringBitmap bitmap, JsonGenerator generator, SerializationContext context) {
+      ByteBuffer buffer = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
+      bitmap.serialize(buffer);
+      generator.writeBinary(buffer.array());
+    }
+  }
+
+  private static final class BitmapDeserializer extends ValueDeserializer<RoaringBitmap> {
+    @Override
+    public RoaringBitmap deserialize(JsonParser parser, DeserializationContext context) {
+      RoaringBitmap bitmap = new RoaringBitmap();
+      try {
+        bitmap.deserialize(ByteBuffer.wrap(parser.getBinaryValue()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return bitmap;
+    }
+  }
+}

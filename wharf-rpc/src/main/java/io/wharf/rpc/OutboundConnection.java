@@ -1,0 +1,76 @@
+package io.wharf.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The calling end of a connection. When it closes, every pending call fails. */
+final class OutboundConnection extends FrameHandler {
+  private final NodeAddress peer;
+  private final CompletableFuture<Channel> authenticatedChannel = new CompletableFuture<>();
+  private final Map<Long, CompletableFuture<Frame>> pendingCalls = new ConcurrentHashMap<>();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private volatile @Nullable String failureReason;
+
+  OutboundConnection(NodeAddress peer) {
+    this.peer = peer;
+  }
+
+  boolean isClosed() {
+    return failureReason != null;
+  }
+
+  /** Returns the reply or failure frame. The future completes on a network thread. */
+  CompletableFuture<Frame> send(String requestName, byte[] payload) {
+    long callId = nextCallId.incrementAndGet();
+    ByteBuf request = new Frame(Frame.Kind.REQUEST, callId, requestName, payload).toBuffer();
+    CompletableFuture<Frame> reply = new CompletableFuture<>();
+    pendingCalls.put(callId, reply);
+    String reason = failureReason;
+    if (reason != null) {
+      failPendingCalls(reason);
+    } else {
+      var _ =
+          authenticatedChannel.thenAccept(
+              channel -> channel.writeAndFlush(request, channel.voidPromise()));
+    }
+    return reply;
+  }
+
+  @Override
+  void handleAuthentication(Channel channel) {
+    authenticatedChannel.complete(channel);
+  }
+
+  @Override
+  void handleFrame(Channel channel, Frame frame) {
+    CompletableFuture<Frame> reply = pendingCalls.remove(frame.callId());
+    if (reply != null) {
+      reply.complete(frame);
+    }
+  }
+
+  @Override
+  void handleFailure(Channel channel, String reason) {
+    failureReason = reason;
+    failPendingCalls(reason);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    handleFailure(context.channel(), "connection closed");
+  }
+
+  private void failPendingCalls(String reason) {
+    pendingCalls.forEach(
+        (callId, reply) -> {
+          pendingCalls.remove(callId);
+          reply.completeExceptionally(new NodeUnreachableException(peer, reason));
+        });
+  }
+}

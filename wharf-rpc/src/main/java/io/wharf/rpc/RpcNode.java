@@ -1,0 +1,233 @@
+package io.wharf.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JavaType;
+
+/**
+ * A node's RPC client and server. Thread-safe.
+ *
+ * <p>Each request is handled on its own virtual thread, so handlers may block and requests are not
+ * ordered. A request is delivered at most once. A call to the node's own address skips
+ * serialization.
+ */
+public final class RpcNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RpcNode.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final ClassValue<JavaType> REPLY_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected JavaType computeValue(Class<?> requestClass) {
+          return MessageCodec.resolveReplyType(requestClass);
+        }
+      };
+
+  private final NodeAddress address;
+  private final String secret;
+  private final EventLoopGroup eventLoops;
+  private final Executor handlerThreads = Thread::startVirtualThread;
+  private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, OutboundConnection> connections = new ConcurrentHashMap<>();
+
+  private record Handler<Q>(Class<Q> requestClass, Function<Q, ?> function) {
+    Object handle(Object request) {
+      return requireNonNull(function.apply(requestClass.cast(request)));
+    }
+  }
+
+  /**
+   * Creates a node that can make calls; {@link #listen} lets it receive them.
+   *
+   * @param secret shared by all nodes; it may be empty only if they listen on loopback
+   */
+  public RpcNode(NodeAddress address, String secret) {
+    this.address = address;
+    this.secret = secret;
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    this.eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory("rpc", true), NioIoHandler.newFactory());
+  }
+
+  public NodeAddress getAddress() {
+    return address;
+  }
+
+  public <Q extends Request<R>, R> void register(Class<Q> requestClass, Function<Q, R> handler) {
+    if (handlers.putIfAbsent(requestClass.getSimpleName(), new Handler<>(requestClass, handler))
+        != null) {
+      throw new IllegalStateException(
+          "a handler for " + requestClass.getSimpleName() + " is already registered");
+    }
+  }
+
+  /** Starts to accept calls on {@code bindAddress}. */
+  public void listen(InetSocketAddress bindAddress) {
+    if (secret.isEmpty() && !bindAddress.getAddress().isLoopbackAddress()) {
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "a node secret is required to listen on %s, which is not a loopback address",
+          bindAddress);
+    }
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(createInitializer(InboundConnection::new, false))
+            .bind(bindAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw WharfException.format(
+          SqlState.IO_ERROR, "cannot listen on %s: %s", bindAddress, binding.cause().getMessage());
+    }
+  }
+
+  /**
+   * Sends a request. The future completes on a virtual thread. It fails with the handler's {@link
+   * WharfException}, or with {@link NodeUnreachableException} if the connection breaks or is silent
+   * for 10 s.
+   */
+  public <R> CompletableFuture<R> call(NodeAddress target, Request<R> request) {
+    String requestName = request.getClass().getSimpleName();
+    if (target.equals(address)) {
+      return CompletableFuture.supplyAsync(() -> callLocally(request), handlerThreads);
+    }
+    return getConnection(target)
+        .send(requestName, MessageCodec.encode(request))
+        .handleAsync(
+            (frame, failure) -> {
+              if (failure != null) {
+                throw WharfException.from(failure);
+              }
+              if (frame.kind() == Frame.Kind.FAILURE) {
+                throw new WharfException(
+                    SqlState.valueOf(frame.label()), new String(frame.payload(), UTF_8));
+              }
+              return MessageCodec.<R>decodeReply(
+                  frame.payload(), REPLY_TYPES.get(request.getClass()));
+            },
+            handlerThreads);
+  }
+
+  /** Sends a request whose loss is harmless, and ignores its outcome. */
+  public void notify(NodeAddress target, Request<?> request) {
+    var _ = call(target, request);
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  @SuppressWarnings("unchecked") // register() ties a handler's result type to its request's R.
+  private <R> R callLocally(Request<R> request) {
+    return (R) getHandler(request.getClass().getSimpleName()).handle(request);
+  }
+
+  private Handler<?> getHandler(String requestName) {
+    Handler<?> handler = handlers.get(requestName);
+    if (handler == null) {
+      throw WharfException.format(
+          SqlState.CANNOT_CONNECT_NOW, "node %s does not handle %s", address, requestName);
+    }
+    return handler;
+  }
+
+  private OutboundConnection getConnection(NodeAddress target) {
+    return connections.compute(
+        target, (_, current) -> current == null || current.isClosed() ? connect(target) : current);
+  }
+
+  private OutboundConnection connect(NodeAddress target) {
+    OutboundConnection connection = new OutboundConnection(target);
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(eventLoops)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(createInitializer(() -> connection, true))
+            .connect(target.host(), target.port());
+    var _ =
+        connecting.addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                connection.handleFailure(
+                    connecting.channel(), String.valueOf(result.cause().getMessage()));
+              }
+            });
+    return connection;
+  }
+
+  private ChannelInitializer<Channel> createInitializer(
+      Supplier<FrameHandler> handlerFactory, boolean isClient) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        handlerFactory.get().install(channel, secret, isClient);
+      }
+    };
+  }
+
+  private ByteBuf createReply(Frame request) {
+    try {
+      Handler<?> handler = getHandler(request.label());
+      Object reply = handler.handle(MessageCodec.decode(request.payload(), handler.requestClass()));
+      return new Frame(
+              Frame.Kind.REPLY,
+              request.callId(),
+              "",
+              MessageCodec.encodeReply(reply, REPLY_TYPES.get(handler.requestClass())))
+          .toBuffer();
+    } catch (RuntimeException | Error e) {
+      WharfException failure = WharfException.from(e);
+      if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
+        LOGGER.error("{} failed", request.label(), e);
+      }
+      return new Frame(
+              Frame.Kind.FAILURE,
+              request.callId(),
+              failure.getSqlState().name(),
+              String.valueOf(failure.getMessage()).getBytes(UTF_8))
+          .toBuffer();
+    }
+  }
+
+  private final class InboundConnection extends FrameHandler {
+    @Override
+    void handleFrame(Channel channel, Frame request) {
+      handlerThreads.execute(
+          () -> channel.writeAndFlush(createReply(request), channel.voidPromise()));
+    }
+
+    @Override
+    void handleFailure(Channel channel, String reason) {
+      LOGGER.debug("closing the connection from {}: {}", channel.remoteAddress(), reason);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.wharf.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+class RpcNodeTest {
+  sealed interface Shape {}
+
+  record Empty() implements Shape {}
+
+  record Leaf(Value value, Type type, RoaringBitmap bitmap, @Nullable String label, boolean isOpen)
+      implements Shape {
+    public int getDerivedValue() {
+      return 1;
+    }
+  }
+
+  record Branch(List<Shape> children, Leaf first, Map<Integer, UUID> ids, ZoneId zone)
+      implements Shape {}
+
+  record Echo(Shape shape) implements Request<Shape> {}
+
+  record Divide(int divisor) implements Request<Integer> {}
+
+  private final List<RpcNode> nodes = new ArrayList<>();
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(RpcNode::close);
+  }
+
+  @Test
+  void preservesRecordsAndSealedInterfaces() throws IOException {
+    RpcNode server = startNode("secret");
+    server.register(Echo.class, Echo::shape);
+    Leaf leaf =
+        new Leaf(Value.of("é"), Type.decimal(20, 2), RoaringBitmap.bitmapOf(1, 70_000), null, true);
+    Leaf nan =
+        new Leaf(new Value.DoubleValue(Double.NaN), Type.DOUBLE, new RoaringBitmap(), "a", false);
+    Leaf absent = new Leaf(Value.NULL, Type.TEXT, new RoaringBitmap(), "", false);
+    Shape shape =
+        new Branch(
+            List.of(new Empty(), nan, absent),
+            leaf,
+            Map.of(7, new UUID(1, 2)),
+            ZoneId.of("Asia/Tokyo"));
+
+    assertThat(startNode("secret").call(server.getAddress(), new Echo(shape)).join())
+        .isEqualTo(shape);
+  }
+
+  @Test
+  void reportsSqlStateOfFailedHandler() throws IOException {
+    RpcNode server = startNode("");
+    server.register(
+        Divide.class,
+        _ -> {
+          throw new WharfException(SqlState.DIVISION_BY_ZERO, "division by zero");
+        });
+
+    assertThatThrownBy(startNode("").call(server.getAddress(), new Divide(0))::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            WharfException.class,
+            e -> assertThat(e.getSqlState()).isEqualTo(SqlState.DIVISION_BY_ZERO));
+  }
+
+  @Test
+  void refusesPeerWithDifferentSecret() throws IOException {
+    RpcNode server = startNode("secret");
+    AtomicInteger callCount = new AtomicInteger();
+    server.register(Divide.class, _ -> callCount.incrementAndGet());
+
+    assertThatThrownBy(startNode("other").call(server.getAddress(), new Divide(1))::join)
+        .cause()
+        .isInstanceOf(NodeUnreachableException.class);
+    assertThat(callCount).hasValue(0);
+  }
+
+  @Test
+  void requiresSecretOutsideLoopback() throws IOException {
+    RpcNode node = startNode("");
+
+    assertThatThrownBy(() -> node.listen(new InetSocketAddress(0)))
+        .hasMessageContaining("node secret is required");
+  }
+
+  @Test
+  void failsPendingCallWhenPeerStops() throws Exception {
+    RpcNode server = startNode("");
+    CountDownLatch started = new CountDownLatch(1);
+    server.register(
+        Divide.class,
+        _ -> {
+          started.countDown();
+          return new CompletableFuture<Integer>().join();
+        });
+    CompletableFuture<Integer> reply = startNode("").call(server.getAddress(), new Divide(1));
+    started.await();
+
+    server.close();
+
+    assertThatThrownBy(reply::join).cause().isInstanceOf(NodeUnreachableException.class);
+  }
+
+  private RpcNode startNode(String secret) throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    int port;
+    try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
+      port = socket.getLocalPort();
+    }
+    RpcNode node = new RpcNode(new NodeAddress(loopback.getHostAddress(), port), secret);
+    nodes.add(node);
+    node.listen(new InetSocketAddress(loopback, port));
+    return node;
+  }
+}

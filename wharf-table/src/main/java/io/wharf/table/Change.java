@@ -1,0 +1,96 @@
+package io.wharf.table;
+
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.DeletionVectorReference;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.schema.TableDefinition;
+import java.util.UUID;
+import io.wharf.schema.ViewDefinition;
+/** One step of a commit. A commit applies its changes in order, all or none. */
+public sealed interface Change {
+  /** A change to the definition or the files of one existing table. */
+  sealed interface TableChange extends Change {
+    long tableId();
+  }
+
+  /** Creates an empty schema. */
+  record CreateSchema(String schemaName) implements Change {}
+
+  /** Drops a schema, which must be empty. */
+  record DropSchema(String schemaName) implements Change {}
+
+  /** Creates an empty table, whose id is a random positive number. */
+  record CreateTable(TableDefinition definition) implements Change {}
+
+  /** Replaces a table's definition by one with a higher schema version. */
+  record AlterTable(TableDefinition definition) implements TableChange {
+    @Override
+    public long tableId() {
+      return definition.id();
+    }
+  }
+
+  /** Drops a table. */
+  record DropTable(long tableId) implements TableChange {}
+
+  /** Creates a view. To replace one, drop it in the same commit. */
+  record CreateView(ViewDefinition definition) implements Change {}
+
+  /** Drops a view. */
+  record DropView(String schemaName, String name) implements Change {}
+
+  /**
+   * Adds files and deletes rows. A file whose last row is deleted leaves the table.
+   *
+   * @param markers by file id, positions that are live in the statement's snapshot
+   */
+  record WriteRows(
+      long tableId, int schemaVersion, List<DataFile> addedFiles, Map<Long, DeletedSet> markers)
+      implements TableChange {}
+
+  /** Drops every file that the table has when the change commits. */
+  record Truncate(long tableId) implements TableChange {}
+
+  /**
+   * Replaces files by others that hold the rows that were live in the statement's snapshot.
+   *
+   * @param positionMapName the object that holds the serialized {@link PositionMap}
+   * @param carriedMarkers by output file id, the rows deleted since; empty until validation
+   */
+  record Rewrite(
+      long tableId,
+      List<Long> inputFileIds,
+      List<DataFile> outputs,
+      String positionMapName,
+      Map<Long, DeletedSet> carriedMarkers)
+      implements TableChange {}
+
+  /**
+   * Replaces the part {@code replaced} of a file's deleted set by one vector of the same positions.
+   * It has no effect if the file is gone or another fold has replaced any of that part.
+   */
+  record Fold(long tableId, long fileId, DeletedSet replaced, DeletionVectorReference vector)
+      implements TableChange {}
+
+  /** Starts a reservation, or adds reads to the one that its owner has. */
+  record Reserve(Reservation reservation) implements Change {}
+
+  /** Ends a reservation, if it is live. */
+  record Release(UUID ownerId) implements Change {}
+
+  /**
+   * Raises the fence as far as live reservations allow.
+   *
+   * @param tableId null for the whole warehouse
+   */
+  record RaiseFence(@Nullable Long tableId, Fence fence) implements Change {}
+
+  /** Announces the next coordinator list, which suspends freshness proofs by peers. */
+  record ProposeCoordinators(List<String> proposed) implements Change {}
+
+  /** Makes the proposed list active, if the coordinators are still {@code expected}. */
+  record ActivateCoordinators(Coordinators expected) implements Change {}
+}

@@ -1,0 +1,26 @@
+package io.wharf.table;
+
+import io.wharf.storage.DataFile;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+/**
+ * One logged statement, with what validation needs to know about it.
+ *
+ * @param changes as applied: positions name the files that were live just before
+ * @param markedFiles by id, the files that its {@link Change.WriteRows} deleted rows from
+ * @param refusal null if the statement committed; otherwise it has no changes
+ */
+public record CommitRecord(
+    long sequence,
+    long timestampMillis,
+    StatementSummary summary,
+    List<Change> changes,
+    Map<Long, DataFile> markedFiles,
+    CommitOutcome.@Nullable Refused refusal) {
+  public CommitOutcome getOutcome() {
+    return refusal != null
+        ? refusal
+        : new CommitOutcome.Committed(sequence, summary.commandTag(), summary.rowCount());
+  }
+}

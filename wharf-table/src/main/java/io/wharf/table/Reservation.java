@@ -1,0 +1,44 @@
+package io.wharf.table;
+
+import io.wharf.type.Domain;
+import java.util.List;
+import java.util.UUID;
+import static java.util.Objects.requireNonNull;
+/**
+ * The announced read set of a long or retried transaction. Younger writers whose rows fall inside
+ * it wait until it ends. It gives progress only: safety rests on validation.
+ *
+ * @param ownerId the statement id under which the owner commits, which ends the reservation
+ * @param startSequence the lowest sequence in the owner's object names; no fence passes it
+ * @param targetTableId the table that the owner writes
+ */
+public record Reservation(
+    UUID ownerId, long startSequence, long targetTableId, List<ScanRead> reads) {
+  /**
+   * Returns whether the owner of {@code older} probably changes rows that this one reads: both
+   * constrain the same columns of its target table, to overlapping values.
+   */
+  public boolean shouldQueueBehind(Reservation older) {
+    for (ScanRead olderRead : older.reads) {
+      for (ScanRead read : reads) {
+        if (olderRead.tableId() == older.targetTableId
+            && read.tableId() == older.targetTableId
+            && read.domains().keySet().equals(olderRead.domains().keySet())
+            && read.domains().entrySet().stream()
+                .allMatch(
+                    entry ->
+                        overlap(
+                            entry.getValue(),
+                            requireNonNull(olderRead.domains().get(entry.getKey()))))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean overlap(Domain left, Domain right) {
+    return (left.nullAllowed() && right.nullAllowed())
+        || left.ranges().stream().anyMatch(range -> right.overlaps(range.low(), range.high()));
+  }
+}

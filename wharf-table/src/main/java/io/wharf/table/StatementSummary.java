@@ -1,0 +1,12 @@
+package io.wharf.table;
+
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+/**
+ * What the log records about a statement besides its changes.
+ *
+ * @param id random; the same in every submission of the statement
+ * @param idempotencyKey the client's key, or null if it set none
+ */
+public record StatementSummary(
+    UUID id, String commandTag, long rowCount, @Nullable String idempotencyKey) {}

@@ -1,0 +1,23 @@
+package io.wharf.table.commit;
+
+import io.wharf.table.Change;
+import java.util.List;
+import io.wharf.table.ScanRead;
+import io.wharf.table.StatementSummary;
+import java.util.UUID;
+/**
+ * A statement or transaction that is ready to commit.
+ *
+ * @param snapshotSequence the snapshot in which {@code reads} and all positions are valid
+ */
+public record CommitRequest(
+    StatementSummary summary, long snapshotSequence, List<ScanRead> reads, List<Change> changes) {
+  /** Returns a request with a random id and no reads, as maintenance makes them. */
+  public static CommitRequest of(long snapshotSequence, String commandTag, Change... changes) {
+    return new CommitRequest(
+        new StatementSummary(UUID.randomUUID(), commandTag, 0, null),
+        snapshotSequence,
+        List.of(),
+        List.of(changes));
+  }
+}

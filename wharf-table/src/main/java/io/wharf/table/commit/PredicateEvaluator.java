@@ -1,0 +1,13 @@
+package io.wharf.table.commit;
+
+import io.wharf.storage.FileVersion;
+import java.util.List;
+import io.wharf.table.ScanRead;
+/** Decides what statistics and bitmaps cannot. Thread-safe; calls block. */
+public interface PredicateEvaluator {
+  /**
+   * Returns whether any live row of {@code files} matches {@code read}. The files are distinct and
+   * not marked as committed, since their deleted sets only select the rows to test.
+   */
+  boolean matchesAnyRow(ScanRead read, List<FileVersion> files);
+}

@@ -1,0 +1,71 @@
+package io.wharf.table.format;
+
+import java.nio.ByteBuffer;
+import io.wharf.error.SqlState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.wharf.error.WharfException;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.zip.CRC32C;
+
+/** The frame of every stored message: magic, format version, message, CRC-32C of all before it. */
+public enum Envelope {
+  ENTRY("WLOG"),
+  CHECKPOINT("WCKP"),
+  MANIFEST("WMAN"),
+  POSITION_MAP("WMAP");
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 8;
+  private static final int CHECKSUM_BYTES = 4;
+
+  private final int magic;
+
+  Envelope(String magic) {
+    this.magic = ByteBuffer.wrap(magic.getBytes(UTF_8)).getInt();
+  }
+
+  public byte[] wrap(MessageLite message) {
+    byte[] body = message.toByteArray();
+    byte[] bytes = new byte[HEADER_BYTES + body.length + CHECKSUM_BYTES];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(magic).putInt(FORMAT_VERSION).put(body);
+    buffer.putInt(computeChecksum(bytes));
+    return bytes;
+  }
+
+  public <T> T unwrap(String objectName, byte[] bytes, Parser<T> parser) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int bodyLength = bytes.length - HEADER_BYTES - CHECKSUM_BYTES;
+    if (bodyLength < 0
+        || buffer.getInt(0) != magic
+        || buffer.getInt(HEADER_BYTES + bodyLength) != computeChecksum(bytes)) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "object \"%s\" (%d bytes) has a wrong magic number or checksum",
+          objectName,
+          bytes.length);
+    }
+    int version = buffer.getInt(Integer.BYTES);
+    if (version != FORMAT_VERSION) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "object \"%s\" has format version %d, but this release reads only version %d",
+          objectName,
+          version,
+          FORMAT_VERSION);
+    }
+    try {
+      return parser.parseFrom(bytes, HEADER_BYTES, bodyLength);
+    } catch (InvalidProtocolBufferException e) {
+      throw new WharfException(
+          SqlState.DATA_CORRUPTED, "object \"%s\" is not a valid message".formatted(objectName), e);
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, bytes.length - CHECKSUM_BYTES);
+    return (int) checksum.getValue();
+  }
+}

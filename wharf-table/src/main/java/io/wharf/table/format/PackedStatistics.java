@@ -1,0 +1,126 @@
+package io.wharf.table.format;
+
+import java.util.ArrayList;
+import io.wharf.type.ColumnStatistics;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.wharf.error.SqlState;
+import java.io.UncheckedIOException;
+import io.wharf.error.WharfException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.util.AbstractList;
+import java.util.ListIterator;
+import java.util.Spliterator;
+import java.util.function.IntPredicate;
+
+/**
+ * A file's column statistics in their stored form, decoded on access. It takes about a fifth of the
+ * memory of the records, and most queries never read it.
+ */
+public final class PackedStatistics extends AbstractList<ColumnStatistics> {
+  private final ByteString bytes;
+
+  PackedStatistics(ByteString bytes) {
+    this.bytes = bytes;
+  }
+
+  public static PackedStatistics pack(List<ColumnStatistics> statistics) {
+    if (statistics instanceof PackedStatistics packed) {
+      return packed;
+    }
+    ByteString.Output buffer = ByteString.newOutput(512);
+    CodedOutputStream output = CodedOutputStream.newInstance(buffer, 512);
+    try {
+      for (ColumnStatistics column : statistics) {
+        output.writeInt32NoTag(column.fieldId());
+        output.writeMessageNoTag(
+            Stored.ColumnStatistics.newBuilder()
+                .setMinimum(ValueCodec.encodeValue(column.minimum()))
+                .setMaximum(ValueCodec.encodeValue(column.maximum()))
+                .setNullCount(column.nullCount())
+                .setNanCount(column.nanCount())
+                .build());
+      }
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new PackedStatistics(ByteString.copyFrom(buffer.toByteString().toByteArray()));
+  }
+
+  /** Returns null if {@code statistics} has none for {@code fieldId}. Decodes no other column. */
+  public static @Nullable ColumnStatistics find(List<ColumnStatistics> statistics, int fieldId) {
+    for (ColumnStatistics column :
+        statistics instanceof PackedStatistics packed
+            ? packed.decode(id -> id == fieldId)
+            : statistics) {
+      if (column.fieldId() == fieldId) {
+        return column;
+      }
+    }
+    return null;
+  }
+
+  ByteString getBytes() {
+    return bytes;
+  }
+
+  @Override
+  public Iterator<ColumnStatistics> iterator() {
+    return decode(_ -> true).iterator();
+  }
+
+  @Override
+  public ListIterator<ColumnStatistics> listIterator(int index) {
+    return decode(_ -> true).listIterator(index);
+  }
+
+  @Override
+  public Spliterator<ColumnStatistics> spliterator() {
+    return decode(_ -> true).spliterator();
+  }
+
+  @Override
+  public ColumnStatistics get(int index) {
+    return decode(_ -> true).get(index);
+  }
+
+  @Override
+  public int size() {
+    int[] columnCount = {0};
+    decode(_ -> ++columnCount[0] < 0);
+    return columnCount[0];
+  }
+
+  private List<ColumnStatistics> decode(IntPredicate selectsFieldId) {
+    List<ColumnStatistics> columns = new ArrayList<>();
+    CodedInputStream input = bytes.newCodedInput();
+    try {
+      while (!input.isAtEnd()) {
+        int fieldId = input.readInt32();
+        int length = input.readRawVarint32();
+        if (!selectsFieldId.test(fieldId)) {
+          input.skipRawBytes(length);
+          continue;
+        }
+        int outerLimit = input.pushLimit(length);
+        Stored.ColumnStatistics column = Stored.ColumnStatistics.parseFrom(input);
+        input.popLimit(outerLimit);
+        columns.add(
+            new ColumnStatistics(
+                fieldId,
+                ValueCodec.decodeValue(column.getMinimum()),
+                ValueCodec.decodeValue(column.getMaximum()),
+                column.getNullCount(),
+                column.getNanCount()));
+      }
+    } catch (IOException e) {
+      throw new WharfException(SqlState.DATA_CORRUPTED, "stored file statistics are invalid", e);
+    }
+    return columns;
+  }
+}

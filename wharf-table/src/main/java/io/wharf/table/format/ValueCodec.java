@@ -1,0 +1,100 @@
+package io.wharf.table.format;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import io.wharf.storage.DeletedSet;
+import java.util.function.Function;
+import java.io.IOException;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.UUID;
+import io.wharf.type.Value;
+import io.wharf.error.WharfException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+
+/** The stored form of scalars, types and bitmaps. */
+public final class ValueCodec {
+  private ValueCodec() {}
+
+  public static Stored.Uuid encodeUuid(UUID id) {
+    return Stored.Uuid.newBuilder()
+        .setHigh(id.getMostSignificantBits())
+        .setLow(id.getLeastSignificantBits())
+        .build();
+  }
+
+  public static UUID decodeUuid(Stored.Uuid id) {
+    return new UUID(id.getHigh(), id.getLow());
+  }
+
+  static Stored.Value encodeValue(Value value) {
+    Stored.Value.Builder builder = Stored.Value.newBuilder();
+    return (switch (value) {
+          case Value.NullValue() -> builder;
+          case Value.LongValue(long number) -> builder.setLongValue(number);
+          case Value.DoubleValue(double number) -> builder.setDoubleValue(number);
+          case Value.Int128Value(long high, long low) ->
+              builder.setInt128Value(Stored.Uuid.newBuilder().setHigh(high).setLow(low));
+          case Value.BytesValue(byte[] bytes) -> builder.setBytesValue(ByteString.copyFrom(bytes));
+        })
+        .build();
+  }
+
+  static Value decodeValue(Stored.Value value) {
+    return switch (value.getKindCase()) {
+      case KIND_NOT_SET -> Value.NULL;
+      case LONG_VALUE -> new Value.LongValue(value.getLongValue());
+      case DOUBLE_VALUE -> new Value.DoubleValue(value.getDoubleValue());
+      case INT128_VALUE ->
+          new Value.Int128Value(value.getInt128Value().getHigh(), value.getInt128Value().getLow());
+      case BYTES_VALUE -> new Value.BytesValue(value.getBytesValue().toByteArray());
+    };
+  }
+
+  static Stored.Type encodeType(Type type) {
+    return Stored.Type.newBuilder()
+        .setKind(type.kind().name())
+        .setPrecision(type.precision())
+        .setScale(type.scale())
+        .build();
+  }
+
+  static Type decodeType(Stored.Type type) {
+    return new Type(TypeKind.valueOf(type.getKind()), type.getPrecision(), type.getScale());
+  }
+
+  public static ByteString encodeBitmap(RoaringBitmap bitmap) {
+    if (bitmap.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    byte[] bytes = new byte[bitmap.serializedSizeInBytes()];
+    bitmap.serialize(ByteBuffer.wrap(bytes));
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  public static RoaringBitmap decodeBitmap(ByteString bytes) {
+    if (bytes.isEmpty()) {
+      return DeletedSet.EMPTY.inlinePositions();
+    }
+    RoaringBitmap bitmap = new RoaringBitmap();
+    try {
+      bitmap.deserialize(bytes.asReadOnlyByteBuffer());
+    } catch (IOException e) {
+      throw new WharfException(SqlState.DATA_CORRUPTED, "stored bitmap is invalid", e);
+    }
+    return bitmap;
+  }
+
+  static <T, R> List<R> convertAll(Collection<T> items, Function<T, R> converter) {
+    List<R> converted = new ArrayList<>(items.size());
+    for (T item : items) {
+      converted.add(converter.apply(item));
+    }
+    return List.copyOf(converted);
+  }
+}

@@ -1,0 +1,160 @@
+package io.wharf.text;
+
+import java.math.BigDecimal;
+import io.wharf.type.DateTimes;
+import java.util.EnumSet;
+import io.wharf.type.Int128;
+import io.wharf.type.IntervalArithmetic;
+import io.wharf.type.Intervals;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.math.RoundingMode;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.type.TypeKind;
+import io.wharf.error.WharfException;
+/** Reads one interval in PostgreSQL's, the SQL standard's or ISO 8601's notation. */
+final class IntervalParser {
+  private static final String NUMBER = "[+-]?\\s*(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
+  private static final Pattern TOKEN = Pattern.compile(
+      "[\\s,@]+|(?<ago>ago$)"
+      + "|(?<sign>[+-]?)(?:(?<clock>\\d{1,18}:\\d{1,9}(?::\\d{1,9})?(?:\\.\\d{0,30})?)|(?<years>\\d{1,18})-(?<months>\\d{1,9}))"
+      + "|(?<number>" + NUMBER + ")(?![\\d.])\\s*(?!ago$)(?<unit>[a-z]*)");
+  private static final Pattern ISO_8601 = Pattern.compile(
+      "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?".replace("#", NUMBER));
+  private static final List<TimeUnitName> ISO_UNITS = List.of(TimeUnitName.YEAR, TimeUnitName.MONTH, TimeUnitName.WEEK, TimeUnitName.DAY, TimeUnitName.HOUR, TimeUnitName.MINUTE, TimeUnitName.SECOND);
+
+  private final String text;
+  private final Set<TimeUnitName> seenUnits = EnumSet.noneOf(TimeUnitName.class);
+  private long months;
+  private long days;
+  private long microseconds;
+
+  private IntervalParser(String text) { this.text = text; }
+
+  static void parse(String text, Int128 result) {
+    try {
+      new IntervalParser(text).parseInto(result);
+    } catch (ArithmeticException e) {
+      throw new WharfException(SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"", e);
+    }
+  }
+
+  private void parseInto(Int128 result) {
+    String lowerCase = text.strip().toLowerCase(Locale.ROOT);
+    Matcher iso = ISO_8601.matcher(lowerCase);
+    boolean ago = false;
+    if (iso.matches()) {
+      for (int i = 0; i < ISO_UNITS.size(); i++) {
+        if (iso.group(i + 1) != null) {
+          addField(iso.group(i + 1), ISO_UNITS.get(i));
+        }
+      }
+    } else {
+      ago = parseTokens(lowerCase);
+    }
+    if (seenUnits.isEmpty()) {
+      throw createSyntaxError();
+    }
+    IntervalArithmetic.set(result, months, Math.toIntExact(days), microseconds);
+    if (ago) {
+      IntervalArithmetic.negate(result);
+    }
+  }
+
+  /** Returns whether the text ends with "ago". */
+  private boolean parseTokens(String lowerCase) {
+    Matcher token = TOKEN.matcher(lowerCase);
+    while (token.regionStart() < token.regionEnd()) {
+      if (!token.lookingAt()) {
+        throw createSyntaxError();
+      }
+      if (token.group("ago") != null) {
+        return true;
+      } else if (token.group("clock") != null) {
+        addClock(token.group("sign"), List.of(token.group("clock").split(":")));
+      } else if (token.group("years") != null) {
+        requireBelow(token.group("months"), 12);
+        addField(token.group("sign") + token.group("years"), TimeUnitName.YEAR);
+        addField(token.group("sign") + token.group("months"), TimeUnitName.MONTH);
+      } else if (token.group("number") != null) {
+        // A number without a unit counts days before a clock time, and else seconds.
+        TimeUnitName unit = !token.group("unit").isEmpty() ? TimeUnitName.find(token.group("unit"))
+            : lowerCase.indexOf(':', token.end()) >= 0 ? TimeUnitName.DAY : TimeUnitName.SECOND;
+        if (unit == null) {
+          throw createSyntaxError();
+        }
+        addField(token.group("number"), unit);
+      }
+      token.region(token.end(), token.regionEnd());
+    }
+    return false;
+  }
+
+  private void addClock(String sign, List<String> parts) {
+    boolean startsWithMinutes = parts.size() == 2 && parts.getLast().contains(".");
+    int unitIndex = ISO_UNITS.indexOf(startsWithMinutes ? TimeUnitName.MINUTE : TimeUnitName.HOUR);
+    for (String part : parts) {
+      TimeUnitName unit = ISO_UNITS.get(unitIndex++);
+      if (unit != TimeUnitName.HOUR) {
+        requireBelow(part, unit == TimeUnitName.SECOND ? 61 : 60);
+      }
+      addField(sign + part, unit);
+    }
+  }
+
+  private static void requireBelow(String number, int limit) {
+    if (Double.parseDouble(number) >= limit) {
+      throw new ArithmeticException(number + " is not below " + limit);
+    }
+  }
+
+  private void addField(String number, TimeUnitName unit) {
+    if (!seenUnits.add(unit)) {
+      throw createSyntaxError();
+    }
+    BigDecimal quantity = new BigDecimal(number.replaceAll("\\s", ""));
+    switch (unit) {
+      case MILLENNIUM -> addRoundedMonths(quantity, 12_000);
+      case CENTURY -> addRoundedMonths(quantity, 1200);
+      case DECADE -> addRoundedMonths(quantity, 120);
+      case YEAR -> addRoundedMonths(quantity, 12);
+      case MONTH -> {
+        months += quantity.toBigInteger().intValueExact();
+        addDays(quantity.remainder(BigDecimal.ONE), Intervals.DAYS_PER_MONTH);
+      }
+      case WEEK -> addDays(quantity, 7);
+      case DAY -> addDays(quantity, 1);
+      case HOUR -> addMicroseconds(quantity, DateTimes.MICROSECONDS_PER_HOUR);
+      case MINUTE -> addMicroseconds(quantity, DateTimes.MICROSECONDS_PER_MINUTE);
+      case SECOND -> addMicroseconds(quantity, DateTimes.MICROSECONDS_PER_SECOND);
+      case MILLISECOND -> addMicroseconds(quantity, 1000);
+      case MICROSECOND -> addMicroseconds(quantity, 1);
+      default -> throw createSyntaxError();
+    }
+  }
+
+  private void addRoundedMonths(BigDecimal quantity, int monthsPerUnit) {
+    months += Math.toIntExact(multiplyRounded(quantity, monthsPerUnit));
+  }
+
+  private void addDays(BigDecimal quantity, int daysPerUnit) {
+    BigDecimal total = quantity.multiply(BigDecimal.valueOf(daysPerUnit));
+    days += total.toBigInteger().intValueExact();
+    addMicroseconds(total.remainder(BigDecimal.ONE), DateTimes.MICROSECONDS_PER_DAY);
+  }
+
+  private void addMicroseconds(BigDecimal quantity, long microsecondsPerUnit) {
+    microseconds = Math.addExact(microseconds, multiplyRounded(quantity, microsecondsPerUnit));
+  }
+
+  private static long multiplyRounded(BigDecimal quantity, long factor) {
+    return quantity.multiply(BigDecimal.valueOf(factor)).setScale(0, RoundingMode.HALF_EVEN).longValueExact();
+  }
+
+  private WharfException createSyntaxError() {
+    return TextCodec.createSyntaxError(SqlState.INVALID_DATETIME_FORMAT, TypeKind.INTERVAL, text);
+  }
+}

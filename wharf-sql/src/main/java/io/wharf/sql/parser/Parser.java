@@ -1,15 +1,210 @@
 package io.wharf.sql.parser;
 
+import java.util.ArrayList;
+import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.Definition;
+import io.wharf.sql.ast.Expr;
 import java.util.List;
+import java.util.Locale;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
+import java.util.Set;
 import io.wharf.error.SqlState;
 import io.wharf.sql.ast.Statement;
+import io.wharf.sql.ast.TypeName;
 import io.wharf.error.WharfException;
-/** Parses SQL text. */
+/** Parses SQL text, in time and memory linear in its length. */
 public final class Parser {
-  private Parser() {}
+  /** The most columns of a table, a select list or a grouping set. */
+  public static final int MAX_COLUMN_COUNT = 1600;
+
+  private static final int MAX_TEXT_LENGTH = 64 << 20;
+  private static final Set<String> UNSUPPORTED_STATEMENTS =
+      Keywords.splitWords(
+          """
+          call checkpoint close cluster comment declare do fetch grant import listen load lock move
+          notify reassign refresh reindex revoke security unlisten""");
+
+  private final TokenStream tokens;
+  private final QueryParser queries;
+
+  private Parser(String text) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "statement text has %d characters, more than the limit of %d",
+          text.length(),
+          MAX_TEXT_LENGTH);
+    }
+    this.tokens = new TokenStream(text);
+    this.queries = new QueryParser(tokens);
+  }
 
   /** Returns the non-empty statements of {@code text}, which semicolons separate. */
   public static List<Statement> parse(String text) {
-    throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, text);
+    return new Parser(text).parseStatements();
+  }
+
+  /** Parses the stored text of a view. */
+  public static Query parseQuery(String text) {
+    Parser parser = new Parser(text);
+    return parser.requireEnd(parser.queries.parseQuery());
+  }
+
+  /** Parses comma-separated expressions: a column default, or the value of a table option. */
+  public static List<Expr> parseExpressions(String text) {
+    Parser parser = new Parser(text);
+    return parser.requireEnd(parser.queries.getExpressionParser().parseExpressions());
+  }
+
+  private <T> T requireEnd(T result) {
+    tokens.require(tokens.isAt(Token.Kind.END));
+    return result;
+  }
+
+  private List<Statement> parseStatements() {
+    List<Statement> statements = new ArrayList<>();
+    do {
+      if (!tokens.isAtStatementEnd()) {
+        statements.add(parseStatement());
+      }
+    } while (tokens.accept(";"));
+    return requireEnd(statements);
+  }
+
+  private Statement parseStatement() {
+    Token first = tokens.peek();
+    if (first.isKeywordIn(UNSUPPORTED_STATEMENTS)) {
+      throw tokens.createUnsupportedError(first.text().toUpperCase(Locale.ROOT));
+    }
+    if (first.isKeywordIn(SessionCommandParser.KEYWORDS)) {
+      return new SessionCommandParser(tokens).parseSessionCommand();
+    }
+    return switch (first.kind() == Token.Kind.WORD ? first.text() : "") {
+      case "create" -> new DefinitionParser(tokens, queries).parseCreate();
+      case "drop" -> new DefinitionParser(tokens, queries).parseDrop();
+      case "alter" -> new DefinitionParser(tokens, queries).parseAlter();
+      case "copy" -> new CopyParser(tokens, queries).parseCopy();
+      case "explain" -> parseExplain();
+      case "prepare" -> parsePrepare();
+      case "execute" -> parseExecute();
+      case "truncate" -> parseTruncate();
+      case "vacuum" -> parseVacuum();
+      case "optimize" -> {
+        tokens.next();
+        tokens.accept("table");
+        yield new Command.Optimize(tokens.parseQualifiedName());
+      }
+      case "analyze", "analyse" -> {
+        tokens.next();
+        tokens.accept("verbose");
+        yield new Command.Analyze(
+            tokens.isAtStatementEnd() ? List.of() : tokens.parseList(this::parseMaintenanceTarget));
+      }
+      default -> new DataChangeParser(tokens, queries).parseQueryOrDataChange();
+    };
+  }
+
+  private Command parseExplain() {
+    tokens.expect("explain");
+    boolean analyze;
+    if (tokens.isAt("(") && tokens.peek(1).isLabel() && !QueryParser.startsQuery(tokens.peek(1), tokens.peek(2))) {
+      analyze = tokens.parseParenthesizedList(this::parseExplainOption).contains(true);
+    } else {
+      analyze = tokens.acceptEither("analyze", "analyse");
+      tokens.accept("verbose");
+    }
+    if (tokens.isAt("execute")) {
+      return new Command.Explain(parseExecute(), analyze);
+    }
+    if (tokens.isAt("create")) {
+      Definition definition = new DefinitionParser(tokens, queries).parseCreate();
+      tokens.require(definition instanceof Definition.CreateTableAs);
+      return new Command.Explain(definition, analyze);
+    }
+    return new Command.Explain(
+        new DataChangeParser(tokens, queries).parseQueryOrDataChange(), analyze);
+  }
+
+  /** Returns whether the option enables ANALYZE. The others that are accepted have no effect. */
+  private boolean parseExplainOption() {
+    String name = tokens.expectLabel();
+    String value =
+        tokens.isAt(",") || tokens.isAt(")")
+            ? "true"
+            : tokens.expectOptionValue().toLowerCase(Locale.ROOT);
+    return switch (name) {
+      case "analyze", "analyse" -> {
+        tokens.require(value.matches("true|on|1|false|off|0"));
+        yield value.matches("true|on|1");
+      }
+      case "verbose", "costs", "settings", "buffers", "wal", "timing", "summary", "memory" -> false;
+      case "format" -> {
+        if (!value.equals("text")) {
+          throw tokens.createUnsupportedError("EXPLAIN format \"" + value + "\"");
+        }
+        yield false;
+      }
+      default ->
+          throw tokens.createError(
+              SqlState.SYNTAX_ERROR, "unrecognized EXPLAIN option \"" + name + "\"");
+    };
+  }
+
+  private Command parsePrepare() {
+    tokens.expect("prepare");
+    tokens.refuse("transaction", "two-phase commit");
+    String name = tokens.expectIdentifier();
+    List<TypeName> types =
+        tokens.isAt("(") ? tokens.parseParenthesizedList(new TypeParser(tokens)::parseType) : List.of();
+    tokens.expect("as");
+    return new Command.Prepare(
+        name, types, new DataChangeParser(tokens, queries).parseQueryOrDataChange());
+  }
+
+  private Command parseExecute() {
+    tokens.expect("execute");
+    String name = tokens.expectIdentifier();
+    return new Command.Execute(
+        name,
+        tokens.isAt("(")
+            ? tokens.parseParenthesizedList(queries.getExpressionParser()::parseExpression)
+            : List.of());
+  }
+
+  private Command parseTruncate() {
+    tokens.expect("truncate");
+    tokens.accept("table");
+    tokens.accept("only");
+    List<QualifiedName> tables = tokens.parseList(tokens::parseQualifiedName);
+    if (tokens.acceptEither("restart", "continue")) {
+      tokens.expect("identity");
+    }
+    tokens.acceptEither("cascade", "restrict");
+    return new Command.Truncate(tables);
+  }
+
+  private Command parseVacuum() {
+    tokens.expect("vacuum");
+    tokens.refuse("full", "VACUUM FULL (use OPTIMIZE)");
+    tokens.refuse("(", "a VACUUM option list");
+    tokens.accept("verbose");
+    tokens.acceptEither("analyze", "analyse");
+    boolean allTables =
+        tokens.isAtStatementEnd()
+            || tokens.isAt("dry", "run")
+            || (tokens.isAt("retain") && tokens.peek(1).kind() == Token.Kind.STRING)
+            || tokens.isAt("retain", "interval");
+    List<QualifiedName> tables =
+        allTables ? List.of() : tokens.parseList(this::parseMaintenanceTarget);
+    Expr retention = queries.getExpressionParser().parseClause("retain");
+    return new Command.Vacuum(tables, retention, tokens.accept("dry", "run"));
+  }
+
+  /** Parses a table name, and ignores a column list: statistics cover all columns. */
+  private QualifiedName parseMaintenanceTarget() {
+    QualifiedName table = tokens.parseQualifiedName();
+    List<String> _ = tokens.parseColumnNames();
+    return table;
   }
 }

@@ -1,0 +1,239 @@
+package io.wharf.sql.parser;
+
+import java.util.ArrayList;
+import io.wharf.sql.ast.Expr;
+import java.util.List;
+import java.util.Locale;
+import io.wharf.sql.ast.OrderItem;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.sql.ast.WindowSpecification;
+import io.wharf.sql.ast.Expr.FunctionCall;
+import io.wharf.sql.ast.WindowSpecification.FrameBound;
+import io.wharf.sql.ast.WindowSpecification.FrameClause;
+import io.wharf.sql.plan.WindowCall.BoundKind;
+import io.wharf.sql.plan.WindowCall.Unit;
+/** Parses function calls, the functions that have their own syntax, and window specifications. */
+final class CallParser {
+  private static final Set<String> VALUE_FUNCTIONS =
+      Keywords.splitWords(
+          """
+          current_catalog current_date current_role current_schema current_time current_timestamp
+          current_user localtime localtimestamp session_user user""");
+  private static final Set<String> FRAME_UNITS = Keywords.splitWords("rows range groups");
+
+  private final TokenStream tokens;
+  private final ExpressionParser expressions;
+
+  CallParser(TokenStream tokens, ExpressionParser expressions) {
+    this.tokens = tokens;
+    this.expressions = expressions;
+  }
+
+  boolean isAtValueFunction() {
+    return tokens.peek().isKeywordIn(VALUE_FUNCTIONS) && !tokens.isAt("current_schema", "(");
+  }
+
+  /** Parses a function without parentheses, or with a precision in them. */
+  Expr parseValueFunction() {
+    Token name = tokens.next();
+    List<Expr> arguments =
+        tokens.isAt("(") ? tokens.parseParenthesizedList(expressions::parseExpression) : List.of();
+    return new FunctionCall(name.text(), arguments, name.position());
+  }
+
+  boolean isAtCall() {
+    return tokens.peek().isFunctionName()
+        && (tokens.peek(1).is("(")
+            || (tokens.peek(1).is(".") && tokens.peek(2).isLabel() && tokens.peek(3).is("(")));
+  }
+
+  FunctionCall parseCall() {
+    Token first = tokens.next();
+    int position = first.position();
+    String name = first.text();
+    if (tokens.accept(".")) {
+      name = (name.equals("pg_catalog") ? "" : name + ".") + tokens.expectLabel();
+    }
+    tokens.expect("(");
+    FunctionCall call =
+        switch (first.kind() == Token.Kind.WORD ? first.text() : "") {
+          case "extract" -> new FunctionCall(name, parseExtractArguments(), position);
+          case "substring" -> new FunctionCall(name, parseSubstringArguments(), position);
+          case "position" -> new FunctionCall(name, parsePositionArguments(), position);
+          case "overlay" -> new FunctionCall(name, parseOverlayArguments(), position);
+          case "trim" -> parseTrim(position);
+          default -> null;
+        };
+    if (call == null) {
+      return parseOrdinaryCall(name, position);
+    }
+    tokens.expect(")");
+    return call;
+  }
+
+  private List<Expr> parseExtractArguments() {
+    int position = tokens.peek().position();
+    String field = tokens.isAt(Token.Kind.STRING) ? tokens.expectString() : tokens.expectIdentifier();
+    tokens.expect("from");
+    return List.of(
+        new Expr.Literal(Expr.LiteralKind.STRING, field, position), expressions.parseExpression());
+  }
+
+  private List<Expr> parseSubstringArguments() {
+    List<Expr> arguments = expressions.parseExpressions();
+    if (arguments.size() == 1) {
+      tokens.refuse("similar", "SUBSTRING ... SIMILAR");
+      Expr start = expressions.parseClause("from");
+      Expr length = expressions.parseClause("for");
+      if (start == null) {
+        tokens.require(length != null);
+        start =
+            tokens.accept("from")
+                ? expressions.parseExpression()
+                : new Expr.Literal(Expr.LiteralKind.NUMBER, "1", tokens.peek().position());
+      }
+      arguments.add(start);
+      if (length != null) {
+        arguments.add(length);
+      }
+    }
+    return arguments;
+  }
+
+  private List<Expr> parsePositionArguments() {
+    Expr substring = expressions.parseOperand();
+    tokens.expect("in");
+    return List.of(expressions.parseOperand(), substring);
+  }
+
+  private List<Expr> parseOverlayArguments() {
+    List<Expr> arguments = expressions.parseExpressions();
+    if (arguments.size() == 1 && tokens.accept("placing")) {
+      arguments.add(expressions.parseExpression());
+      tokens.expect("from");
+      arguments.add(expressions.parseExpression());
+      if (tokens.accept("for")) {
+        arguments.add(expressions.parseExpression());
+      }
+    }
+    return arguments;
+  }
+
+  private FunctionCall parseTrim(int position) {
+    String name = "btrim";
+    if (tokens.accept("leading")) {
+      name = "ltrim";
+    } else if (tokens.accept("trailing")) {
+      name = "rtrim";
+    } else {
+      tokens.accept("both");
+    }
+    List<Expr> arguments = tokens.isAt("from") ? new ArrayList<>() : expressions.parseExpressions();
+    if (tokens.accept("from")) {
+      arguments.addAll(0, expressions.parseExpressions());
+    }
+    return new FunctionCall(name, arguments, position);
+  }
+
+  private FunctionCall parseOrdinaryCall(String name, int position) {
+    boolean star = tokens.accept("*");
+    boolean distinct = false;
+    List<Expr> arguments = List.of();
+    List<OrderItem> orderBy = List.of();
+    if (!star && !tokens.isAt(")")) {
+      distinct = !tokens.accept("all") && tokens.accept("distinct");
+      arguments = tokens.parseList(this::parseArgument);
+      orderBy = expressions.parseOrderBy();
+    }
+    tokens.expect(")");
+    boolean withinGroup = tokens.isAt("within", "group");
+    if (withinGroup) {
+      tokens.require(orderBy.isEmpty() && !distinct);
+      tokens.expect("within", "group", "(");
+      tokens.require(tokens.isAt("order", "by"));
+      orderBy = expressions.parseOrderBy();
+      tokens.expect(")");
+    }
+    Expr filter = null;
+    if (tokens.accept("filter", "(")) {
+      tokens.expect("where");
+      filter = expressions.parseExpression();
+      tokens.expect(")");
+    }
+    WindowSpecification window = null;
+    if (tokens.accept("over")) {
+      window =
+          tokens.isAt("(")
+              ? parseWindowSpecification()
+              : new WindowSpecification(tokens.expectIdentifier(), false, List.of(), List.of(), null);
+    }
+    return new FunctionCall(
+        name, arguments, star, distinct, orderBy, withinGroup, filter, window, position);
+  }
+
+  private Expr parseArgument() {
+    tokens.refuse("variadic", "VARIADIC");
+    if (tokens.peek().isLabel() && tokens.peek(1).is("=>")) {
+      throw tokens.createUnsupportedError("a named argument");
+    }
+    return expressions.parseExpression();
+  }
+
+  WindowSpecification parseWindowSpecification() {
+    tokens.expect("(");
+    boolean hasBase =
+        tokens.peek().isIdentifier()
+            && !tokens.isAt("partition")
+            && !tokens.peek().isKeywordIn(FRAME_UNITS);
+    String baseName = hasBase ? tokens.expectIdentifier() : null;
+    List<Expr> partitionBy =
+        tokens.accept("partition", "by") ? expressions.parseExpressions() : List.of();
+    List<OrderItem> orderBy = expressions.parseOrderBy();
+    FrameClause frame = tokens.peek().isKeywordIn(FRAME_UNITS) ? parseFrame() : null;
+    tokens.expect(")");
+    return new WindowSpecification(baseName, true, partitionBy, orderBy, frame);
+  }
+
+  private FrameClause parseFrame() {
+    Unit unit = Unit.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+    boolean between = tokens.accept("between");
+    FrameBound start = parseFrameBound();
+    FrameBound end = new FrameBound(BoundKind.CURRENT_ROW, null);
+    if (between) {
+      tokens.expect("and");
+      end = parseFrameBound();
+    }
+    if (start.kind() == BoundKind.UNBOUNDED_FOLLOWING
+        || end.kind() == BoundKind.UNBOUNDED_PRECEDING
+        || start.kind().compareTo(end.kind()) > 0) {
+      throw tokens.createError(
+          SqlState.WINDOWING_ERROR,
+          "frame cannot start at %s and end at %s"
+              .formatted(start.kind(), end.kind())
+              .replace('_', ' '));
+    }
+    if (tokens.accept("exclude")) {
+      if (!tokens.accept("no", "others")) {
+        throw tokens.createUnsupportedError("frame exclusion");
+      }
+    }
+    return new FrameClause(unit, start, end);
+  }
+
+  private FrameBound parseFrameBound() {
+    if (tokens.accept("unbounded", "preceding")) {
+      return new FrameBound(BoundKind.UNBOUNDED_PRECEDING, null);
+    }
+    if (tokens.accept("unbounded", "following")) {
+      return new FrameBound(BoundKind.UNBOUNDED_FOLLOWING, null);
+    }
+    if (tokens.accept("current", "row")) {
+      return new FrameBound(BoundKind.CURRENT_ROW, null);
+    }
+    Expr offset = expressions.parseExpression();
+    boolean preceding = tokens.isAt("preceding");
+    tokens.require(tokens.acceptEither("preceding", "following"));
+    return new FrameBound(preceding ? BoundKind.PRECEDING : BoundKind.FOLLOWING, offset);
+  }
+}

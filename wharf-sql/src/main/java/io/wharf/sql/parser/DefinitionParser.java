@@ -1,0 +1,249 @@
+package io.wharf.sql.parser;
+
+import io.wharf.sql.ast.Definition;
+import io.wharf.sql.ast.Expr;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.sql.ast.TypeName;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Definition.Alteration;
+import io.wharf.sql.ast.Definition.ColumnDefinition;
+import io.wharf.sql.ast.Definition.StoredExpression;
+import io.wharf.sql.ast.Definition.TableHeader;
+/** Parses CREATE, DROP and ALTER. A constraint that Wharf does not enforce is refused. */
+final class DefinitionParser {
+  private static final Set<String> UNSUPPORTED_CONSTRAINTS =
+      Keywords.splitWords("primary unique check references foreign");
+  private static final Set<String> UNSUPPORTED_OBJECTS =
+      Keywords.splitWords(
+          """
+          aggregate cast collation database default domain event extension foreign function group
+          index language materialized operator owned policy procedure publication recursive role
+          routine rule schema sequence server statistics subscription system tablespace text trigger
+          type unique unlogged user view""");
+
+  private final TokenStream tokens;
+  private final QueryParser queries;
+  private final ExpressionParser expressions;
+
+  DefinitionParser(TokenStream tokens, QueryParser queries) {
+    this.tokens = tokens;
+    this.queries = queries;
+    this.expressions = queries.getExpressionParser();
+  }
+
+  Definition parseCreate() {
+    tokens.expect("create");
+    boolean orReplace = tokens.accept("or", "replace");
+    tokens.acceptEither("local", "global");
+    boolean temporary = tokens.acceptEither("temp", "temporary");
+    if (!orReplace && tokens.accept("table")) {
+      return parseCreateTable(temporary);
+    }
+    if (temporary) {
+      tokens.refuse("view", "a temporary view");
+    } else if (tokens.accept("view")) {
+      return parseCreateView(orReplace);
+    } else if (!orReplace && tokens.accept("schema")) {
+      boolean ifNotExists = parseIfNotExists();
+      String name = tokens.expectIdentifier();
+      tokens.refuse("authorization", "AUTHORIZATION");
+      return new Definition.CreateSchema(name, ifNotExists);
+    }
+    throw createObjectError("CREATE");
+  }
+
+  Definition parseDrop() {
+    tokens.expect("drop");
+    if (tokens.accept("schema")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      List<String> names = tokens.parseList(tokens::expectIdentifier);
+      boolean cascade = !tokens.accept("restrict") && tokens.accept("cascade");
+      return new Definition.DropSchemas(names, ifExists, cascade);
+    }
+    boolean view = tokens.isAt("view");
+    if (!tokens.acceptEither("view", "table")) {
+      throw createObjectError("DROP");
+    }
+    boolean ifExists = tokens.accept("if", "exists");
+    List<QualifiedName> names = tokens.parseList(tokens::parseQualifiedName);
+    tokens.acceptEither("cascade", "restrict");
+    return new Definition.DropRelations(view, names, ifExists);
+  }
+
+  Definition parseAlter() {
+    tokens.expect("alter");
+    if (!tokens.accept("table")) {
+      throw createObjectError("ALTER");
+    }
+    boolean ifExists = tokens.accept("if", "exists");
+    tokens.accept("only");
+    QualifiedName name = tokens.parseQualifiedName();
+    return new Definition.AlterTable(name, ifExists, tokens.parseList(this::parseAlteration));
+  }
+
+  private WharfException createObjectError(String command) {
+    return tokens.peek().isKeywordIn(UNSUPPORTED_OBJECTS)
+        ? tokens.createUnsupportedError(command + " " + tokens.peek().text().toUpperCase(Locale.ROOT))
+        : tokens.createSyntaxError();
+  }
+
+  private boolean parseIfNotExists() {
+    boolean present = tokens.accept("if", "not");
+    if (present) {
+      tokens.expect("exists");
+    }
+    return present;
+  }
+
+  private Definition parseCreateTable(boolean temporary) {
+    boolean ifNotExists = parseIfNotExists();
+    QualifiedName name = tokens.parseQualifiedName();
+    boolean namesOnly = tokens.peek(2).is(",") || tokens.peek(2).is(")");
+    if (tokens.isAt("(") && !namesOnly) {
+      List<ColumnDefinition> columns = tokens.parseParenthesizedList(this::parseColumn);
+      return new Definition.CreateTable(
+          new TableHeader(name, temporary, ifNotExists, parseTableOptions()), columns);
+    }
+    List<String> columnNames = tokens.parseColumnNames();
+    TableHeader header = new TableHeader(name, temporary, ifNotExists, parseTableOptions());
+    tokens.expect("as");
+    Query query = queries.parseQuery();
+    boolean withData = true;
+    if (tokens.accept("with")) {
+      withData = !tokens.accept("no");
+      tokens.expect("data");
+    }
+    return new Definition.CreateTableAs(header, columnNames, query, withData);
+  }
+
+  private Map<String, String> parseTableOptions() {
+    tokens.refuse("partition", "PARTITION BY (use the table option \"partitioning\")");
+    tokens.refuse("inherits", "INHERITS");
+    Map<String, String> options = tokens.accept("with") ? parseOptions() : Map.of();
+    if (tokens.accept("on", "commit") && !tokens.accept("preserve", "rows")) {
+      throw tokens.createUnsupportedError("ON COMMIT other than PRESERVE ROWS");
+    }
+    return options;
+  }
+
+  private Map<String, String> parseOptions() {
+    Map<String, String> options = new LinkedHashMap<>();
+    tokens.expect("(");
+    do {
+      String name = tokens.expectLabel();
+      if (options.put(name, tokens.accept("=") ? tokens.expectOptionValue() : "true") != null) {
+        throw tokens.createError(
+            SqlState.INVALID_PARAMETER_VALUE, "parameter \"" + name + "\" specified more than once");
+      }
+    } while (tokens.accept(","));
+    tokens.expect(")");
+    return options;
+  }
+
+  private ColumnDefinition parseColumn() {
+    tokens.refuse("like", "CREATE TABLE ... LIKE");
+    skipConstraintName();
+    String name = tokens.expectIdentifier();
+    TypeName type = new TypeParser(tokens).parseType();
+    boolean declaredNull = false;
+    boolean declaredNotNull = false;
+    StoredExpression defaultValue = null;
+    while (true) {
+      skipConstraintName();
+      tokens.refuse("generated", "a generated column");
+      if (tokens.isAt("collate")) {
+        expressions.skipCollation();
+      } else if (!declaredNull && tokens.accept("not", "null")) {
+        declaredNotNull = true;
+      } else if (!declaredNotNull && tokens.accept("null")) {
+        declaredNull = true;
+      } else if (defaultValue == null && tokens.accept("default")) {
+        defaultValue = parseStoredExpression();
+      } else {
+        return new ColumnDefinition(name, type, !declaredNotNull, defaultValue);
+      }
+    }
+  }
+
+  /** Consumes an optional CONSTRAINT name, and refuses an unsupported constraint after it. */
+  private void skipConstraintName() {
+    if (tokens.accept("constraint")) {
+      String _ = tokens.expectIdentifier();
+    }
+    if (tokens.peek().isKeywordIn(UNSUPPORTED_CONSTRAINTS)) {
+      String keywords =
+          tokens.peek().text().toUpperCase(Locale.ROOT) + (tokens.peek(1).is("key") ? " KEY" : "");
+      throw tokens.createUnsupportedError("a " + keywords + " constraint");
+    }
+  }
+
+  private StoredExpression parseStoredExpression() {
+    Token first = tokens.peek();
+    Expr expression = expressions.parseExpression();
+    return new StoredExpression(expression, tokens.getTextFrom(first));
+  }
+
+  private Definition parseCreateView(boolean orReplace) {
+    QualifiedName name = tokens.parseQualifiedName();
+    List<String> columnNames = tokens.parseColumnNames();
+    tokens.refuse("with", "a view option");
+    tokens.expect("as");
+    Token first = tokens.peek();
+    Query query = queries.parseQuery();
+    tokens.refuse("with", "WITH CHECK OPTION");
+    return new Definition.CreateView(
+        name, orReplace, columnNames, query, tokens.getTextFrom(first), first.position());
+  }
+
+  private Alteration parseAlteration() {
+    if (tokens.accept("add")) {
+      tokens.accept("column");
+      boolean ifNotExists = parseIfNotExists();
+      return new Definition.AddColumn(parseColumn(), ifNotExists);
+    }
+    if (tokens.accept("drop")) {
+      tokens.refuse("constraint", "DROP CONSTRAINT");
+      tokens.accept("column");
+      boolean ifExists = tokens.accept("if", "exists");
+      String columnName = tokens.expectIdentifier();
+      tokens.acceptEither("cascade", "restrict");
+      return new Definition.DropColumn(columnName, ifExists);
+    }
+    if (tokens.accept("rename", "to")) {
+      return new Definition.RenameTable(tokens.expectIdentifier());
+    }
+    if (tokens.accept("rename")) {
+      tokens.accept("column");
+      String columnName = tokens.expectIdentifier();
+      tokens.expect("to");
+      return new Definition.RenameColumn(columnName, tokens.expectIdentifier());
+    }
+    if (tokens.isAt("set", "(")) {
+      tokens.next();
+      return new Definition.SetOptions(parseOptions());
+    }
+    if (tokens.accept("alter")) {
+      tokens.accept("column");
+      String columnName = tokens.expectIdentifier();
+      if (tokens.accept("set", "default")) {
+        return new Definition.SetDefault(columnName, parseStoredExpression());
+      }
+      if (tokens.accept("drop", "default")) {
+        return new Definition.SetDefault(columnName, null);
+      }
+      if (tokens.accept("drop", "not")) {
+        tokens.expect("null");
+        return new Definition.DropNotNull(columnName);
+      }
+    }
+    tokens.require(tokens.isAt(Token.Kind.WORD));
+    throw tokens.createUnsupportedError("this form of ALTER TABLE");
+  }
+}

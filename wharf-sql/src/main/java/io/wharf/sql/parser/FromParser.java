@@ -1,0 +1,142 @@
+package io.wharf.sql.parser;
+
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.FromItem;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
+import java.util.Set;
+import io.wharf.sql.ast.FromItem.Alias;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+/** Parses the entries of FROM and USING clauses. */
+final class FromParser {
+  private static final Set<String> JOIN_KEYWORDS =
+      Keywords.splitWords("join inner left right full cross natural");
+
+  private final TokenStream tokens;
+  private final QueryParser queries;
+  private final ExpressionParser expressions;
+  private final CallParser calls;
+
+  FromParser(TokenStream tokens, QueryParser queries, ExpressionParser expressions) {
+    this.tokens = tokens;
+    this.queries = queries;
+    this.expressions = expressions;
+    this.calls = new CallParser(tokens, expressions);
+  }
+
+  /** Parses an optional list of entries that {@code keyword} introduces. */
+  List<FromItem> parseFromClause(String keyword) {
+    return tokens.accept(keyword) ? tokens.parseList(this::parseFromItem) : List.of();
+  }
+
+  FromItem parseFromItem() {
+    tokens.enterNesting();
+    FromItem item = parsePrimary();
+    while (tokens.peek().isKeywordIn(JOIN_KEYWORDS)) {
+      item = parseJoin(item);
+    }
+    tokens.exitNesting();
+    return item;
+  }
+
+  private FromItem parseJoin(FromItem left) {
+    if (tokens.accept("cross", "join")) {
+      return new FromItem.Joined(JoinKind.INNER, left, parsePrimary(), null, List.of(), false, null);
+    }
+    boolean natural = tokens.accept("natural");
+    JoinKind kind = parseJoinKind();
+    if (natural) {
+      return new FromItem.Joined(kind, left, parsePrimary(), null, List.of(), true, null);
+    }
+    FromItem right = parseFromItem();
+    if (tokens.accept("using")) {
+      List<String> columnNames = tokens.parseParenthesizedList(tokens::expectIdentifier);
+      tokens.refuse("as", "an alias of USING");
+      return new FromItem.Joined(kind, left, right, null, columnNames, false, null);
+    }
+    tokens.expect("on");
+    Expr condition = expressions.parseExpression();
+    return new FromItem.Joined(kind, left, right, condition, List.of(), false, null);
+  }
+
+  private JoinKind parseJoinKind() {
+    JoinKind kind = JoinKind.INNER;
+    if (tokens.isAt("left") || tokens.isAt("right") || tokens.isAt("full")) {
+      kind = JoinKind.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+    }
+    tokens.accept(kind == JoinKind.INNER ? "inner" : "outer");
+    tokens.expect("join");
+    return kind;
+  }
+
+  private FromItem parsePrimary() {
+    boolean lateral = tokens.accept("lateral");
+    if (lateral && tokens.isAt("(")) {
+      return new FromItem.Derived(queries.parseParenthesizedQuery(), true, parseAlias());
+    }
+    if (tokens.accept("(")) {
+      return parseParenthesized();
+    }
+    if (calls.isAtCall()) {
+      Expr.FunctionCall call = calls.parseCall();
+      if (tokens.isAt("with", "ordinality")) {
+        throw tokens.createUnsupportedError("WITH ORDINALITY");
+      }
+      return new FromItem.FunctionTable(call, parseAlias());
+    }
+    tokens.require(!lateral);
+    tokens.accept("only");
+    QualifiedName name = tokens.parseQualifiedName();
+    FromItem.AsOf asOf = parseAsOf();
+    Alias alias = parseAlias();
+    tokens.refuse("tablesample", "TABLESAMPLE");
+    return new FromItem.Named(name, asOf == null ? parseAsOf() : asOf, alias);
+  }
+
+  /** Parses a subquery or a join after its opening parenthesis. */
+  private FromItem parseParenthesized() {
+    Query query;
+    if (QueryParser.startsQuery(tokens.peek(), tokens.peek(1))) {
+      query = queries.parseQuery();
+    } else {
+      FromItem inner = parseFromItem();
+      if (inner instanceof FromItem.Joined join && join.alias() == null) {
+        tokens.expect(")");
+        return new FromItem.Joined(
+            join.kind(),
+            join.left(),
+            join.right(),
+            join.condition(),
+            join.usingColumns(),
+            join.natural(),
+            parseAlias());
+      }
+      if (!(inner instanceof FromItem.Derived first) || first.alias() != null) {
+        throw tokens.createSyntaxError();
+      }
+      query = queries.continueQuery(first.query());
+    }
+    tokens.expect(")");
+    return new FromItem.Derived(query, false, parseAlias());
+  }
+
+  /** Returns null without a FOR ... AS OF clause. */
+  private FromItem.@Nullable AsOf parseAsOf() {
+    boolean byTimestamp = tokens.accept("for", "timestamp");
+    if (!byTimestamp && !tokens.accept("for", "version")) {
+      return null;
+    }
+    tokens.expect("as", "of");
+    return new FromItem.AsOf(byTimestamp, expressions.parseOperand());
+  }
+
+  /** Returns null without an alias. */
+  private @Nullable Alias parseAlias() {
+    return tokens.accept("as") || tokens.peek().isIdentifier()
+        ? new Alias(tokens.expectIdentifier(), tokens.parseColumnNames())
+        : null;
+  }
+}

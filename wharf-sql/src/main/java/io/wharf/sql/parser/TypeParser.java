@@ -1,0 +1,121 @@
+package io.wharf.sql.parser;
+
+import io.wharf.sql.ast.Expr;
+import java.util.List;
+import java.util.regex.Pattern;
+import io.wharf.sql.ast.TypeName;
+/** Parses type names and typed literals. */
+final class TypeParser {
+  private static final List<String> INTERVAL_FIELDS =
+      List.of("year", "month", "day", "hour", "minute", "second");
+  private static final Pattern PLAIN_NUMBER = Pattern.compile("\\s*[-+]?[0-9]+(\\.[0-9]*)?\\s*");
+  private static final int MAX_REAL_BITS = 24;
+
+  private final TokenStream tokens;
+
+  TypeParser(TokenStream tokens) {
+    this.tokens = tokens;
+  }
+
+  TypeName parseType() {
+    int position = tokens.peek().position();
+    tokens.accept("pg_catalog", ".");
+    tokens.require(tokens.peek().isFunctionName());
+    Token first = tokens.next();
+    String name = first.kind() == Token.Kind.WORD ? parseKeywordType(first.text()) : first.text();
+    List<Integer> modifiers =
+        tokens.isAt("(") ? tokens.parseParenthesizedList(tokens::expectInteger) : List.of();
+    if (first.is("timestamp") || first.is("time")) {
+      if (tokens.accept("with", "time")) {
+        tokens.expect("zone");
+        name += "tz";
+      } else if (tokens.accept("without", "time")) {
+        tokens.expect("zone");
+      }
+    } else if (first.is("float")) {
+      name = !modifiers.isEmpty() && modifiers.getFirst() <= MAX_REAL_BITS ? "float4" : "float8";
+      modifiers = List.of();
+    } else if (name.equals("bpchar") && !first.is("bpchar") && modifiers.isEmpty()) {
+      modifiers = List.of(1);
+    } else if (first.is("interval") && isAtIntervalField()) {
+      throw tokens.createUnsupportedError("an interval type with fields");
+    }
+    boolean array = tokens.accept("[", "]") || tokens.accept("array");
+    return new TypeName(name, modifiers, array, position);
+  }
+
+  private String parseKeywordType(String keyword) {
+    return switch (keyword) {
+      case "boolean" -> "bool";
+      case "smallint" -> "int2";
+      case "int", "integer" -> "int4";
+      case "bigint" -> "int8";
+      case "real" -> "float4";
+      case "decimal", "dec" -> "numeric";
+      case "double" -> tokens.accept("precision") ? "float8" : keyword;
+      case "char", "character", "nchar" -> tokens.accept("varying") ? "varchar" : "bpchar";
+      default -> keyword;
+    };
+  }
+
+  boolean isAtTypedLiteral() {
+    Token first = tokens.peek();
+    Token second = tokens.peek(1);
+    if (second.kind() == Token.Kind.STRING) {
+      return first.isIdentifier();
+    }
+    return first.kind() == Token.Kind.WORD
+        && switch (first.text()) {
+          case "timestamp", "time" ->
+              second.is("(")
+                  || ((second.is("with") || second.is("without")) && tokens.peek(2).is("time"));
+          case "double" -> second.is("precision");
+          case "char", "character" -> second.is("varying") || second.is("(");
+          case "varchar", "numeric", "decimal" -> second.is("(");
+          default -> false;
+        };
+  }
+
+  Expr parseTypedLiteral() {
+    TypeName type = parseType();
+    int position = tokens.peek().position();
+    String text = tokens.expectString();
+    if (type.name().equals("interval") && isAtIntervalField()) {
+      return parseIntervalFields(text, type, position);
+    }
+    if (type.name().equals("bpchar") && type.modifiers().equals(List.of(1))) {
+      type = new TypeName("bpchar", List.of(), false, type.position());
+    }
+    return createCast(text, type, position);
+  }
+
+  /** The last field is the unit of a plain number, and smaller fields are truncated. */
+  private Expr parseIntervalFields(String text, TypeName type, int position) {
+    String firstField = tokens.next().text();
+    String lastField = firstField;
+    if (tokens.accept("to")) {
+      tokens.require(isAtIntervalField());
+      lastField = tokens.next().text();
+      if (firstField.equals("minute")) {
+        throw tokens.createUnsupportedError("MINUTE TO SECOND");
+      }
+    }
+    boolean plainNumber = PLAIN_NUMBER.matcher(text).matches();
+    Expr interval = createCast(plainNumber ? text + " " + lastField : text, type, position);
+    if (lastField.equals("second") || (plainNumber && !text.contains("."))) {
+      return interval;
+    }
+    Expr unit = new Expr.Literal(Expr.LiteralKind.STRING, lastField, position);
+    Expr truncated = new Expr.FunctionCall("date_trunc", List.of(unit, interval), position);
+    return new Expr.Cast(truncated, type, position);
+  }
+
+  private boolean isAtIntervalField() {
+    return tokens.isAt(Token.Kind.WORD) && INTERVAL_FIELDS.contains(tokens.peek().text());
+  }
+
+  private static Expr createCast(String text, TypeName type, int position) {
+    return new Expr.Cast(
+        new Expr.Literal(Expr.LiteralKind.STRING, text, position), type, type.position());
+  }
+}

@@ -63,6 +63,6 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void fail(ChannelHandlerContext context, String reason) {
     handleFailure(context.channel(), reason);
-    var _ = context.close(context.voidPromise());
+    var _ = context.close();
   }
 }

@@ -40,7 +40,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    context.writeAndFlush(Unpooled.wrappedBuffer(nonce), context.voidPromise());
+    var _ = context.writeAndFlush(Unpooled.wrappedBuffer(nonce), context.voidPromise());
   }
 
   @Override
@@ -52,8 +52,9 @@ final class Handshake extends ByteToMessageDecoder {
     byte[] token = ByteBufUtil.getBytes(input.readSlice(TOKEN_BYTES));
     if (expectedProof == null) {
       expectedProof = computeProof(!isClient, token, nonce);
-      context.writeAndFlush(
-          Unpooled.wrappedBuffer(computeProof(isClient, nonce, token)), context.voidPromise());
+      var _ =
+          context.writeAndFlush(
+              Unpooled.wrappedBuffer(computeProof(isClient, nonce, token)), context.voidPromise());
     } else if (MessageDigest.isEqual(token, expectedProof)) {
       context.pipeline().remove(this);
       onSuccess.run();

@@ -87,6 +87,10 @@ public final class BatchCodec {
     return new Batch(rowCount, columns);
   }
 
+  public static int readRowCount(byte[] encoded) {
+    return (int) INT_VIEW.get(encoded, 0);
+  }
+
   private static int computeSizeBound(Batch batch) {
     long size = 2 * Integer.BYTES;
     for (ColumnVector column : batch.columns()) {

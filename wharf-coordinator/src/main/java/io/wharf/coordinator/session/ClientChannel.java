@@ -1,0 +1,19 @@
+package io.wharf.coordinator.session;
+
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+/** What a session needs from its client's connection. Called while the session executes a statement. */
+public interface ClientChannel {
+  /** Sends a NoticeResponse. */
+  void sendNotice(String message);
+
+  /** Starts COPY FROM STDIN and returns its bytes. Reading throws if the client aborts the copy. */
+  InputStream beginCopyIn(int columnCount);
+
+  /** Starts COPY TO STDOUT. Each write is one row, and closing the stream completes the copy. */
+  OutputStream beginCopyOut(int columnCount);
+
+  /** Closes the protocol's prepared statement with this name, or all if it is null. Returns whether one existed. */
+  boolean deallocate(@Nullable String name);
+}

@@ -1,0 +1,22 @@
+package io.wharf.worker;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import io.wharf.rpc.NodeAddress;
+import java.nio.file.Path;
+import io.wharf.storage.S3Options;
+import java.net.URI;
+/**
+ * What every node is started with.
+ *
+ * @param address where peers reach this node
+ * @param bindAddress where it listens for peers
+ * @param secret shared by all nodes; it may be empty only on loopback
+ * @param coordinators the peer addresses of all coordinators
+ * @param localDirectory for caches and spill files; its content may be lost at any time
+ * @param cacheBytes the heap that caches may retain
+ * @param queryMemoryBytes the heap that running statements may reserve
+ * @param diskCacheBytes the local disk that may cache a remote store
+ */
+public record NodeConfiguration(NodeAddress address, InetSocketAddress bindAddress, String secret, List<NodeAddress> coordinators,
+    URI storeUri, S3Options s3Options, Path localDirectory, int threadCount, long cacheBytes, long queryMemoryBytes, long diskCacheBytes) {}

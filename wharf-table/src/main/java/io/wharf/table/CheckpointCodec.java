@@ -1,0 +1,118 @@
+package io.wharf.table;
+
+import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.format.DefinitionCodec;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.FileCodec;
+import io.wharf.storage.FileVersion;
+import java.util.Map;
+import io.wharf.table.format.ValueCodec;
+import io.wharf.table.format.Stored;
+
+/** The stored form of a whole snapshot. */
+public final class CheckpointCodec {
+  private CheckpointCodec() {}
+
+  public static byte[] encode(Snapshot snapshot) {
+    Stored.Checkpoint.Builder checkpoint =
+        Stored.Checkpoint.newBuilder()
+            .setWarehouseId(ValueCodec.encodeUuid(snapshot.warehouseId))
+            .setSequence(snapshot.sequence)
+            .setTimestampMillis(snapshot.timestampMillis)
+            .setCommitter(snapshot.committer)
+            .addAllSchemaNames(snapshot.getSchemaNames())
+            .setCoordinators(ChangeCodec.encodeCoordinators(snapshot.coordinators))
+            .addFences(ChangeCodec.encodeFence(new Change.RaiseFence(null, snapshot.warehouseFence)));
+    snapshot.getTables().forEach(table -> checkpoint.addTables(encodeTable(table)));
+    snapshot.getViews().forEach(view -> checkpoint.addViews(DefinitionCodec.encodeView(view)));
+    snapshot.reservations.forEach(
+        reservation -> checkpoint.addReservations(DefinitionCodec.encodeReservation(reservation)));
+    snapshot.tableFences.forEach(
+        (tableId, fence) ->
+            checkpoint.addFences(ChangeCodec.encodeFence(new Change.RaiseFence(tableId, fence))));
+    snapshot.results.forEach(
+        (key, result) ->
+            checkpoint.addResults(
+                Stored.Checkpoint.Result.newBuilder()
+                    .setIdempotencyKey(key)
+                    .setSequence(result.sequence())
+                    .setCommandTag(result.commandTag())
+                    .setRowCount(result.rowCount())));
+    return Envelope.CHECKPOINT.wrap(checkpoint.build());
+  }
+
+  public static Snapshot decode(String objectName, byte[] bytes) {
+    Stored.Checkpoint checkpoint =
+        Envelope.CHECKPOINT.unwrap(objectName, bytes, Stored.Checkpoint.parser());
+    SnapshotEditor editor =
+        new SnapshotEditor(Snapshot.createEmpty(ValueCodec.decodeUuid(checkpoint.getWarehouseId())));
+    editor.sequence = checkpoint.getSequence();
+    editor.timestampMillis = checkpoint.getTimestampMillis();
+    editor.committer = checkpoint.getCommitter();
+    editor.coordinators = ChangeCodec.decodeCoordinators(checkpoint.getCoordinators());
+    editor.reservations =
+        checkpoint.getReservationsList().stream().map(DefinitionCodec::decodeReservation).toList();
+    for (String schemaName : checkpoint.getSchemaNamesList()) {
+      editor.namespace = editor.namespace.addSchema(schemaName);
+    }
+    for (Stored.ViewDefinition view : checkpoint.getViewsList()) {
+      editor.namespace = editor.namespace.addView(DefinitionCodec.decodeView(view));
+    }
+    checkpoint.getTablesList().forEach(table -> editor.addTable(decodeTable(table)));
+    for (Stored.Fence stored : checkpoint.getFencesList()) {
+      Fence fence = ChangeCodec.decodeFence(stored).fence();
+      if (stored.hasTableId()) {
+        editor.tableFences = editor.tableFences.plus(stored.getTableId(), fence);
+      } else {
+        editor.warehouseFence = fence;
+      }
+    }
+    for (Stored.Checkpoint.Result result : checkpoint.getResultsList()) {
+      editor.results =
+          editor.results.plus(
+              result.getIdempotencyKey(),
+              new CommitOutcome.Committed(
+                  result.getSequence(), result.getCommandTag(), result.getRowCount()));
+    }
+    return editor.build();
+  }
+
+  private static Stored.Checkpoint.Table encodeTable(TableState table) {
+    Stored.Checkpoint.Table.Builder stored =
+        Stored.Checkpoint.Table.newBuilder()
+            .setDefinition(DefinitionCodec.encodeTable(table.definition))
+            .setNextRowId(table.nextRowId);
+    for (FileVersion file : table.getFiles()) {
+      long fileId = file.file().id();
+      stored.addFiles(
+          Stored.Checkpoint.File.newBuilder()
+              .setFile(FileCodec.encodeFile(file.file()))
+              .setFirstRowId(file.firstRowId())
+              .setDataSequence(file.dataSequence())
+              .setDeleted(FileCodec.encodePositions(fileId, file.deleted()))
+              .setFirstDeleteMillis(table.files.getFirstDeleteMillis(fileId)));
+    }
+    return stored.build();
+  }
+
+  private static TableState decodeTable(Stored.Checkpoint.Table stored) {
+    TableState empty =
+        new TableState(
+            DefinitionCodec.decodeTable(stored.getDefinition()),
+            FileIndex.EMPTY,
+            stored.getNextRowId(),
+            Map.of());
+    TableEditor editor = new TableEditor(empty, 0, 0);
+    for (Stored.Checkpoint.File file : stored.getFilesList()) {
+      editor.restoreFile(
+          new FileVersion(
+              FileCodec.decodeFile(file.getFile()),
+              file.getFirstRowId(),
+              file.getDataSequence(),
+              FileCodec.decodePositions(file.getDeleted()),
+              true),
+          file.getFirstDeleteMillis());
+    }
+    return editor.build();
+  }
+}

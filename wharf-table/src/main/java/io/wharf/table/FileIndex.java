@@ -1,0 +1,231 @@
+package io.wharf.table;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.type.Domain;
+import io.wharf.storage.FileVersion;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.Type;
+import java.util.function.UnaryOperator;
+import static java.util.Objects.requireNonNull;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The live files of one table, in chunks of 64 slots with column-wise bounds. Immutable: an edit
+ * copies the chunks that it touches and one reference per chunk, and shares the rest. A delete
+ * copies no bounds.
+ */
+final class FileIndex {
+  static final FileIndex EMPTY = new FileIndex(new Chunk[0], TreePMap.empty(), 0, 0);
+
+  private static final int CHUNK_SLOTS = Long.SIZE;
+
+  /** Modified only by the editor that copied it, before that editor builds its index. */
+  private static final class Chunk {
+    long occupiedMask;
+    FileVersion[] files = new FileVersion[0];
+    long[] firstDeleteMillis = new long[0];
+    @Nullable ColumnBounds[] boundsByFieldId = new ColumnBounds[0];
+    boolean ownsBounds;
+  }
+
+  private final Chunk[] chunks;
+  private final PMap<Long, Integer> slotsByFileId;
+  private final long liveRowCount;
+
+  /** No earlier chunk has a free slot. */
+  private final int firstOpenChunk;
+
+  private FileIndex(
+      Chunk[] chunks, PMap<Long, Integer> slotsByFileId, long liveRowCount, int firstOpenChunk) {
+    this.chunks = chunks;
+    this.slotsByFileId = slotsByFileId;
+    this.liveRowCount = liveRowCount;
+    this.firstOpenChunk = firstOpenChunk;
+  }
+
+  int getFileCount() {
+    return slotsByFileId.size();
+  }
+
+  long getLiveRowCount() {
+    return liveRowCount;
+  }
+
+  /** Returns null if the file is not live. */
+  @Nullable FileVersion findFile(long fileId) {
+    Integer slot = slotsByFileId.get(fileId);
+    return slot == null ? null : chunks[slot / CHUNK_SLOTS].files[slot % CHUNK_SLOTS];
+  }
+
+  long getFirstDeleteMillis(long fileId) {
+    int slot = requireNonNull(slotsByFileId.get(fileId));
+    return chunks[slot / CHUNK_SLOTS].firstDeleteMillis[slot % CHUNK_SLOTS];
+  }
+
+  List<FileVersion> prune(Map<Integer, Domain> domains) {
+    List<KeyRanges> filters = new ArrayList<>(domains.size());
+    domains.forEach((fieldId, domain) -> filters.add(KeyRanges.of(fieldId, domain)));
+    List<FileVersion> matches = new ArrayList<>(filters.isEmpty() ? getFileCount() : 16);
+    for (Chunk chunk : chunks) {
+      long mask = chunk.occupiedMask;
+      for (int i = 0; i < filters.size() && mask != 0; i++) {
+        KeyRanges filter = filters.get(i);
+        ColumnBounds bounds =
+            filter.fieldId() < chunk.boundsByFieldId.length
+                ? chunk.boundsByFieldId[filter.fieldId()]
+                : null;
+        if (bounds != null) {
+          mask = bounds.filter(mask, filter, chunk.files);
+        }
+      }
+      for (; mask != 0; mask &= mask - 1) {
+        matches.add(chunk.files[Long.numberOfTrailingZeros(mask)]);
+      }
+    }
+    return matches;
+  }
+
+  /** Builds the next version of an index. It must not be used after {@link #build}. */
+  static final class Editor {
+    /** Fills freed slots, so that they do not retain their last file. */
+    private static final FileVersion VACANT =
+        new FileVersion(
+            new DataFile(0, "", 0, 0, List.of(), List.of(), List.of()), 0, 0, DeletedSet.EMPTY, true);
+
+    private final Chunk[] sharedChunks;
+    private Chunk[] chunks;
+    private PMap<Long, Integer> slotsByFileId;
+    private long liveRowCount;
+    private int firstOpenChunk;
+
+    Editor(FileIndex base) {
+      sharedChunks = base.chunks;
+      chunks = base.chunks.clone();
+      slotsByFileId = base.slotsByFileId;
+      liveRowCount = base.liveRowCount;
+      firstOpenChunk = base.firstOpenChunk;
+    }
+
+    /** Adds a file, given its decoded statistics and the table's column types by field id. */
+    void add(
+        FileVersion version,
+        long firstDeleteMillis,
+        List<ColumnStatistics> statistics,
+        @Nullable Type[] types) {
+      if (slotsByFileId.containsKey(version.file().id())) {
+        throw new IllegalArgumentException("file " + version.file().id() + " is already live");
+      }
+      while (firstOpenChunk < chunks.length && chunks[firstOpenChunk].occupiedMask == -1L) {
+        firstOpenChunk++;
+      }
+      if (firstOpenChunk == chunks.length) {
+        chunks = Arrays.copyOf(chunks, chunks.length + 1);
+        chunks[firstOpenChunk] = new Chunk();
+      }
+      Chunk chunk = getOwnChunk(firstOpenChunk);
+      int slot = Long.numberOfTrailingZeros(~chunk.occupiedMask);
+      if (!chunk.ownsBounds) {
+        copyBounds(chunk, types.length);
+      }
+      for (ColumnBounds bounds : chunk.boundsByFieldId) {
+        if (bounds != null) {
+          bounds.clear(slot);
+        }
+      }
+      for (ColumnStatistics column : statistics) {
+        Type type = column.fieldId() < types.length ? types[column.fieldId()] : null;
+        if (type != null) {
+          ColumnBounds bounds = chunk.boundsByFieldId[column.fieldId()];
+          if (bounds == null) {
+            bounds = new ColumnBounds();
+            chunk.boundsByFieldId[column.fieldId()] = bounds;
+          }
+          bounds.set(slot, type, column, version.file().rowCount());
+        }
+      }
+      chunk.occupiedMask |= 1L << slot;
+      chunk.files[slot] = version;
+      chunk.firstDeleteMillis[slot] = firstDeleteMillis;
+      slotsByFileId = slotsByFileId.plus(version.file().id(), firstOpenChunk * CHUNK_SLOTS + slot);
+      liveRowCount += version.getLiveRowCount();
+    }
+
+    /**
+     * Replaces a file by the result of {@code update}, and removes it if that has no live row.
+     *
+     * @return the previous version, or null if the file is not live
+     */
+    @Nullable FileVersion update(long fileId, long nowMillis, UnaryOperator<FileVersion> update) {
+      Integer globalSlot = slotsByFileId.get(fileId);
+      if (globalSlot == null) {
+        return null;
+      }
+      Chunk chunk = getOwnChunk(globalSlot / CHUNK_SLOTS);
+      int slot = globalSlot % CHUNK_SLOTS;
+      FileVersion previous = chunk.files[slot];
+      FileVersion next = update.apply(previous);
+      liveRowCount += next.getLiveRowCount() - previous.getLiveRowCount();
+      chunk.files[slot] = next;
+      if (next.getLiveRowCount() == 0) {
+        chunk.files[slot] = VACANT;
+        chunk.occupiedMask &= ~(1L << slot);
+        slotsByFileId = slotsByFileId.minus(fileId);
+        firstOpenChunk = Math.min(firstOpenChunk, globalSlot / CHUNK_SLOTS);
+      } else if (previous.deleted().cardinality() == 0) {
+        chunk.firstDeleteMillis = chunk.firstDeleteMillis.clone();
+        chunk.firstDeleteMillis[slot] = nowMillis;
+      }
+      return previous;
+    }
+
+    void remove(long fileId) {
+      update(fileId, 0, _ -> VACANT);
+    }
+
+    FileIndex build() {
+      int chunkCount = chunks.length;
+      while (chunkCount > 0 && chunks[chunkCount - 1].occupiedMask == 0) {
+        chunkCount--;
+      }
+      return new FileIndex(
+          chunkCount == chunks.length ? chunks : Arrays.copyOf(chunks, chunkCount),
+          slotsByFileId,
+          liveRowCount,
+          Math.min(firstOpenChunk, chunkCount));
+    }
+
+    private Chunk getOwnChunk(int index) {
+      Chunk chunk = chunks[index];
+      if (chunk.files.length == 0 || (index < sharedChunks.length && chunk == sharedChunks[index])) {
+        Chunk copy = new Chunk();
+        copy.occupiedMask = chunk.occupiedMask;
+        copy.files = Arrays.copyOf(chunk.files, CHUNK_SLOTS);
+        copy.firstDeleteMillis = chunk.firstDeleteMillis;
+        copy.boundsByFieldId = chunk.boundsByFieldId;
+        chunks[index] = copy;
+      }
+      return chunks[index];
+    }
+
+    /** An empty chunk starts again, because its overall bounds never narrow. */
+    private static void copyBounds(Chunk chunk, int fieldIdLimit) {
+      @Nullable ColumnBounds[] copies = new ColumnBounds[fieldIdLimit];
+      int copyCount =
+          chunk.occupiedMask == 0 ? 0 : Math.min(fieldIdLimit, chunk.boundsByFieldId.length);
+      for (int fieldId = 0; fieldId < copyCount; fieldId++) {
+        ColumnBounds bounds = chunk.boundsByFieldId[fieldId];
+        copies[fieldId] = bounds == null ? null : new ColumnBounds(bounds);
+      }
+      chunk.boundsByFieldId = copies;
+      chunk.firstDeleteMillis = Arrays.copyOf(chunk.firstDeleteMillis, CHUNK_SLOTS);
+      chunk.ownsBounds = true;
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.wharf.table;
+
+import java.util.Collection;
+import io.wharf.storage.FileVersion;
+import java.util.HashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import java.util.UUID;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.error.WharfException;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The whole warehouse after one log entry, possibly with a transaction's own changes on top.
+ * Immutable and thread-safe; it shares all unchanged structure with its predecessor.
+ */
+public final class Snapshot {
+  final UUID warehouseId;
+  final long sequence;
+  final long timestampMillis;
+  final String committer;
+  final Namespace namespace;
+  final PMap<Long, TableState> tables;
+  final List<Reservation> reservations;
+  final Fence warehouseFence;
+  final PMap<Long, Fence> tableFences;
+  final Coordinators coordinators;
+  final PMap<String, CommitOutcome.Committed> results;
+
+  /** Returns the state before entry 0. */
+  public static Snapshot createEmpty(UUID warehouseId) {
+    return new Snapshot(warehouseId);
+  }
+
+  private Snapshot(UUID warehouseId) {
+    this.warehouseId = warehouseId;
+    sequence = -1;
+    timestampMillis = 0;
+    committer = "";
+    namespace = Namespace.EMPTY;
+    tables = TreePMap.empty();
+    reservations = List.of();
+    warehouseFence = Fence.NONE;
+    tableFences = TreePMap.empty();
+    coordinators = Coordinators.NONE;
+    results = TreePMap.empty();
+  }
+
+  Snapshot(SnapshotEditor editor) {
+    warehouseId = editor.warehouseId;
+    sequence = editor.sequence;
+    timestampMillis = editor.timestampMillis;
+    committer = editor.committer;
+    namespace = editor.namespace;
+    tables = editor.tables;
+    reservations = editor.reservations;
+    warehouseFence = editor.warehouseFence;
+    tableFences = editor.tableFences;
+    coordinators = editor.coordinators;
+    results = editor.results;
+  }
+
+  public UUID getWarehouseId() {
+    return warehouseId;
+  }
+
+  public long getSequence() {
+    return sequence;
+  }
+
+  /** Returns the commit time, which never decreases along the log. */
+  public long getTimestampMillis() {
+    return timestampMillis;
+  }
+
+  /** Returns the address of the node that wrote the last entry, which holds the committer lease. */
+  public String getCommitter() {
+    return committer;
+  }
+
+  public Coordinators getCoordinators() {
+    return coordinators;
+  }
+
+  public Set<String> getSchemaNames() {
+    return namespace.schemaNames();
+  }
+
+  public Collection<TableState> getTables() {
+    return tables.values();
+  }
+
+  public Collection<ViewDefinition> getViews() {
+    return namespace.views().values();
+  }
+
+  /** Returns null if there is no such table. */
+  public @Nullable TableState findTable(long tableId) {
+    return tables.get(tableId);
+  }
+
+  /** Returns null if there is no such table. */
+  public @Nullable TableState findTable(String schemaName, String name) {
+    Long tableId = namespace.tableIds().get(new Namespace.RelationName(schemaName, name));
+    return tableId == null ? null : tables.get(tableId);
+  }
+
+  /** Returns null if there is no such view. */
+  public @Nullable ViewDefinition findView(String schemaName, String name) {
+    return namespace.views().get(new Namespace.RelationName(schemaName, name));
+  }
+
+  /** Returns null if no retained commit had {@code idempotencyKey}. */
+  public CommitOutcome.@Nullable Committed findResult(String idempotencyKey) {
+    return results.get(idempotencyKey);
+  }
+
+  /** Returns the live reservations, oldest first. */
+  public List<Reservation> getReservations() {
+    return reservations;
+  }
+
+  /** Returns null if {@code ownerId} has no live reservation. */
+  public @Nullable Reservation findReservation(UUID ownerId) {
+    for (Reservation reservation : reservations) {
+      if (reservation.ownerId().equals(ownerId)) {
+        return reservation;
+      }
+    }
+    return null;
+  }
+
+  public Fence getWarehouseFence() {
+    return warehouseFence;
+  }
+
+  public Fence getFence(long tableId) {
+    return warehouseFence.raiseTo(tableFences.getOrDefault(tableId, Fence.NONE));
+  }
+
+  /** Throws 72000 if, as of this snapshot, the table's version {@code oldSequence} has expired. */
+  public void requireRetained(long tableId, long oldSequence) {
+    long oldestSequence = getFence(tableId).snapshotSequence();
+    if (oldSequence < oldestSequence) {
+      throw WharfException.format(
+          SqlState.SNAPSHOT_TOO_OLD,
+          "snapshot too old: version %d has expired, and the oldest retained version is %d",
+          oldSequence,
+          oldestSequence);
+    }
+  }
+
+  /** Returns this snapshot with uncommitted {@code changes} on top, or throws their error. */
+  public Snapshot overlay(List<Change> changes) {
+    SnapshotEditor editor = new SnapshotEditor(this);
+    changes.forEach(change -> editor.applyChange(change, FileVersion.UNASSIGNED, new HashMap<>()));
+    return editor.build();
+  }
+}

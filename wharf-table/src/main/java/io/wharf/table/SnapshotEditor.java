@@ -1,0 +1,203 @@
+package io.wharf.table;
+
+import java.util.ArrayList;
+import io.wharf.storage.DataFile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.wharf.error.SqlState;
+import java.util.stream.Stream;
+import io.wharf.schema.TableDefinition;
+import java.util.UUID;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.error.WharfException;
+import org.pcollections.PMap;
+
+/**
+ * Applies the statements of one log entry to a snapshot. The result depends only on the snapshot
+ * and the entry, so every node computes the same state.
+ */
+public final class SnapshotEditor {
+  final UUID warehouseId;
+  long sequence;
+  long timestampMillis;
+  String committer;
+  Namespace namespace;
+  PMap<Long, TableState> tables;
+  List<Reservation> reservations;
+  Fence warehouseFence;
+  PMap<Long, Fence> tableFences;
+  Coordinators coordinators;
+  PMap<String, CommitOutcome.Committed> results;
+
+  /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
+  public SnapshotEditor(Snapshot base) {
+    warehouseId = base.warehouseId;
+    sequence = base.sequence;
+    timestampMillis = base.timestampMillis;
+    committer = base.committer;
+    namespace = base.namespace;
+    tables = base.tables;
+    reservations = base.reservations;
+    warehouseFence = base.warehouseFence;
+    tableFences = base.tableFences;
+    coordinators = base.coordinators;
+    results = base.results;
+  }
+
+  /** Starts the entry after that of {@code previous}. */
+  public static SnapshotEditor beginEntry(Snapshot previous, long nowMillis, String committer) {
+    SnapshotEditor editor = new SnapshotEditor(previous);
+    editor.sequence++;
+    editor.timestampMillis = Math.max(previous.timestampMillis, nowMillis);
+    editor.committer = committer;
+    return editor;
+  }
+
+  public Snapshot build() {
+    return new Snapshot(this);
+  }
+
+  /** Applies a committed statement, which also ends its reservation. */
+  public CommitRecord applyStatement(StatementSummary summary, List<Change> changes) {
+    Map<Long, DataFile> markedFiles = new HashMap<>();
+    changes.forEach(change -> applyChange(change, sequence, markedFiles));
+    release(summary.id());
+    if (summary.idempotencyKey() != null) {
+      results =
+          results.plus(
+              summary.idempotencyKey(),
+              new CommitOutcome.Committed(sequence, summary.commandTag(), summary.rowCount()));
+    }
+    return new CommitRecord(sequence, timestampMillis, summary, changes, markedFiles, null);
+  }
+
+  /** Records a refusal that no other submission of the statement may overturn. */
+  public CommitRecord applyRefusal(StatementSummary summary, CommitOutcome.Refused refusal) {
+    return new CommitRecord(sequence, timestampMillis, summary, List.of(), Map.of(), refusal);
+  }
+
+  void applyChange(Change change, long dataSequence, Map<Long, DataFile> markedFiles) {
+    switch (change) {
+      case Change.CreateSchema(String name) -> namespace = namespace.addSchema(name);
+      case Change.DropSchema(String name) -> namespace = namespace.removeSchema(name);
+      case Change.CreateView(ViewDefinition view) -> namespace = namespace.addView(view);
+      case Change.DropView(String schemaName, String name) ->
+          namespace = namespace.removeView(schemaName, name);
+      case Change.CreateTable(TableDefinition definition) ->
+          addTable(new TableState(definition, FileIndex.EMPTY, 0, Map.of()));
+      case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
+      case Change.DropTable(long tableId) -> {
+        namespace = namespace.removeTable(getTable(tableId).definition);
+        tables = tables.minus(tableId);
+      }
+      case Change.Truncate(long tableId) -> {
+        TableState table = getTable(tableId);
+        putTable(new TableState(table.definition, FileIndex.EMPTY, table.nextRowId, Map.of()));
+      }
+      case Change.WriteRows write ->
+          putTable(editTable(write, dataSequence).writeRows(write, markedFiles));
+      case Change.Rewrite rewrite -> putTable(editTable(rewrite, dataSequence).rewrite(rewrite));
+      case Change.Fold fold -> putTable(editTable(fold, dataSequence).fold(fold));
+      case Change.Reserve(Reservation reservation) -> reserve(reservation);
+      case Change.Release(UUID ownerId) -> release(ownerId);
+      case Change.RaiseFence raise -> raiseFence(raise);
+      case Change.ProposeCoordinators(List<String> proposed) ->
+          coordinators = new Coordinators(coordinators.active(), proposed);
+      case Change.ActivateCoordinators(Coordinators expected) -> {
+        if (coordinators.equals(expected)) {
+          coordinators = new Coordinators(expected.proposed(), List.of());
+        }
+      }
+    }
+  }
+
+  void addTable(TableState table) {
+    namespace = namespace.addTable(table.definition);
+    if (tables.containsKey(table.definition.id())) {
+      throw new IllegalArgumentException("table id " + table.definition.id() + " is in use");
+    }
+    putTable(table);
+  }
+
+  private void putTable(TableState table) {
+    tables = tables.plus(table.definition.id(), table);
+  }
+
+  private TableState getTable(long tableId) {
+    TableState table = tables.get(tableId);
+    if (table == null) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_TABLE, "table with id %d does not exist", tableId);
+    }
+    return table;
+  }
+
+  private TableEditor editTable(Change.TableChange change, long dataSequence) {
+    return new TableEditor(getTable(change.tableId()), dataSequence, timestampMillis);
+  }
+
+  private void alterTable(TableDefinition definition) {
+    TableState table = getTable(definition.id());
+    if (definition.schemaVersion() <= table.definition.schemaVersion()) {
+      throw WharfException.format(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: table \"%s\" already has schema version %d",
+          table.definition.name(),
+          table.definition.schemaVersion());
+    }
+    namespace = namespace.removeTable(table.definition).addTable(definition);
+    putTable(new TableState(definition, table.files, table.nextRowId, table.columnStatistics));
+  }
+
+  private void reserve(Reservation added) {
+    List<Reservation> next = new ArrayList<>(reservations);
+    for (int i = 0; i < next.size(); i++) {
+      Reservation existing = next.get(i);
+      if (existing.ownerId().equals(added.ownerId())) {
+        next.set(
+            i,
+            new Reservation(
+                added.ownerId(),
+                Math.min(existing.startSequence(), added.startSequence()),
+                added.targetTableId(),
+                Stream.concat(existing.reads().stream(), added.reads().stream()).toList()));
+        reservations = List.copyOf(next);
+        return;
+      }
+    }
+    next.add(added);
+    reservations = List.copyOf(next);
+  }
+
+  private void release(UUID ownerId) {
+    if (!reservations.isEmpty()) {
+      reservations =
+          reservations.stream().filter(reservation -> !reservation.ownerId().equals(ownerId)).toList();
+    }
+  }
+
+  private void raiseFence(Change.RaiseFence raise) {
+    Fence fence = raise.fence().limitTo(sequence);
+    for (Reservation reservation : reservations) {
+      fence = fence.limitTo(reservation.startSequence());
+    }
+    Long tableId = raise.tableId();
+    if (tableId != null) {
+      tableFences =
+          tableFences.plus(tableId, fence.raiseTo(tableFences.getOrDefault(tableId, Fence.NONE)));
+      return;
+    }
+    warehouseFence = warehouseFence.raiseTo(fence);
+    for (Map.Entry<Long, Fence> entry : tableFences.entrySet()) {
+      if (warehouseFence.raiseTo(entry.getValue()).equals(warehouseFence)) {
+        tableFences = tableFences.minus(entry.getKey());
+      }
+    }
+    for (Map.Entry<String, CommitOutcome.Committed> entry : results.entrySet()) {
+      if (entry.getValue().sequence() < warehouseFence.snapshotSequence()) {
+        results = results.minus(entry.getKey());
+      }
+    }
+  }
+}

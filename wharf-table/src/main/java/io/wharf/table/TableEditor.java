@@ -1,0 +1,177 @@
+package io.wharf.table;
+
+import io.wharf.type.ColumnStatistics;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.Ordering;
+import io.wharf.table.format.PackedStatistics;
+import io.wharf.error.SqlState;
+import io.wharf.schema.TableDefinition;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.error.WharfException;
+/** Builds the next state of one table. */
+final class TableEditor {
+  private final TableDefinition definition;
+  private final FileIndex base;
+  private final FileIndex.Editor files;
+  private final long sequence;
+  private final long timestampMillis;
+  private Map<Integer, ColumnStatistics> columnStatistics;
+  private long nextRowId;
+
+  /** By field id, with null for a dropped column. Empty until the first file is added. */
+  private @Nullable Type[] types = new Type[0];
+
+  /** A {@code sequence} of {@link FileVersion#UNASSIGNED} makes the edits uncommitted. */
+  TableEditor(TableState table, long sequence, long timestampMillis) {
+    this.definition = table.definition;
+    this.base = table.files;
+    this.files = new FileIndex.Editor(base);
+    this.sequence = sequence;
+    this.timestampMillis = timestampMillis;
+    this.columnStatistics = base.getFileCount() == 0 ? Map.of() : table.columnStatistics;
+    this.nextRowId = table.nextRowId;
+  }
+
+  /** Applies {@code write}, and puts the files that it marks into {@code markedFiles}. */
+  TableState writeRows(Change.WriteRows write, Map<Long, DataFile> markedFiles) {
+    if (write.schemaVersion() != definition.schemaVersion()) {
+      throw WharfException.format(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: table \"%s\" has schema version %d, not %d",
+          definition.name(),
+          definition.schemaVersion(),
+          write.schemaVersion());
+    }
+    write.addedFiles().forEach(file -> addFile(file, true));
+    write.markers().forEach((fileId, markers) -> markedFiles.put(fileId, mark(fileId, markers)));
+    return build();
+  }
+
+  /** An input may be absent: deletes emptied it, and validation carried them to the outputs. */
+  TableState rewrite(Change.Rewrite rewrite) {
+    rewrite.inputFileIds().forEach(files::remove);
+    rewrite.outputs().forEach(file -> addFile(file, false));
+    rewrite.carriedMarkers().forEach(this::mark);
+    TableState next = build();
+    if (next.getLiveRowCount() != base.getLiveRowCount()) {
+      throw new IllegalArgumentException(
+          "rewrite would change the row count of table %s from %d to %d"
+              .formatted(definition.name(), base.getLiveRowCount(), next.getLiveRowCount()));
+    }
+    return next;
+  }
+
+  TableState fold(Change.Fold fold) {
+    files.update(
+        fold.fileId(),
+        timestampMillis,
+        file -> withDeleted(file, DeletedSets.fold(file.deleted(), fold)));
+    return build();
+  }
+
+  void restoreFile(FileVersion version, long firstDeleteMillis) {
+    index(version, firstDeleteMillis, true);
+  }
+
+  TableState build() {
+    return new TableState(definition, files.build(), nextRowId, columnStatistics);
+  }
+
+  private boolean isCommitted() {
+    return sequence != FileVersion.UNASSIGNED;
+  }
+
+  private void addFile(DataFile file, boolean hasNewRows) {
+    if (file.rowCount() > 0) {
+      long firstRowId = isCommitted() ? nextRowId : FileVersion.UNASSIGNED;
+      nextRowId = Math.addExact(nextRowId, file.rowCount());
+      index(new FileVersion(file, firstRowId, sequence, DeletedSet.EMPTY, isCommitted()), 0, hasNewRows);
+    }
+  }
+
+  private void index(FileVersion version, long firstDeleteMillis, boolean hasNewRows) {
+    if (types.length == 0) {
+      types = new Type[definition.lastFieldId() + 1];
+      definition.fields().forEach(field -> types[field.id()] = field.type());
+      columnStatistics = new HashMap<>(columnStatistics);
+    }
+    DataFile file = version.file();
+    List<ColumnStatistics> statistics = file.statistics().stream().toList();
+    DataFile packedFile =
+        new DataFile(
+            file.id(),
+            file.objectName(),
+            file.rowCount(),
+            file.byteSize(),
+            file.partitionValues(),
+            PackedStatistics.pack(file.statistics()),
+            file.indexedFieldIds().equals(definition.indexFieldIds())
+                ? definition.indexFieldIds()
+                : file.indexedFieldIds());
+    files.add(
+        new FileVersion(
+            packedFile,
+            version.firstRowId(),
+            version.dataSequence(),
+            version.deleted(),
+            version.committed()),
+        firstDeleteMillis,
+        statistics,
+        types);
+    for (ColumnStatistics column : statistics) {
+      Type type = column.fieldId() < types.length ? types[column.fieldId()] : null;
+      if (type != null && (hasNewRows || !columnStatistics.containsKey(column.fieldId()))) {
+        columnStatistics.merge(column.fieldId(), column, (left, right) -> widen(type, left, right));
+      }
+    }
+  }
+
+  private DataFile mark(long fileId, DeletedSet markers) {
+    FileVersion previous =
+        files.update(
+            fileId,
+            timestampMillis,
+            file -> withDeleted(file, DeletedSets.union(file.deleted(), markers)));
+    if (previous == null || markers.cardinality() > previous.getLiveRowCount()) {
+      throw WharfException.format(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: file %d of table \"%s\" lacks the %d rows to delete",
+          fileId,
+          definition.name(),
+          markers.cardinality());
+    }
+    return previous.file();
+  }
+
+  private FileVersion withDeleted(FileVersion file, DeletedSet deleted) {
+    return new FileVersion(
+        file.file(), file.firstRowId(), file.dataSequence(), deleted, isCommitted());
+  }
+
+  private static ColumnStatistics widen(Type type, ColumnStatistics left, ColumnStatistics right) {
+    return new ColumnStatistics(
+        left.fieldId(),
+        pickBound(type, left.minimum(), right.minimum(), -1),
+        pickBound(type, left.maximum(), right.maximum(), 1),
+        addCounts(left.nullCount(), right.nullCount()),
+        addCounts(left.nanCount(), right.nanCount()));
+  }
+
+  private static Value pickBound(Type type, Value left, Value right, int direction) {
+    return left.isNull()
+            || (!right.isNull() && Integer.signum(Ordering.compare(type, right, left)) == direction)
+        ? right
+        : left;
+  }
+
+  private static long addCounts(long left, long right) {
+    return left < 0 || right < 0 ? ColumnStatistics.UNKNOWN_COUNT : left + right;
+  }
+}

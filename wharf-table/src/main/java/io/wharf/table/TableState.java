@@ -1,0 +1,109 @@
+package io.wharf.table;
+
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import java.time.Duration;
+import io.wharf.storage.FileVersion;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+/** One table in one snapshot. Immutable. Invariant: every file has at least one live row. */
+public final class TableState {
+  /** A file whose deleted set has more stored vectors than this should be folded. */
+  public static final int MAX_STORED_VECTORS = 4;
+
+  /** A file whose deleted set has more inline positions than this should be folded. */
+  public static final int MAX_INLINE_POSITIONS = 4096;
+
+  final TableDefinition definition;
+  final FileIndex files;
+  final long nextRowId;
+
+  /** By field id. Bounds only widen, until the table is empty. */
+  final Map<Integer, ColumnStatistics> columnStatistics;
+
+  TableState(
+      TableDefinition definition,
+      FileIndex files,
+      long nextRowId,
+      Map<Integer, ColumnStatistics> columnStatistics) {
+    this.definition = definition;
+    this.files = files;
+    this.nextRowId = nextRowId;
+    this.columnStatistics = columnStatistics;
+  }
+
+  public TableDefinition getDefinition() {
+    return definition;
+  }
+
+  public int getFileCount() {
+    return files.getFileCount();
+  }
+
+  public long getLiveRowCount() {
+    return files.getLiveRowCount();
+  }
+
+  public List<FileVersion> getFiles() {
+    return files.prune(Map.of());
+  }
+
+  /**
+   * Returns the files whose statistics overlap all of {@code domains}, which is keyed by field id.
+   * The elements are those that the index holds, so the cost is one reference for each.
+   */
+  public List<FileVersion> prune(Map<Integer, Domain> domains) {
+    return files.prune(domains);
+  }
+
+  /** Returns the live rows of the files that {@link #prune} keeps. */
+  public long countLiveRows(Map<Integer, Domain> domains) {
+    if (domains.isEmpty()) {
+      return getLiveRowCount();
+    }
+    long rowCount = 0;
+    for (FileVersion file : prune(domains)) {
+      rowCount += file.getLiveRowCount();
+    }
+    return rowCount;
+  }
+
+  /** Returns null if the file is not live. */
+  public @Nullable FileVersion findFile(long fileId) {
+    return files.findFile(fileId);
+  }
+
+  /**
+   * Returns an estimate for the optimizer, or null if there is none. It may include deleted rows,
+   * and ignores files that have no statistics for the column.
+   */
+  public @Nullable ColumnStatistics findColumnStatistics(int fieldId) {
+    return columnStatistics.get(fieldId);
+  }
+
+  /** Returns the files that exceed {@link #MAX_STORED_VECTORS} or {@link #MAX_INLINE_POSITIONS}. */
+  public List<FileVersion> listFilesToFold() {
+    return getFiles().stream()
+        .filter(
+            file ->
+                file.deleted().storedVectors().size() > MAX_STORED_VECTORS
+                    || file.deleted().inlinePositions().getCardinality() > MAX_INLINE_POSITIONS)
+        .toList();
+  }
+
+  /** Returns the files that hold a row deleted more than {@code purge_deadline_days} ago. */
+  public List<FileVersion> listFilesToPurge(long nowMillis) {
+    long limitMillis =
+        nowMillis
+            - Duration.ofDays(definition.getProperty(TableProperty.PURGE_DEADLINE_DAYS)).toMillis();
+    return getFiles().stream()
+        .filter(
+            file ->
+                file.deleted().cardinality() > 0
+                    && files.getFirstDeleteMillis(file.file().id()) <= limitMillis)
+        .toList();
+  }
+}

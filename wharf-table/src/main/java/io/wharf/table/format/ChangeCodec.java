@@ -1,0 +1,147 @@
+package io.wharf.table.format;
+
+import io.wharf.table.Change;
+import io.wharf.table.Coordinators;
+import io.wharf.table.Fence;
+import java.util.List;
+import io.wharf.table.Reservation;
+import io.wharf.error.SqlState;
+import io.wharf.schema.TableDefinition;
+import java.util.UUID;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.error.WharfException;
+import static io.wharf.table.format.ValueCodec.convertAll;
+
+/** The stored form of a {@link Change}. */
+public final class ChangeCodec {
+  private ChangeCodec() {}
+
+  public static Stored.Change encode(Change change) {
+    Stored.Change.Builder stored = Stored.Change.newBuilder();
+    return (switch (change) {
+          case Change.CreateSchema(String name) -> stored.setCreateSchema(name);
+          case Change.DropSchema(String name) -> stored.setDropSchema(name);
+          case Change.CreateTable(TableDefinition table) ->
+              stored.setCreateTable(DefinitionCodec.encodeTable(table));
+          case Change.AlterTable(TableDefinition table) ->
+              stored.setAlterTable(DefinitionCodec.encodeTable(table));
+          case Change.DropTable(long tableId) -> stored.setDropTable(tableId);
+          case Change.CreateView(ViewDefinition view) ->
+              stored.setCreateView(DefinitionCodec.encodeView(view));
+          case Change.DropView(String schemaName, String name) ->
+              stored.setDropView(
+                  Stored.Change.ViewName.newBuilder().setSchemaName(schemaName).setName(name));
+          case Change.WriteRows write ->
+              stored.setWriteRows(
+                  Stored.Change.WriteRows.newBuilder()
+                      .setTableId(write.tableId())
+                      .setSchemaVersion(write.schemaVersion())
+                      .addAllAddedFiles(convertAll(write.addedFiles(), FileCodec::encodeFile))
+                      .addAllMarkers(FileCodec.encodeMarkers(write.markers())));
+          case Change.Truncate(long tableId) -> stored.setTruncate(tableId);
+          case Change.Rewrite rewrite ->
+              stored.setRewrite(
+                  Stored.Change.Rewrite.newBuilder()
+                      .setTableId(rewrite.tableId())
+                      .addAllInputFileIds(rewrite.inputFileIds())
+                      .addAllOutputs(convertAll(rewrite.outputs(), FileCodec::encodeFile))
+                      .setPositionMapName(rewrite.positionMapName())
+                      .addAllCarriedMarkers(FileCodec.encodeMarkers(rewrite.carriedMarkers())));
+          case Change.Fold fold ->
+              stored.setFold(
+                  Stored.Change.Fold.newBuilder()
+                      .setTableId(fold.tableId())
+                      .setReplaced(FileCodec.encodePositions(fold.fileId(), fold.replaced()))
+                      .setVector(FileCodec.encodeVector(fold.vector())));
+          case Change.Reserve(Reservation reservation) ->
+              stored.setReserve(DefinitionCodec.encodeReservation(reservation));
+          case Change.Release(UUID ownerId) -> stored.setRelease(ValueCodec.encodeUuid(ownerId));
+          case Change.RaiseFence raise -> stored.setRaiseFence(encodeFence(raise));
+          case Change.ProposeCoordinators(List<String> proposed) ->
+              stored.setProposeCoordinators(Stored.Coordinators.newBuilder().addAllProposed(proposed));
+          case Change.ActivateCoordinators(Coordinators expected) ->
+              stored.setActivateCoordinators(encodeCoordinators(expected));
+        })
+        .build();
+  }
+
+  /** Decodes a change that is not a reference to a manifest. */
+  public static Change decode(Stored.Change stored) {
+    return switch (stored.getKindCase()) {
+      case CREATE_SCHEMA -> new Change.CreateSchema(stored.getCreateSchema());
+      case DROP_SCHEMA -> new Change.DropSchema(stored.getDropSchema());
+      case CREATE_TABLE ->
+          new Change.CreateTable(DefinitionCodec.decodeTable(stored.getCreateTable()));
+      case ALTER_TABLE -> new Change.AlterTable(DefinitionCodec.decodeTable(stored.getAlterTable()));
+      case DROP_TABLE -> new Change.DropTable(stored.getDropTable());
+      case CREATE_VIEW -> new Change.CreateView(DefinitionCodec.decodeView(stored.getCreateView()));
+      case DROP_VIEW ->
+          new Change.DropView(stored.getDropView().getSchemaName(), stored.getDropView().getName());
+      case WRITE_ROWS -> {
+        Stored.Change.WriteRows write = stored.getWriteRows();
+        yield new Change.WriteRows(
+            write.getTableId(),
+            write.getSchemaVersion(),
+            convertAll(write.getAddedFilesList(), FileCodec::decodeFile),
+            FileCodec.decodeMarkers(write.getMarkersList()));
+      }
+      case TRUNCATE -> new Change.Truncate(stored.getTruncate());
+      case REWRITE -> {
+        Stored.Change.Rewrite rewrite = stored.getRewrite();
+        yield new Change.Rewrite(
+            rewrite.getTableId(),
+            List.copyOf(rewrite.getInputFileIdsList()),
+            convertAll(rewrite.getOutputsList(), FileCodec::decodeFile),
+            rewrite.getPositionMapName(),
+            FileCodec.decodeMarkers(rewrite.getCarriedMarkersList()));
+      }
+      case FOLD -> {
+        Stored.Change.Fold fold = stored.getFold();
+        yield new Change.Fold(
+            fold.getTableId(),
+            fold.getReplaced().getFileId(),
+            FileCodec.decodePositions(fold.getReplaced()),
+            FileCodec.decodeVector(fold.getVector()));
+      }
+      case RESERVE -> new Change.Reserve(DefinitionCodec.decodeReservation(stored.getReserve()));
+      case RELEASE -> new Change.Release(ValueCodec.decodeUuid(stored.getRelease()));
+      case RAISE_FENCE -> decodeFence(stored.getRaiseFence());
+      case PROPOSE_COORDINATORS ->
+          new Change.ProposeCoordinators(
+              decodeCoordinators(stored.getProposeCoordinators()).proposed());
+      case ACTIVATE_COORDINATORS ->
+          new Change.ActivateCoordinators(decodeCoordinators(stored.getActivateCoordinators()));
+      case MANIFEST_NAME, KIND_NOT_SET ->
+          throw WharfException.format(
+              SqlState.DATA_CORRUPTED, "stored change has unexpected kind %s", stored.getKindCase());
+    };
+  }
+
+  public static Stored.Fence encodeFence(Change.RaiseFence raise) {
+    Stored.Fence.Builder stored =
+        Stored.Fence.newBuilder()
+            .setStatementSequence(raise.fence().statementSequence())
+            .setSnapshotSequence(raise.fence().snapshotSequence());
+    if (raise.tableId() != null) {
+      stored.setTableId(raise.tableId());
+    }
+    return stored.build();
+  }
+
+  public static Change.RaiseFence decodeFence(Stored.Fence stored) {
+    return new Change.RaiseFence(
+        stored.hasTableId() ? stored.getTableId() : null,
+        new Fence(stored.getStatementSequence(), stored.getSnapshotSequence()));
+  }
+
+  public static Stored.Coordinators encodeCoordinators(Coordinators coordinators) {
+    return Stored.Coordinators.newBuilder()
+        .addAllActive(coordinators.active())
+        .addAllProposed(coordinators.proposed())
+        .build();
+  }
+
+  public static Coordinators decodeCoordinators(Stored.Coordinators stored) {
+    return new Coordinators(List.copyOf(stored.getActiveList()), List.copyOf(stored.getProposedList()));
+  }
+}

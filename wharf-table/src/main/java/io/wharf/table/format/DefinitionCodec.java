@@ -1,0 +1,172 @@
+package io.wharf.table.format;
+
+import java.util.stream.Collectors;
+import io.wharf.type.Domain;
+import io.wharf.schema.Field;
+import java.util.List;
+import java.util.Map;
+import io.wharf.schema.PartitionField;
+import io.wharf.table.Reservation;
+import io.wharf.table.ScanRead;
+import io.wharf.schema.TableDefinition;
+import java.util.TreeMap;
+import io.wharf.schema.ViewDefinition;
+import static io.wharf.table.format.ValueCodec.convertAll;
+import com.google.protobuf.ByteString;
+
+/** The stored form of tables, views and reservations. */
+public final class DefinitionCodec {
+  private DefinitionCodec() {}
+
+  public static Stored.TableDefinition encodeTable(TableDefinition table) {
+    return Stored.TableDefinition.newBuilder()
+        .setId(table.id())
+        .setSchemaName(table.schemaName())
+        .setName(table.name())
+        .setSchemaVersion(table.schemaVersion())
+        .addAllFields(convertAll(table.fields(), DefinitionCodec::encodeField))
+        .setLastFieldId(table.lastFieldId())
+        .addAllPartitioning(
+            convertAll(
+                table.partitioning(),
+                field ->
+                    Stored.PartitionField.newBuilder()
+                        .setFieldId(field.fieldId())
+                        .setTransform(field.transform().name())
+                        .build()))
+        .addAllSortFieldIds(table.sortFieldIds())
+        .addAllIndexFieldIds(table.indexFieldIds())
+        .putAllProperties(new TreeMap<>(table.properties()))
+        .build();
+  }
+
+  public static TableDefinition decodeTable(Stored.TableDefinition table) {
+    return new TableDefinition(
+        table.getId(),
+        table.getSchemaName(),
+        table.getName(),
+        table.getSchemaVersion(),
+        convertAll(
+            table.getFieldsList(),
+            field ->
+                new Field(
+                    field.getId(),
+                    field.getName(),
+                    ValueCodec.decodeType(field.getType()),
+                    field.getNullable(),
+                    field.hasDefaultExpression() ? field.getDefaultExpression() : null)),
+        table.getLastFieldId(),
+        convertAll(
+            table.getPartitioningList(),
+            field ->
+                new PartitionField(
+                    field.getFieldId(), PartitionField.Transform.valueOf(field.getTransform()))),
+        List.copyOf(table.getSortFieldIdsList()),
+        List.copyOf(table.getIndexFieldIdsList()),
+        Map.copyOf(table.getPropertiesMap()));
+  }
+
+  public static Stored.ViewDefinition encodeView(ViewDefinition view) {
+    return Stored.ViewDefinition.newBuilder()
+        .setSchemaName(view.schemaName())
+        .setName(view.name())
+        .addAllColumnNames(view.columnNames())
+        .setQueryText(view.queryText())
+        .build();
+  }
+
+  public static ViewDefinition decodeView(Stored.ViewDefinition view) {
+    return new ViewDefinition(
+        view.getSchemaName(),
+        view.getName(),
+        List.copyOf(view.getColumnNamesList()),
+        view.getQueryText());
+  }
+
+  public static Stored.Reservation encodeReservation(Reservation reservation) {
+    return Stored.Reservation.newBuilder()
+        .setOwnerId(ValueCodec.encodeUuid(reservation.ownerId()))
+        .setStartSequence(reservation.startSequence())
+        .setTargetTableId(reservation.targetTableId())
+        .addAllReads(convertAll(reservation.reads(), DefinitionCodec::encodeRead))
+        .build();
+  }
+
+  public static Reservation decodeReservation(Stored.Reservation reservation) {
+    return new Reservation(
+        ValueCodec.decodeUuid(reservation.getOwnerId()),
+        reservation.getStartSequence(),
+        reservation.getTargetTableId(),
+        convertAll(reservation.getReadsList(), DefinitionCodec::decodeRead));
+  }
+
+  private static Stored.Field encodeField(Field field) {
+    Stored.Field.Builder stored =
+        Stored.Field.newBuilder()
+            .setId(field.id())
+            .setName(field.name())
+            .setType(ValueCodec.encodeType(field.type()))
+            .setNullable(field.nullable());
+    if (field.defaultExpression() != null) {
+      stored.setDefaultExpression(field.defaultExpression());
+    }
+    return stored.build();
+  }
+
+  private static Stored.ScanRead encodeRead(ScanRead read) {
+    return Stored.ScanRead.newBuilder()
+        .setTableId(read.tableId())
+        .setSchemaVersion(read.schemaVersion())
+        .addAllDomains(
+            convertAll(
+                new TreeMap<>(read.domains()).entrySet(),
+                entry -> encodeDomain(entry.getKey(), entry.getValue())))
+        .setPredicate(ByteString.copyFrom(read.predicate()))
+        .addAllObjectNames(read.objectNames())
+        .build();
+  }
+
+  private static ScanRead decodeRead(Stored.ScanRead read) {
+    return new ScanRead(
+        read.getTableId(),
+        read.getSchemaVersion(),
+        read.getDomainsList().stream()
+            .collect(Collectors.toMap(Stored.Domain::getFieldId, DefinitionCodec::decodeDomain)),
+        read.getPredicate().toByteArray(),
+        List.copyOf(read.getObjectNamesList()),
+        false,
+        Map.of());
+  }
+
+  private static Stored.Domain encodeDomain(int fieldId, Domain domain) {
+    return Stored.Domain.newBuilder()
+        .setFieldId(fieldId)
+        .setType(ValueCodec.encodeType(domain.type()))
+        .addAllRanges(
+            convertAll(
+                domain.ranges(),
+                range ->
+                    Stored.Domain.Range.newBuilder()
+                        .setLow(ValueCodec.encodeValue(range.low()))
+                        .setLowInclusive(range.lowInclusive())
+                        .setHigh(ValueCodec.encodeValue(range.high()))
+                        .setHighInclusive(range.highInclusive())
+                        .build()))
+        .setNullAllowed(domain.nullAllowed())
+        .build();
+  }
+
+  private static Domain decodeDomain(Stored.Domain domain) {
+    return new Domain(
+        ValueCodec.decodeType(domain.getType()),
+        convertAll(
+            domain.getRangesList(),
+            range ->
+                new Domain.Range(
+                    ValueCodec.decodeValue(range.getLow()),
+                    range.getLowInclusive(),
+                    ValueCodec.decodeValue(range.getHigh()),
+                    range.getHighInclusive())),
+        domain.getNullAllowed());
+  }
+}

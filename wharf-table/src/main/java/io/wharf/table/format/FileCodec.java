@@ -1,0 +1,85 @@
+package io.wharf.table.format;
+
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.DeletionVectorReference;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import static io.wharf.table.format.ValueCodec.convertAll;
+
+/** The stored form of data files and sets of positions. */
+public final class FileCodec {
+  private FileCodec() {}
+
+  public static Stored.DataFile encodeFile(DataFile file) {
+    return Stored.DataFile.newBuilder()
+        .setId(file.id())
+        .setObjectName(file.objectName())
+        .setRowCount(file.rowCount())
+        .setByteSize(file.byteSize())
+        .addAllPartitionValues(convertAll(file.partitionValues(), ValueCodec::encodeValue))
+        .setStatistics(PackedStatistics.pack(file.statistics()).getBytes())
+        .addAllIndexedFieldIds(file.indexedFieldIds())
+        .build();
+  }
+
+  public static DataFile decodeFile(Stored.DataFile file) {
+    return new DataFile(
+        file.getId(),
+        file.getObjectName(),
+        file.getRowCount(),
+        file.getByteSize(),
+        convertAll(file.getPartitionValuesList(), ValueCodec::decodeValue),
+        new PackedStatistics(file.getStatistics()),
+        List.copyOf(file.getIndexedFieldIdsList()));
+  }
+
+  public static Stored.Positions encodePositions(long fileId, DeletedSet positions) {
+    Stored.Positions.Builder stored =
+        Stored.Positions.newBuilder()
+            .setFileId(fileId)
+            .setInlineBitmap(ValueCodec.encodeBitmap(positions.inlinePositions()));
+    positions.storedVectors().forEach(vector -> stored.addVectors(encodeVector(vector)));
+    return stored.build();
+  }
+
+  public static DeletedSet decodePositions(Stored.Positions stored) {
+    RoaringBitmap inlinePositions = ValueCodec.decodeBitmap(stored.getInlineBitmap());
+    int cardinality = inlinePositions.getCardinality();
+    for (Stored.VectorReference vector : stored.getVectorsList()) {
+      cardinality += vector.getCardinality();
+    }
+    return cardinality == 0
+        ? DeletedSet.EMPTY
+        : new DeletedSet(
+            cardinality,
+            convertAll(stored.getVectorsList(), FileCodec::decodeVector),
+            inlinePositions);
+  }
+
+  static List<Stored.Positions> encodeMarkers(Map<Long, DeletedSet> markers) {
+    return convertAll(markers.entrySet(), entry -> encodePositions(entry.getKey(), entry.getValue()));
+  }
+
+  static Map<Long, DeletedSet> decodeMarkers(List<Stored.Positions> stored) {
+    Map<Long, DeletedSet> markers = HashMap.newHashMap(stored.size());
+    stored.forEach(positions -> markers.put(positions.getFileId(), decodePositions(positions)));
+    return markers;
+  }
+
+  static Stored.VectorReference encodeVector(DeletionVectorReference vector) {
+    return Stored.VectorReference.newBuilder()
+        .setObjectName(vector.objectName())
+        .setOffset(vector.offset())
+        .setLength(vector.length())
+        .setCardinality(vector.cardinality())
+        .build();
+  }
+
+  static DeletionVectorReference decodeVector(Stored.VectorReference vector) {
+    return new DeletionVectorReference(
+        vector.getObjectName(), vector.getOffset(), vector.getLength(), vector.getCardinality());
+  }
+}

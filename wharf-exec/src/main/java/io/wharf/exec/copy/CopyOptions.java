@@ -1,0 +1,123 @@
+package io.wharf.exec.copy;
+
+import java.util.Arrays;
+import io.wharf.text.DateOrder;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.nio.charset.Charset;
+/**
+ * The validated options of one COPY statement.
+ *
+ * @param encoding a Java charset name
+ * @param forceQuote column names, or {@code *} for all; likewise {@code forceNotNull} and {@code forceNull}
+ */
+public record CopyOptions(Format format, Header header, char delimiter, String nullText, char quote, char escape, String encoding,
+    List<String> forceQuote, List<String> forceNotNull, List<String> forceNull, DateOrder dateOrder) {
+  private static final List<String> CSV_OPTIONS = List.of("quote", "escape", "force_quote", "force_not_null", "force_null");
+  private static final List<String> TEXT_OPTIONS = List.of("header", "delimiter", "null", "encoding", "date_order");
+
+  /** The layout of the data. */
+  public enum Format { TEXT, CSV, PARQUET }
+
+  /** Whether the first record names the columns. With MATCH, it must name all of them and no other. */
+  public enum Header { ABSENT, PRESENT, MATCH }
+
+  /** Validates options by lower-case name. */
+  public static CopyOptions parse(Map<String, String> options) {
+    Format format = parseFormat(options.getOrDefault("format", "text"));
+    options.keySet().forEach(name -> requireApplicable(name, format));
+    boolean isCsv = format == Format.CSV;
+    char delimiter = parseCharacter(options, "delimiter", isCsv ? ',' : '\t');
+    char quote = parseCharacter(options, "quote", '"');
+    String nullText = options.getOrDefault("null", isCsv ? "" : "\\N");
+    if (isCsv ? delimiter == quote : "\\.abcdefghijklmnopqrstuvwxyz0123456789".indexOf(delimiter) >= 0) {
+      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "COPY delimiter cannot be \"%c\"", delimiter);
+    }
+    if (nullText.chars().anyMatch(c -> c == delimiter || c == '\n' || c == '\r' || (isCsv && c == quote))) {
+      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "COPY null \"%s\" must not contain the delimiter, the quote or a line break", nullText);
+    }
+    return new CopyOptions(format, parseHeader(options.getOrDefault("header", "false")), delimiter, nullText, quote,
+        parseCharacter(options, "escape", quote), parseEncoding(options.getOrDefault("encoding", "UTF8")),
+        parseColumnNames(options, "force_quote"), parseColumnNames(options, "force_not_null"), parseColumnNames(options, "force_null"),
+        parseDateOrder(options.getOrDefault("date_order", "unspecified")));
+  }
+
+  Charset getCharset() { return Charset.forName(encoding); }
+
+  /** Returns for each of {@code columnNames} whether the FORCE option's {@code selectedNames} include it. */
+  static boolean[] selectColumns(List<String> selectedNames, List<String> columnNames) {
+    for (String name : selectedNames) {
+      if (!name.equals("*") && !columnNames.contains(name)) {
+        throw WharfException.format(SqlState.INVALID_COLUMN_REFERENCE, "FORCE column \"%s\" not referenced by COPY", name);
+      }
+    }
+    boolean[] selected = new boolean[columnNames.size()];
+    for (int i = 0; i < selected.length; i++) {
+      selected[i] = selectedNames.contains("*") || selectedNames.contains(columnNames.get(i));
+    }
+    return selected;
+  }
+
+  private static void requireApplicable(String name, Format format) {
+    if (name.equals("format")) { return; }
+    if (!CSV_OPTIONS.contains(name) && !TEXT_OPTIONS.contains(name)) {
+      throw WharfException.format(SqlState.SYNTAX_ERROR, "COPY option \"%s\" not recognized", name);
+    }
+    if (format == Format.PARQUET || (format == Format.TEXT && CSV_OPTIONS.contains(name))) {
+      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "COPY option \"%s\" does not apply to FORMAT %s", name, format.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private static Format parseFormat(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "text" -> Format.TEXT;
+      case "csv" -> Format.CSV;
+      case "parquet" -> Format.PARQUET;
+      case "binary" -> throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "COPY format \"binary\" is not supported: use text, csv or parquet");
+      default -> throw createValueError("format", text, "text, csv or parquet");
+    };
+  }
+
+  private static Header parseHeader(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "on", "1" -> Header.PRESENT;
+      case "false", "off", "0" -> Header.ABSENT;
+      case "match" -> Header.MATCH;
+      default -> throw createValueError("header", text, "true, false or match");
+    };
+  }
+
+  private static DateOrder parseDateOrder(String text) {
+    return Arrays.stream(DateOrder.values()).filter(order -> order.name().equalsIgnoreCase(text)).findFirst()
+        .orElseThrow(() -> createValueError("date_order", text, "MDY or DMY"));
+  }
+
+  /** Accepts Java's charset names, which include PostgreSQL's but for the spelling of WIN1252 and its siblings. */
+  private static String parseEncoding(String text) {
+    try {
+      return Charset.forName(text.replaceFirst("(?i)^win(?=\\d)", "windows-")).name();
+    } catch (IllegalArgumentException e) {
+      throw createValueError("encoding", text, "a name such as UTF8, LATIN1, WIN1252 or UTF-16");
+    }
+  }
+
+  private static char parseCharacter(Map<String, String> options, String name, char defaultValue) {
+    String text = options.getOrDefault(name, String.valueOf(defaultValue));
+    if (text.length() != 1 || text.charAt(0) > 127 || text.equals("\n") || text.equals("\r")) {
+      throw createValueError(name, text, "one ASCII character other than a line break, such as ';' or E'\\t'");
+    }
+    return text.charAt(0);
+  }
+
+  private static List<String> parseColumnNames(Map<String, String> options, String name) {
+    String text = options.get(name);
+    return text == null ? List.of() : List.of(text.split(",", -1));
+  }
+
+  private static WharfException createValueError(String name, String value, String expected) {
+    return WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "COPY %s \"%s\" is invalid: expected %s", name, value, expected);
+  }
+}

@@ -1,5 +1,8 @@
 package io.wharf.sql.explain;
 
+import io.wharf.text.TextCodec;
+import io.wharf.type.Type;
+import java.time.ZoneOffset;
 import io.wharf.sql.expression.Expression;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +44,9 @@ final class ExpressionPrinter {
               : variable.name() + "#" + variable.id();
       case Constant constant -> printConstant(constant);
       case Parameter parameter -> "$" + (parameter.index() + 1);
-      case Call call -> toLowerCase(call.function()) + "(" + printAll(call.arguments()) + ")";
+      case Call call when call.function().isOperator() ->
+          (call.arguments().size() == 1 ? "" : printOperand(call.arguments().getFirst()) + " ") + call.function().getSqlName() + " " + printOperand(call.arguments().getLast());
+      case Call call -> call.function().getSqlName() + "(" + printAll(call.arguments()) + ")";
       case Cast cast -> printOperand(cast.operand()) + "::" + cast.type();
       case Comparison(var operator, var left, var right) -> printOperand(left) + " " + operator.getSymbol() + " " + printOperand(right);
       case And(var operands) -> printConnective(" AND ", operands);
@@ -73,11 +78,20 @@ final class ExpressionPrinter {
   private String printOperand(Expression operand) {
     return switch (operand) {
       case Comparison _, And _, Or _, Not _, IsNull _, InList _ -> "(" + print(operand) + ")";
+      case Call call when call.function().isOperator() -> "(" + print(operand) + ")";
       default -> print(operand);
     };
   }
 
   private static String printConstant(Constant constant) {
-    return constant.value().isNull() ? "NULL" : constant.value().toString();
+    return constant.value().isNull() ? "NULL" : quote(constant.type(), new TextCodec(ZoneOffset.UTC).format(constant.type(), constant.value()));
+  }
+
+  private static String quote(Type type, String text) {
+    return switch (type.kind()) {
+      case BOOLEAN -> String.valueOf(text.equals("t"));
+      case SMALLINT, INTEGER, BIGINT, DECIMAL, REAL, DOUBLE -> text;
+      default -> "'" + text.replace("'", "''") + "'";
+    };
   }
 }

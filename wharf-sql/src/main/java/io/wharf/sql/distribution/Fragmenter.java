@@ -1,0 +1,165 @@
+package io.wharf.sql.distribution;
+
+import io.wharf.sql.plan.AggregateCall;
+import java.util.ArrayList;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.expression.Expression;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.wharf.sql.optimizer.OptimizerContext;
+import java.util.OptionalInt;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.optimizer.RowLimit;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.CteReference;
+import io.wharf.sql.plan.PlanNode.ExchangeInput;
+import io.wharf.sql.plan.PlanNode.Expand;
+import io.wharf.sql.plan.PlanNode.ExternalInput;
+import io.wharf.sql.plan.PlanNode.Filter;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.Limit;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNode.Series;
+import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.PlanNode.UnionAll;
+import io.wharf.sql.plan.PlanNode.Values;
+import io.wharf.sql.plan.PlanNode.Window;
+import io.wharf.sql.plan.Fragment.Distribution;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
+/**
+ * Assigns operators to fragments bottom-up, and adds an exchange wherever an operator needs its rows
+ * divided differently from how they are.
+ */
+final class Fragmenter {
+  /** The most partial groups, from all workers together, that the coordinator merges by itself. */
+  private static final double MAX_GATHERED_GROUP_COUNT = 100_000;
+
+  private static final double MIN_PARTITIONED_SERIES_LENGTH = 100_000;
+
+  private final OptimizerContext context;
+  private final FragmentGraph graph;
+  private final KeyFilterPlanner keyFilters;
+  private final JoinDistributor joins;
+  private final int workerCount;
+  private final Map<Integer, FragmentGraph.Producer> sharedProducers = new HashMap<>();
+
+  Fragmenter(OptimizerContext context, FragmentGraph graph, OptionalInt targetScanId, int workerCount) {
+    this.context = context;
+    this.graph = graph;
+    this.workerCount = workerCount;
+    this.keyFilters = new KeyFilterPlanner(context.getEstimator(), targetScanId);
+    this.joins = new JoinDistributor(this, graph, keyFilters, context.getEstimator(), workerCount);
+  }
+
+  /**
+   * Returns branches whose rows together are those of {@code node}. There are several only above a
+   * UNION ALL, whose inputs stay apart until an operator needs an exchange anyway.
+   */
+  List<Branch> distribute(PlanNode node) {
+    return switch (node) {
+      case Scan scan -> List.of(new Branch(keyFilters.finishScan(scan, false), Distribution.SOURCE));
+      case ExternalInput input -> List.of(new Branch(input, input.distributed() ? Distribution.SOURCE : Distribution.SINGLE));
+      case Values _ -> List.of(new Branch(node, Distribution.SINGLE));
+      case Series series when isPartitionable(series) ->
+          List.of(new Branch(new Series(series.input(), series.start(), series.stop(), series.step(), series.value(), true), Distribution.SOURCE));
+      case Series _, Filter _, Project _, Expand _ -> appendToAll(distribute(PlanNodes.getChildren(node).getFirst()), node);
+      case Aggregate aggregate -> List.of(distributeAggregate(aggregate));
+      case Join join -> List.of(joins.distribute(join));
+      case Sort sort -> List.of(graph.gather(distribute(sort.input())).append(sort));
+      case Limit limit -> List.of(distributeLimit(limit));
+      case Window window -> List.of(groupRows(distribute(window.input()), window.partitionKeys()).append(window));
+      case UnionAll union -> distributeUnion(union);
+      case CteReference reference -> List.of(readSharedPlan(reference));
+      case ExchangeInput _ -> throw new IllegalArgumentException("the plan is already distributed: " + node);
+    };
+  }
+
+  private boolean isPartitionable(Series series) {
+    return series.input() instanceof Values values
+        && values.rows().size() == 1
+        && context.getEstimator().estimateRowCount(series) >= MIN_PARTITIONED_SERIES_LENGTH;
+  }
+
+  private Branch distributeAggregate(Aggregate aggregate) {
+    List<Branch> inputs = distribute(aggregate.input());
+    List<Variable> keys = aggregate.keys();
+    if (isGroupedBy(inputs, keys) || !aggregate.calls().stream().allMatch(call -> call.function().isDecomposable(call.argumentTypes(), call.distinct()))) {
+      return groupRows(inputs, keys).append(aggregate);
+    }
+    List<AggregateCall> partialCalls = new ArrayList<>();
+    List<AggregateCall> finalCalls = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      Variable state = context.allocate(call.output().name() + "_state", call.function().getStateType(call.argumentTypes(), call.distinct()));
+      partialCalls.add(new AggregateCall(state, call.function(), call.arguments(), call.argumentTypes(), call.distinct(), call.filter(), call.ordering()));
+      finalCalls.add(new AggregateCall(call.output(), call.function(), List.of(state), call.argumentTypes(), call.distinct(), null, call.ordering()));
+    }
+    List<Branch> partials = appendToAll(inputs, new Aggregate(aggregate.input(), keys, partialCalls, Step.PARTIAL));
+    boolean gathers = keys.isEmpty() || context.getEstimator().estimateRowCount(aggregate) * workerCount <= MAX_GATHERED_GROUP_COUNT;
+    return (gathers ? graph.gather(partials) : graph.repartition(partials, keys)).append(new Aggregate(aggregate.input(), keys, finalCalls, Step.FINAL));
+  }
+
+  private Branch distributeLimit(Limit limit) {
+    List<SortKey> ordering = limit.input() instanceof Sort sort ? sort.keys() : List.of();
+    List<Branch> inputs = distribute(limit.input() instanceof Sort sort ? sort.input() : limit.input());
+    long rowCount = RowLimit.of(limit).getInputRowCount();
+    Branch gathered =
+        graph.gather(
+            isGroupedBy(inputs, List.of())
+                ? inputs
+                : mapAll(inputs, input -> new Branch(RowLimit.keepFirstRows(input.root(), ordering, rowCount), input.distribution())));
+    return (ordering.isEmpty() ? gathered : gathered.append(limit.input())).append(limit);
+  }
+
+  private List<Branch> distributeUnion(UnionAll union) {
+    List<Branch> branches = new ArrayList<>();
+    List<PlanNode> singleInputs = new ArrayList<>();
+    for (PlanNode input : union.inputs()) {
+      for (Branch branch : distribute(input)) {
+        if (branch.isSingle()) {
+          singleInputs.add(branch.root());
+        } else {
+          branches.add(branch.append(new Project(input, Plans.assignAll(union.outputs(), input.outputs()))));
+        }
+      }
+    }
+    if (!singleInputs.isEmpty()) {
+      branches.add(new Branch(new UnionAll(singleInputs, union.outputs()), Distribution.SINGLE));
+    }
+    return branches;
+  }
+
+  private Branch readSharedPlan(CteReference reference) {
+    FragmentGraph.Producer producer = sharedProducers.get(reference.cteId());
+    if (producer == null) {
+      producer = graph.addProducer(graph.merge(distribute(context.getSharedPlans().get(reference.cteId()))));
+      sharedProducers.put(reference.cteId(), producer);
+    }
+    Exchange.Kind kind = producer.isSingle() ? Exchange.Kind.BROADCAST : Exchange.Kind.ARBITRARY;
+    int exchangeId = producer.addExchange(kind, Expression.TRUE, reference.plan().outputs(), List.of()).exchangeId();
+    return new Branch(new ExchangeInput(exchangeId, reference.outputs()), producer.isSingle() ? Distribution.SINGLE : Distribution.EXCHANGE);
+  }
+
+  /** Returns a branch in which rows with equal {@code keys} are on one task. */
+  private Branch groupRows(List<Branch> inputs, List<Variable> keys) {
+    if (isGroupedBy(inputs, keys)) {
+      return inputs.getFirst();
+    }
+    return keys.isEmpty() ? graph.gather(inputs) : graph.repartition(inputs, keys);
+  }
+
+  private static boolean isGroupedBy(List<Branch> branches, List<Variable> keys) {
+    return branches.size() == 1 && branches.getFirst().isGroupedBy(keys);
+  }
+
+  private static List<Branch> appendToAll(List<Branch> branches, PlanNode operator) {
+    return mapAll(branches, branch -> branch.append(operator));
+  }
+}

@@ -1,0 +1,158 @@
+package io.wharf.sql.optimizer;
+
+import java.util.ArrayList;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.type.Intervals;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.Ordering;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.function.UnaryOperator;
+import io.wharf.type.Value;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.Expression.And;
+import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.InList;
+import io.wharf.sql.expression.Expression.IsNull;
+import io.wharf.sql.expression.Expression.Not;
+import io.wharf.type.Value.LongValue;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+
+/** Removes casts around the operands of comparisons, so that scans see {@code column op constant}. */
+final class CastUnwrapper {
+  private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+  private static final long MAX_TIMESTAMP_DAYS = 100_000_000;
+
+  private final UnaryOperator<Expression> folder;
+
+  /** {@code folder} evaluates an expression without variables to a Constant or a Fail. */
+  CastUnwrapper(UnaryOperator<Expression> folder) {
+    this.folder = folder;
+  }
+
+  /** Returns whether {@code cast} is strictly increasing and cannot fail. */
+  static boolean isWidening(Cast cast) {
+    Type source = cast.operand().type();
+    Type target = cast.type();
+    if (isExact(source) && isExact(target)) {
+      return target.scale() >= source.scale() && getIntegerDigits(target) >= getIntegerDigits(source)
+          && !(target.isInteger() && !source.isInteger() && getIntegerDigits(target) == getIntegerDigits(source));
+    }
+    return switch (target.kind()) {
+      case DOUBLE -> source.kind() == TypeKind.REAL || (isExact(source) && getIntegerDigits(source) + source.scale() <= MAX_EXACT_DOUBLE_DIGITS);
+      case TIMESTAMP, TIMESTAMPTZ -> source.kind() == TypeKind.DATE;
+      case TEXT, VARCHAR -> source.isString() && target.precision() == 0;
+      default -> false;
+    };
+  }
+
+  /** Returns whether {@code cast} leaves the bits of every value unchanged. */
+  static boolean preservesRepresentation(Cast cast) {
+    Type source = cast.operand().type();
+    return source.getPhysicalType() == cast.type().getPhysicalType()
+        && source.scale() == cast.type().scale()
+        && source.kind() != TypeKind.DATE
+        && isWidening(cast);
+  }
+
+  /** Returns {@code operand} without the casts that a comparison does not need. */
+  static Expression stripCasts(Expression operand) {
+    return operand instanceof Cast cast && preservesRepresentation(cast) ? stripCasts(cast.operand()) : operand;
+  }
+
+  /** Returns an equivalent of {@code cast operator constant} without the cast, or null if none is known. */
+  @Nullable Expression unwrapComparison(ComparisonOperator operator, Cast cast, Constant constant) {
+    Expression operand = cast.operand();
+    if (operator == ComparisonOperator.NOT_DISTINCT || isVolatile(operand)) {
+      return null;
+    }
+    if (operand instanceof Variable && operand.type().kind() == TypeKind.TIMESTAMP && cast.type().kind() == TypeKind.DATE) {
+      return compareWithDay(operator, operand, ((LongValue) constant.value()).value());
+    }
+    Neighbor neighbor = findNeighbor(cast, constant);
+    if (neighbor == null) {
+      return null;
+    }
+    if (neighbor.order() == 0) {
+      return new Comparison(operator, operand, neighbor.constant());
+    }
+    boolean below = neighbor.order() < 0;
+    ComparisonOperator adjusted =
+        switch (operator) {
+          case LESS, LESS_OR_EQUAL -> below ? ComparisonOperator.LESS_OR_EQUAL : ComparisonOperator.LESS;
+          case GREATER, GREATER_OR_EQUAL -> below ? ComparisonOperator.GREATER : ComparisonOperator.GREATER_OR_EQUAL;
+          case EQUAL, NOT_EQUAL, NOT_DISTINCT -> null;
+        };
+    if (adjusted != null) {
+      return new Comparison(adjusted, operand, neighbor.constant());
+    }
+    Expression falseUnlessNull = new And(List.of(new IsNull(operand), ExpressionSimplifier.UNKNOWN));
+    return operator == ComparisonOperator.EQUAL ? falseUnlessNull : new Not(falseUnlessNull);
+  }
+
+  /** Returns an equivalent of {@code cast IN (elements)} without the cast, or null if none is known. */
+  @Nullable Expression unwrapInList(Cast cast, List<Expression> elements) {
+    List<Expression> narrowed = new ArrayList<>();
+    for (Expression element : elements) {
+      Neighbor neighbor = element instanceof Constant constant && !constant.value().isNull() ? findNeighbor(cast, constant) : null;
+      if (neighbor == null) {
+        return null;
+      }
+      if (neighbor.order() == 0) {
+        narrowed.add(neighbor.constant());
+      }
+    }
+    return narrowed.isEmpty() ? null : new InList(cast.operand(), narrowed);
+  }
+
+  /**
+   * A value of a cast's source type such that no other lies between it and a given constant.
+   *
+   * @param order the sign of this value minus that constant
+   */
+  private record Neighbor(Constant constant, int order) {}
+
+  /** Returns null if {@code cast} is not widening, or {@code constant} is outside its source type. */
+  private @Nullable Neighbor findNeighbor(Cast cast, Constant constant) {
+    // The constant has the representation of the cast's type, but may have a wider type.
+    if (isWidening(cast)
+        && folder.apply(new Cast(constant, cast.operand().type(), true)) instanceof Constant narrowed
+        && folder.apply(new Cast(narrowed, cast.type(), true)) instanceof Constant restored) {
+      return new Neighbor(narrowed, Ordering.compare(cast.type(), restored.value(), constant.value()));
+    }
+    return null;
+  }
+
+  private static @Nullable Expression compareWithDay(ComparisonOperator operator, Expression timestamp, long day) {
+    if (day < -MAX_TIMESTAMP_DAYS || day > MAX_TIMESTAMP_DAYS) {
+      return null;
+    }
+    Constant start = new Constant(Type.TIMESTAMP, Value.of(day * Intervals.MICROSECONDS_PER_DAY));
+    Constant end = new Constant(Type.TIMESTAMP, Value.of((day + 1) * Intervals.MICROSECONDS_PER_DAY));
+    return switch (operator) {
+      case LESS, GREATER_OR_EQUAL -> new Comparison(operator, timestamp, start);
+      case LESS_OR_EQUAL -> new Comparison(ComparisonOperator.LESS, timestamp, end);
+      case GREATER -> new Comparison(ComparisonOperator.GREATER_OR_EQUAL, timestamp, end);
+      case EQUAL ->
+          new And(List.of(new Comparison(ComparisonOperator.GREATER_OR_EQUAL, timestamp, start), new Comparison(ComparisonOperator.LESS, timestamp, end)));
+      case NOT_EQUAL, NOT_DISTINCT -> null;
+    };
+  }
+
+  static boolean isExact(Type type) {
+    return type.isInteger() || type.kind() == TypeKind.DECIMAL;
+  }
+
+  private static int getIntegerDigits(Type type) {
+    return switch (type.kind()) {
+      case SMALLINT -> 5;
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default -> type.precision() - type.scale();
+    };
+  }
+}

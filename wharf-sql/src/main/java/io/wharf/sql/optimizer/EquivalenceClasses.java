@@ -1,0 +1,39 @@
+package io.wharf.sql.optimizer;
+
+import java.util.ArrayList;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.Expression.Comparison;
+
+/** The variables that a conjunction of {@code a = b} predicates makes equal, in order of appearance. */
+final class EquivalenceClasses {
+  private final List<Set<Variable>> classes = new ArrayList<>();
+
+  /** Records {@code conjunct} and returns true if it equates two different variables. */
+  boolean addIfEquality(Expression conjunct) {
+    if (!(conjunct instanceof Comparison(var operator, Variable left, Variable right)) || operator != ComparisonOperator.EQUAL || left.equals(right)) {
+      return false;
+    }
+    Set<Variable> merged = new LinkedHashSet<>();
+    for (Iterator<Set<Variable>> iterator = classes.iterator(); iterator.hasNext(); ) {
+      Set<Variable> members = iterator.next();
+      if (members.contains(left) || members.contains(right)) {
+        merged.addAll(members);
+        iterator.remove();
+      }
+    }
+    merged.add(left);
+    merged.add(right);
+    classes.add(merged);
+    return true;
+  }
+
+  List<Set<Variable>> getClasses() {
+    return classes;
+  }
+}

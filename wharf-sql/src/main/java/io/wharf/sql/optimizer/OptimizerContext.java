@@ -1,0 +1,85 @@
+package io.wharf.sql.optimizer;
+
+import java.util.ArrayList;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.expression.ConstantEvaluator;
+import io.wharf.sql.expression.Expression;
+import java.util.List;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Statistics;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.VariableAllocator;
+import io.wharf.sql.plan.PlanNode.CteReference;
+import io.wharf.sql.plan.PlanNode.ExchangeInput;
+
+/** The state that the passes over one statement share. Not thread-safe. */
+public final class OptimizerContext {
+  private final VariableAllocator variables;
+  private final ExpressionSimplifier simplifier;
+  private final List<PlanNode> sharedPlans = new ArrayList<>();
+  private final CardinalityEstimator estimator;
+  private int nextScanId;
+
+  public OptimizerContext(int nextVariableId, List<Value> parameters, ConstantEvaluator evaluator, Statistics statistics) {
+    this.variables = new VariableAllocator(nextVariableId);
+    this.simplifier = new ExpressionSimplifier(parameters, evaluator);
+    this.estimator = new CardinalityEstimator(statistics, sharedPlans);
+  }
+
+  public Variable allocate(String name, Type type) {
+    return variables.allocate(name, type);
+  }
+
+  Variable duplicate(Variable variable) {
+    return allocate(variable.name(), variable.type());
+  }
+
+  /** Returns {@code expression} if it is a variable, else a new one that it assigns in {@code assignments}. */
+  Variable toVariable(Expression expression, List<Assignment> assignments) {
+    if (expression instanceof Variable variable) {
+      return variable;
+    }
+    Variable variable = allocate("key", expression.type());
+    assignments.add(new Assignment(variable, expression));
+    return variable;
+  }
+
+  void reserveScanId(int scanId) {
+    nextScanId = Math.max(nextScanId, scanId + 1);
+  }
+
+  int allocateScanId() {
+    return nextScanId++;
+  }
+
+  public ExpressionSimplifier getSimplifier() {
+    return simplifier;
+  }
+
+  public CardinalityEstimator getEstimator() {
+    return estimator;
+  }
+
+  /**
+   * Returns the plans that are evaluated once for several consumers, producers first. After CTE
+   * resolution, the {@code cteId} of a CteReference is an index into this list, and its {@code plan}
+   * is only a leaf that names the columns that it reads.
+   */
+  public List<PlanNode> getSharedPlans() {
+    return sharedPlans;
+  }
+
+  /** Registers {@code plan}, which has no subquery or free variable, and returns a reference with the same outputs. */
+  CteReference share(PlanNode plan) {
+    int index = sharedPlans.size();
+    sharedPlans.add(plan);
+    return new CteReference(index, new ExchangeInput(index, plan.outputs()), plan.outputs());
+  }
+
+  /** Returns a plan with the outputs of {@code plan} whose copies all produce the same rows. */
+  PlanNode makeRepeatable(PlanNode plan) {
+    return Plans.isRepeatable(plan) || !PlanVariables.collectFree(plan).isEmpty() ? plan : share(plan);
+  }
+}

@@ -1,0 +1,127 @@
+package io.wharf.sql.optimizer;
+
+import io.wharf.sql.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.function.Predicate;
+import java.util.Set;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.ExchangeInput;
+import io.wharf.sql.plan.PlanNode.Filter;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.Limit;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNode.Series;
+import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.Window;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.Subquery;
+import static io.wharf.sql.expression.Expressions.collectVariables;
+
+/** Finds the variables that plans define and use, looking into the plans of subqueries too. */
+public final class PlanVariables {
+  private PlanVariables() {}
+
+  /** Returns the variables that {@code node} itself reads, from its inputs or an enclosing query. */
+  public static Set<Variable> collectUsed(PlanNode node) {
+    Set<Variable> used = new LinkedHashSet<>();
+    for (Expression expression : PlanNodes.getExpressions(node)) {
+      if (!(expression instanceof Constant)) {
+        used.addAll(collectVariables(expression));
+      }
+    }
+    switch (node) {
+      case Series series -> used.addAll(List.of(series.start(), series.stop(), series.step()));
+      case Aggregate aggregate -> {
+        used.addAll(aggregate.keys());
+        aggregate.calls().forEach(call -> addUsed(call, used));
+      }
+      case Join join -> join.keys().forEach(key -> used.addAll(List.of(key.left(), key.right())));
+      case Sort sort -> sort.keys().forEach(key -> used.add(key.variable()));
+      case Window window -> {
+        used.addAll(window.partitionKeys());
+        window.ordering().forEach(key -> used.add(key.variable()));
+        window.calls().forEach(call -> addUsed(call, used));
+      }
+      case Scan scan -> scan.keyFilters().forEach(filter -> used.addAll(filter.keys()));
+      default -> {}
+    }
+    return used;
+  }
+
+  /** Returns the variables of enclosing queries that the tree of {@code root} reads. */
+  static Set<Variable> collectFree(PlanNode root) {
+    Set<Variable> used = new LinkedHashSet<>();
+    visitAll(root, node -> used.addAll(collectUsed(node)));
+    used.removeAll(collectDefined(root));
+    return used;
+  }
+
+  static Set<Variable> collectDefined(PlanNode root) {
+    Set<Variable> defined = new LinkedHashSet<>();
+    visitAll(root, node -> {
+      switch (node) {
+        case Scan scan -> scan.columns().forEach(column -> defined.add(column.variable()));
+        case Filter _, Sort _, Limit _, ExchangeInput _ -> {}
+        default -> defined.addAll(node.outputs());
+      }
+    });
+    return defined;
+  }
+
+  /** Returns the children of {@code node} and the plans of its subqueries. */
+  static List<PlanNode> getSubplans(PlanNode node) {
+    List<PlanNode> subplans = new ArrayList<>(PlanNodes.getChildren(node));
+    if (node instanceof Filter || node instanceof Project || node instanceof Join) {
+      PlanNodes.getExpressions(node).forEach(expression -> addSubqueryPlans(expression, subplans));
+    }
+    return subplans;
+  }
+
+  static boolean containsMatch(PlanNode root, Predicate<PlanNode> predicate) {
+    return predicate.test(root) || getSubplans(root).stream().anyMatch(subplan -> containsMatch(subplan, predicate));
+  }
+
+  static void visitAll(PlanNode root, Consumer<PlanNode> visitor) {
+    visitor.accept(root);
+    getSubplans(root).forEach(subplan -> visitAll(subplan, visitor));
+  }
+
+  private static void addSubqueryPlans(Expression expression, List<PlanNode> plans) {
+    if (expression instanceof Subquery subquery) {
+      plans.add(subquery.plan());
+    }
+    if (!ExpressionAnalysis.isTrivial(expression)) {
+      Expressions.getChildren(expression).forEach(child -> addSubqueryPlans(child, plans));
+    }
+  }
+
+  private static void addUsed(AggregateCall call, Set<Variable> used) {
+    used.addAll(call.arguments());
+    if (call.filter() != null) {
+      used.add(call.filter());
+    }
+    call.ordering().forEach(key -> used.add(key.variable()));
+  }
+
+  private static void addUsed(WindowCall call, Set<Variable> used) {
+    switch (call) {
+      case WindowCall.Builtin builtin -> used.addAll(builtin.arguments());
+      case WindowCall.Aggregated aggregated -> addUsed(aggregated.call(), used);
+    }
+    for (WindowCall.Bound bound : List.of(call.frame().start(), call.frame().end())) {
+      if (bound.offset() != null) {
+        used.add(bound.offset());
+      }
+    }
+  }
+}

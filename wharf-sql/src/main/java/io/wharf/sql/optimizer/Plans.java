@@ -1,0 +1,144 @@
+package io.wharf.sql.optimizer;
+
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.function.AggregateFunction;
+import java.util.ArrayList;
+import io.wharf.sql.plan.Assignment;
+import java.util.Collection;
+import java.util.EnumSet;
+import io.wharf.sql.expression.Expression;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.PhysicalType;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.Set;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.ExternalInput;
+import io.wharf.sql.plan.PlanNode.Filter;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNode.Limit;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNode.Values;
+import io.wharf.sql.plan.PlanNode.Window;
+import io.wharf.sql.expression.Expression.Constant;
+import static io.wharf.sql.expression.Expressions.combineConjuncts;
+
+/** Builds and classifies plan nodes. */
+public final class Plans {
+  static final Values ONE_ROW = new Values(List.of(List.of()), List.of());
+  static final Constant NO_BOUND = new Constant(Type.BIGINT, Value.NULL);
+
+  private static final Set<AggregateFunction> ORDER_INDEPENDENT_FUNCTIONS =
+      EnumSet.of(AggregateFunction.COUNT, AggregateFunction.MIN, AggregateFunction.MAX, AggregateFunction.BOOL_AND, AggregateFunction.BOOL_OR);
+
+  private Plans() {}
+
+  /** Returns a join without keys that outputs every column of its kind, which is not MARK. */
+  static Join createJoin(JoinKind kind, PlanNode left, PlanNode right, Expression condition) {
+    List<Variable> outputs =
+        switch (kind) {
+          case INNER, LEFT, RIGHT, FULL, SINGLE -> concatenate(left.outputs(), right.outputs());
+          case SEMI, ANTI -> left.outputs();
+          case RIGHT_SEMI, RIGHT_ANTI -> right.outputs();
+          case MARK -> throw new IllegalArgumentException("a MARK join needs a mark variable");
+        };
+    return new Join(kind, left, right, List.of(), condition, null, outputs);
+  }
+
+  /** Like {@link #createJoin}, where {@code mark} is null unless the kind is MARK. */
+  static Join createJoin(JoinKind kind, PlanNode left, PlanNode right, Expression condition, @Nullable Variable mark) {
+    return mark == null
+        ? createJoin(kind, left, right, condition)
+        : new Join(kind, left, right, List.of(), condition, mark, concatenate(left.outputs(), List.of(mark)));
+  }
+
+  /** Returns the equivalent join with exchanged inputs. It must have no keys yet. */
+  static Join commute(Join join) {
+    JoinKind kind =
+        switch (join.kind()) {
+          case INNER, FULL -> join.kind();
+          case LEFT -> JoinKind.RIGHT;
+          case RIGHT -> JoinKind.LEFT;
+          case SEMI -> JoinKind.RIGHT_SEMI;
+          case ANTI -> JoinKind.RIGHT_ANTI;
+          case RIGHT_SEMI -> JoinKind.SEMI;
+          case RIGHT_ANTI -> JoinKind.ANTI;
+          case SINGLE, MARK -> throw new IllegalArgumentException("a " + join.kind() + " join does not commute");
+        };
+    return new Join(kind, join.right(), join.left(), List.of(), join.condition(), null, join.outputs());
+  }
+
+  static PlanNode addFilter(PlanNode input, List<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? input : new Filter(input, combineConjuncts(conjuncts));
+  }
+
+  /** Returns a plan whose outputs are exactly {@code columns}. */
+  public static PlanNode selectColumns(PlanNode input, List<Variable> columns) {
+    return input.outputs().equals(columns) ? input : new Project(input, passThrough(columns));
+  }
+
+  static PlanNode appendColumns(PlanNode input, List<Assignment> assignments) {
+    return assignments.isEmpty() ? input : new Project(input, concatenate(passThrough(input.outputs()), assignments));
+  }
+
+  /** Assigns each of {@code expressions} to the variable at the same index. */
+  public static List<Assignment> assignAll(List<Variable> variables, List<? extends Expression> expressions) {
+    List<Assignment> assignments = new ArrayList<>(variables.size());
+    for (int index = 0; index < variables.size(); index++) {
+      assignments.add(new Assignment(variables.get(index), expressions.get(index)));
+    }
+    return assignments;
+  }
+
+  static List<Assignment> passThrough(List<Variable> columns) {
+    return assignAll(columns, columns);
+  }
+
+  public static Map<Variable, Expression> indexByVariable(List<Assignment> assignments) {
+    Map<Variable, Expression> definitions = HashMap.newHashMap(assignments.size());
+    assignments.forEach(assignment -> definitions.put(assignment.variable(), assignment.expression()));
+    return definitions;
+  }
+
+  static Values createEmpty(List<Variable> outputs) {
+    return new Values(List.of(), outputs);
+  }
+
+  static boolean isEmpty(PlanNode node) {
+    return node instanceof Values values && values.rows().isEmpty();
+  }
+
+  public static boolean containsScan(PlanNode root, int scanId) {
+    return PlanNodes.containsMatch(root, node -> node instanceof Scan scan && scan.scanId() == scanId);
+  }
+
+  /** Returns whether every evaluation of {@code root} in one statement gives the same rows. */
+  public static boolean isRepeatable(PlanNode root) {
+    return !PlanVariables.containsMatch(root, node -> switch (node) {
+      case Limit _, Window _, ExternalInput _ -> true;
+      case Aggregate aggregate -> !aggregate.calls().stream().allMatch(Plans::isOrderIndependent);
+      default -> PlanNodes.getExpressions(node).stream().anyMatch(ExpressionAnalysis::isVolatile);
+    });
+  }
+
+  private static boolean isOrderIndependent(AggregateCall call) {
+    return ORDER_INDEPENDENT_FUNCTIONS.contains(call.function())
+        || ((call.function() == AggregateFunction.SUM || call.function() == AggregateFunction.AVG)
+            && call.output().type().getPhysicalType() != PhysicalType.DOUBLE);
+  }
+
+  public static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {
+    List<T> elements = new ArrayList<>(first.size() + second.size());
+    elements.addAll(first);
+    elements.addAll(second);
+    return elements;
+  }
+}

@@ -1,0 +1,186 @@
+package io.wharf.exec.expression;
+
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.FlatBytesColumn;
+import io.wharf.vector.Gatherer;
+import io.wharf.vector.LongColumn;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import io.wharf.error.WharfException;
+/**
+ * Computes a deterministic expression of one column once for each dictionary entry, or for each
+ * integer of a narrow range. Only keys that occur in a row are computed, so an unused dictionary
+ * entry cannot raise an error.
+ */
+final class MemoizingEvaluator implements Evaluator {
+  private static final int MIN_ROWS = 16;
+  private static final int MAX_ENTRIES_PER_ROW = 32;
+  /** A power of two. Integers that differ by less have distinct codes. */
+  private static final int INTEGER_CODE_COUNT = 4096;
+  private static final int SMALL_RESULT_COUNT = 256;
+  private static final long MAX_RESULT_BYTES = 8 << 20;
+  private static final int ABSENT = -1;
+
+  private final Evaluator keyEvaluator;
+  private final boolean dateKey;
+  private final Evaluator function;
+  private final LiteralEvaluator repeatedResult;
+  private final Buffers buffers = new Buffers();
+  private final Gatherer keyGatherer = new Gatherer();
+  private final Gatherer resultGatherer = new Gatherer();
+  private final Type resultType;
+  private ColumnBuilder results;
+  private ColumnVector resultView;
+  /** The string results as a dictionary, or null if it has not been built since they changed. */
+  private @Nullable Dictionary resultDictionary;
+  /** The index in {@link #results} for each code. The code after the last key's stands for NULL. */
+  private int[] resultIndexes = {};
+  private int nullCode;
+  /** The dictionary whose codes are memoized, or null if there is none. */
+  private @Nullable Dictionary keyDictionary;
+  private long minimumKey = Long.MAX_VALUE;
+  private long maximumKey = Long.MIN_VALUE;
+
+  /** The input of {@code function} is the result of {@code keyEvaluator} alone. */
+  MemoizingEvaluator(Evaluator keyEvaluator, Type keyType, Evaluator function, Type resultType) {
+    this.keyEvaluator = keyEvaluator;
+    this.dateKey = keyType.kind() == TypeKind.DATE;
+    this.function = function;
+    this.resultType = resultType;
+    repeatedResult = new LiteralEvaluator(resultType, Value.NULL);
+    results = new ColumnBuilder(resultType);
+    resultView = results.getView();
+  }
+
+  @Override
+  public ColumnVector evaluate(Batch batch) {
+    int rowCount = batch.rowCount();
+    ColumnVector keys = keyEvaluator.evaluate(batch);
+    if (rowCount >= MIN_ROWS && keys instanceof DictionaryColumn column && column.dictionary().getSize() <= rowCount * MAX_ENTRIES_PER_ROW) {
+      if (!column.dictionary().equals(keyDictionary) || results.getRetainedBytes() > MAX_RESULT_BYTES) {
+        keyDictionary = column.dictionary();
+        clearResults(keyDictionary.getSize());
+      }
+      return lookUpResults(keys, column.codes(), rowCount);
+    }
+    if (rowCount >= MIN_ROWS && keys instanceof LongColumn column) {
+      int rangeLimit = Math.min(dateKey ? rowCount * MAX_ENTRIES_PER_ROW : rowCount / 4, INTEGER_CODE_COUNT);
+      LongColumn bounded = isNarrow(column.minimum(), column.maximum(), rangeLimit) ? column : ExactVectors.measureBounds(column, rowCount);
+      if (bounded.minimum() == bounded.maximum() && Masks.findNulls(keys, rowCount) == null) {
+        repeatedResult.setValue(function.evaluate(new Batch(1, keys)).getValue(0));
+        return repeatedResult.evaluate(batch);
+      }
+      if (isNarrow(bounded.minimum(), bounded.maximum(), rangeLimit)) {
+        return lookUpResults(keys, encodeIntegers(bounded, rowCount), rowCount);
+      }
+    }
+    return function.evaluate(new Batch(rowCount, keys));
+  }
+
+  private static boolean isNarrow(long minimum, long maximum, int rangeLimit) {
+    return minimum <= maximum && Long.compareUnsigned(maximum - minimum, rangeLimit) < 0;
+  }
+
+  private int[] encodeIntegers(LongColumn keys, int rowCount) {
+    minimumKey = Math.min(minimumKey, keys.minimum());
+    maximumKey = Math.max(maximumKey, keys.maximum());
+    if (resultIndexes.length == 0 || !isNarrow(minimumKey, maximumKey, INTEGER_CODE_COUNT) || results.getRetainedBytes() > MAX_RESULT_BYTES) {
+      minimumKey = keys.minimum();
+      maximumKey = keys.maximum();
+      clearResults(INTEGER_CODE_COUNT);
+    }
+    long[] values = keys.values();
+    int[] codes = buffers.getEnds(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      codes[row] = (int) values[row] & (INTEGER_CODE_COUNT - 1);
+    }
+    return codes;
+  }
+
+  private void clearResults(int codeCount) {
+    nullCode = codeCount;
+    resultIndexes = Buffers.reserveIndexes(resultIndexes, codeCount + 1);
+    Arrays.fill(resultIndexes, 0, codeCount + 1, ABSENT);
+    results = new ColumnBuilder(resultType);
+  }
+
+  private ColumnVector lookUpResults(ColumnVector keys, int[] keyCodes, int rowCount) {
+    int[] codes = keyCodes;
+    boolean[] nulls = Masks.findNulls(keys, rowCount);
+    if (nulls != null) {
+      codes = buffers.getEnds(rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        codes[row] = nulls[row] ? nullCode : keyCodes[row];
+      }
+    }
+    int[] indexes = buffers.getStarts(rowCount);
+    boolean complete = translateCodes(codes, resultIndexes, indexes, rowCount);
+    if (!complete) {
+      computeAbsentResults(keys, codes, indexes, rowCount);
+      translateCodes(codes, resultIndexes, indexes, rowCount);
+    }
+    // Building a dictionary copies all results, so it waits until they stop growing.
+    if (resultView instanceof FlatBytesColumn strings && (complete || results.getRowCount() <= SMALL_RESULT_COUNT)) {
+      return new DictionaryColumn(getResultDictionary(strings), indexes, gatherResultNulls(indexes, rowCount));
+    }
+    return resultGatherer.gather(resultView, indexes, 0, rowCount);
+  }
+
+  /** Returns false if a code has no result yet. */
+  private static boolean translateCodes(int[] codes, int[] resultIndexes, int[] indexes, int rowCount) {
+    int signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int index = resultIndexes[codes[row]];
+      indexes[row] = index;
+      signs |= index;
+    }
+    return signs >= 0;
+  }
+
+  private void computeAbsentResults(ColumnVector keys, int[] codes, int[] absentRows, int rowCount) {
+    int absentCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (resultIndexes[codes[row]] == ABSENT) {
+        resultIndexes[codes[row]] = results.getRowCount() + absentCount;
+        absentRows[absentCount++] = row;
+      }
+    }
+    try {
+      results.appendRange(function.evaluate(new Batch(absentCount, keyGatherer.gather(keys, absentRows, 0, absentCount))), 0, absentCount);
+    } catch (WharfException e) {
+      clearResults(nullCode);
+      throw e;
+    }
+    resultView = results.getView() instanceof LongColumn longs ? ExactVectors.measureBounds(longs, results.getRowCount()) : results.getView();
+    resultDictionary = null;
+  }
+
+  private Dictionary getResultDictionary(FlatBytesColumn strings) {
+    if (resultDictionary == null) {
+      int size = results.getRowCount();
+      int[] offsets = Arrays.copyOf(strings.starts(), size + 1);
+      offsets[size] = strings.getEnd(size - 1);
+      resultDictionary = new Dictionary(Arrays.copyOf(strings.data(), offsets[size]), offsets, size);
+    }
+    return resultDictionary;
+  }
+
+  private boolean @Nullable [] gatherResultNulls(int[] indexes, int rowCount) {
+    boolean[] resultNulls = resultView.nulls();
+    if (resultNulls == null) {
+      return null;
+    }
+    boolean[] nulls = buffers.getNulls(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      nulls[row] = resultNulls[indexes[row]];
+    }
+    return nulls;
+  }
+}

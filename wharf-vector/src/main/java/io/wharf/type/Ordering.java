@@ -1,5 +1,10 @@
 package io.wharf.type;
 
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
 import io.wharf.type.Value.BytesValue;
 import io.wharf.type.Value.DoubleValue;
 import io.wharf.type.Value.Int128Value;
@@ -19,6 +24,23 @@ public final class Ordering {
               type.kind(), high, low, ((Int128Value) right).high(), ((Int128Value) right).low());
       case BytesValue(byte[] bytes) -> Arrays.compareUnsigned(bytes, ((BytesValue) right).bytes());
       case Value.NullValue() -> throw new IllegalArgumentException("NULL has no order");
+    };
+  }
+
+  /** Compares two non-null rows of columns that have one representation. */
+  public static int compareRows(
+      TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+    return switch (left) {
+      case LongColumn longs -> Long.compare(longs.values()[leftRow], ((LongColumn) right).values()[rightRow]);
+      case DoubleColumn doubles -> compareDoubles(doubles.values()[leftRow], ((DoubleColumn) right).values()[rightRow]);
+      case Int128Column words -> {
+        Int128Column other = (Int128Column) right;
+        yield compareInt128(kind, words.high()[leftRow], words.low()[leftRow], other.high()[rightRow], other.low()[rightRow]);
+      }
+      case BytesColumn bytes -> {
+        BytesColumn other = (BytesColumn) right;
+        yield Arrays.compareUnsigned(bytes.data(), bytes.getStart(leftRow), bytes.getEnd(leftRow), other.data(), other.getStart(rightRow), other.getEnd(rightRow));
+      }
     };
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import io.wharf.type.Ordering;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
@@ -60,7 +61,7 @@ final class InListEvaluator implements Evaluator {
   private boolean containsValue(ColumnVector column, int row, long hash) {
     for (int slot = (int) hash & (slots.length - 1); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
       int index = slots[slot] - 1;
-      if (elementHashes[index] == hash && RowOrdering.compareRows(type.kind(), column, row, elements, index) == 0) {
+      if (elementHashes[index] == hash && Ordering.compareRows(type.kind(), column, row, elements, index) == 0) {
         return true;
       }
     }

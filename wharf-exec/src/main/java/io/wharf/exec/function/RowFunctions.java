@@ -1,0 +1,169 @@
+package io.wharf.exec.function;
+
+import java.math.BigInteger;
+import io.wharf.vector.ColumnVector;
+import io.wharf.type.DateTimes;
+import java.time.Duration;
+import java.time.Instant;
+import io.wharf.type.IntervalArithmetic;
+import io.wharf.type.Ordering;
+import java.math.RoundingMode;
+import java.util.concurrent.TimeUnit;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+import ch.obermuhlner.math.big.BigDecimalMath;
+import io.wharf.sql.expression.Expression.Call;
+
+/** Pairs each {@link ScalarFunction} with its implementation. The switch is exhaustive. */
+final class RowFunctions {
+  private RowFunctions() {}
+
+  static RowFunction create(Call expression) {
+    Type type = expression.type();
+    return switch (expression.function()) {
+      case ADD -> ArithmeticFunctions.createAddition(expression, false);
+      case SUBTRACT -> ArithmeticFunctions.createAddition(expression, true);
+      case MULTIPLY -> ArithmeticFunctions.createMultiplication(expression);
+      case DIVIDE -> ArithmeticFunctions.createDivision(expression);
+      case MODULO -> ArithmeticFunctions.createModulo(type);
+      case NEGATE -> ArithmeticFunctions.createNegation(type);
+      case BIT_AND -> call -> call.returnLong(call.getLong(0) & call.getLong(1));
+      case BIT_OR -> call -> call.returnLong(call.getLong(0) | call.getLong(1));
+      case BIT_XOR -> call -> call.returnLong(call.getLong(0) ^ call.getLong(1));
+      case BIT_NOT -> call -> call.returnLong(~call.getLong(0));
+      case SHIFT_LEFT -> ArithmeticFunctions::shiftLeft;
+      case SHIFT_RIGHT -> call -> call.returnLong(type.kind() == TypeKind.BIGINT ? call.getLong(0) >> call.getInt(1) : call.getInt(0) >> call.getInt(1));
+
+      case ABS -> MathFunctions.createFloatOrExact(type, Math::abs, call -> call.returnExact(call.loadAccumulator(0).abs()));
+      case SIGN -> MathFunctions.createFloatOrExact(type, value -> Double.isNaN(value) ? 0 : Math.signum(value) + 0.0, call -> call.returnLong(call.loadAccumulator(0).getSign()));
+      case ROUND -> MathFunctions.createRounding(type, Math::rint, RoundingMode.HALF_UP);
+      case TRUNC -> MathFunctions.createRounding(type, value -> value < 0 ? Math.ceil(value) : Math.floor(value), RoundingMode.DOWN);
+      case CEIL -> MathFunctions.createRounding(type, Math::ceil, RoundingMode.CEILING);
+      case FLOOR -> MathFunctions.createRounding(type, Math::floor, RoundingMode.FLOOR);
+      case DIV -> call -> call.returnDecimal(call.getBigDecimal(0).divide(ArithmeticFunctions.getDivisor(call), 0, RoundingMode.DOWN));
+      case GCD -> call -> call.returnExact(call.getAccumulator().set(BigInteger.valueOf(call.getLong(0)).gcd(BigInteger.valueOf(call.getLong(1)))));
+      case POWER -> MathFunctions::computePower;
+      case SQRT -> MathFunctions::computeSquareRoot;
+      case CBRT -> MathFunctions.createFloatFunction(Math::cbrt);
+      case EXP -> MathFunctions::computeExponential;
+      case LN -> MathFunctions.createLogarithm(Math::log, BigDecimalMath::log);
+      case LOG10 -> MathFunctions.createLogarithm(Math::log10, BigDecimalMath::log10);
+      case LOG -> MathFunctions::computeLogarithmWithBase;
+      case PI -> call -> call.returnDouble(Math.PI);
+      case DEGREES -> MathFunctions.createFloatFunction(value -> value / (Math.PI / 180));
+      case RADIANS -> MathFunctions.createFloatFunction(value -> value * (Math.PI / 180));
+      case SIN -> MathFunctions.createFloatFunction(Math::sin);
+      case COS -> MathFunctions.createFloatFunction(Math::cos);
+      case TAN -> MathFunctions.createFloatFunction(Math::tan);
+      case COT -> MathFunctions.createFloatFunction(value -> 1 / Math.tan(value));
+      case ASIN -> MathFunctions.createFloatFunction(Math::asin);
+      case ACOS -> MathFunctions.createFloatFunction(Math::acos);
+      case ATAN -> MathFunctions.createFloatFunction(Math::atan);
+      case ATAN2 -> call -> call.returnDouble(Math.atan2(call.getDouble(0), call.getDouble(1)));
+      case SINH -> MathFunctions.createFloatFunction(Math::sinh);
+      case COSH -> MathFunctions.createFloatFunction(Math::cosh);
+      case TANH -> MathFunctions.createFloatFunction(Math::tanh);
+      case WIDTH_BUCKET -> MathFunctions::computeWidthBucket;
+      case RANDOM -> MathFunctions::generateRandom;
+      case GREATEST -> call -> selectExtreme(call, 1);
+      case LEAST -> call -> selectExtreme(call, -1);
+
+      case CONCATENATE -> StringFunctions::concatenate;
+      case CONCAT -> FormatFunctions::concatenateAll;
+      case CONCAT_WS -> FormatFunctions::concatenateWithSeparator;
+      case FORMAT -> FormatFunctions::format;
+      case LENGTH -> call -> call.returnLong(call.getType(0).isString() ? StringFunctions.countCharacters(call, 0) : call.getByteCount(0));
+      case OCTET_LENGTH -> call -> call.returnLong(call.getByteCount(0));
+      case LOWER -> call -> StringFunctions.convertCase(call, false);
+      case UPPER -> call -> StringFunctions.convertCase(call, true);
+      case INITCAP -> StringFunctions::capitalizeWords;
+      case SUBSTRING -> StringFunctions::takeSubstring;
+      case OVERLAY -> StringFunctions::overlay;
+      case LEFT -> StringFunctions::takeLeft;
+      case RIGHT -> StringFunctions::takeRight;
+      case STRPOS -> StringFunctions::findPosition;
+      case BTRIM -> call -> StringFunctions.trim(call, true, true);
+      case LTRIM -> call -> StringFunctions.trim(call, true, false);
+      case RTRIM -> call -> StringFunctions.trim(call, false, true);
+      case LPAD -> call -> StringFunctions.pad(call, true);
+      case RPAD -> call -> StringFunctions.pad(call, false);
+      case REPLACE -> StringFunctions::replace;
+      case TRANSLATE -> StringFunctions::translate;
+      case REPEAT -> StringFunctions::repeat;
+      case REVERSE -> call -> call.returnString(new StringBuilder(call.getString(0)).reverse().toString());
+      case SPLIT_PART -> StringFunctions::splitPart;
+      case STARTS_WITH -> StringFunctions::testPrefix;
+      case ASCII -> call -> call.returnLong(call.getByteCount(0) == 0 ? 0 : call.getString(0).codePointAt(0));
+      case CHR -> EncodingFunctions::convertCodePoint;
+      case MD5 -> EncodingFunctions.createDigest("MD5");
+      case SHA256 -> EncodingFunctions.createDigest("SHA-256");
+      case TO_HEX -> call -> call.returnString(call.getType(0).kind() == TypeKind.BIGINT ? Long.toHexString(call.getLong(0)) : Integer.toHexString(call.getInt(0)));
+      case QUOTE_IDENT -> call -> call.returnString(FormatFunctions.quoteIdentifier(call.getString(0)));
+      case QUOTE_LITERAL -> call -> call.returnString(FormatFunctions.quoteLiteral(call.getString(0)));
+      case ENCODE -> EncodingFunctions::encode;
+      case DECODE -> EncodingFunctions::decode;
+
+      case LIKE -> LikePattern.createMatcher();
+      case ILIKE -> LikePattern.createCaseInsensitiveMatcher();
+      case LIKE_ESCAPE -> call -> call.returnString(PatternSyntax.convertLikeEscape(call.getString(0), call.getString(1)));
+      case SIMILAR_TO_ESCAPE -> call -> call.returnString(PatternSyntax.convertSimilarTo(call.getString(0), call.getString(1, "\\")));
+      case SUBSTRING_REGEX -> new RegexFunctions()::takeSubstring;
+      case REGEXP_LIKE -> new RegexFunctions()::testMatch;
+      case REGEXP_ILIKE -> new RegexFunctions()::testMatchIgnoringCase;
+      case REGEXP_REPLACE -> new RegexFunctions()::replaceMatches;
+      case REGEXP_SUBSTR -> new RegexFunctions()::takeMatch;
+      case REGEXP_COUNT -> new RegexFunctions()::countMatches;
+
+      case NOW, CURRENT_DATE, LOCALTIMESTAMP, LOCALTIME -> call -> CastFunctions.returnInstant(call, call.getTransactionTime());
+      case CLOCK_TIMESTAMP -> call -> call.returnLong(TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, Instant.now())));
+      case EXTRACT, DATE_PART -> new ExtractFunction();
+      case DATE_TRUNC -> new TruncateFunction();
+      case DATE_BIN -> DateTimeFunctions::computeBin;
+      case AGE -> DateTimeFunctions::computeAge;
+      case MAKE_DATE -> call -> call.returnLong(DateTimeFunctions.readDate(call));
+      case MAKE_TIME -> call -> call.returnLong(DateTimeFunctions.readTime(call, 0));
+      case MAKE_TIMESTAMP -> call -> call.returnLong(DateTimeFunctions.readTimestamp(call));
+      case MAKE_TIMESTAMPTZ -> DateTimeFunctions.createMakeTimestamptz();
+      case MAKE_INTERVAL -> DateTimeFunctions::makeInterval;
+      case TO_CHAR -> NumberTemplate.supports(expression.arguments().getFirst().type()) ? NumberTemplate.createFormatter() : DateTimeTemplate.createFormatter();
+      case TO_DATE -> TemplateParser.createParser();
+      case TO_TIMESTAMP -> expression.arguments().size() == 2 ? TemplateParser.createParser() : DateTimeFunctions::convertEpochSeconds;
+      case TIMEZONE -> DateTimeFunctions.createZoneConversion();
+      case JUSTIFY_DAYS -> ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justifyDays);
+      case JUSTIFY_HOURS -> ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justifyHours);
+      case JUSTIFY_INTERVAL -> ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justify);
+
+      case GEN_RANDOM_UUID -> RowFunctions::generateUuid;
+      case PG_SLEEP -> RowFunctions::sleep;
+    };
+  }
+
+  /** Returns the greatest non-null argument if {@code direction} is 1, and the least if it is -1. */
+  private static void selectExtreme(Invocation call, int direction) {
+    int row = call.getRow();
+    ColumnVector best = call.getColumn(0);
+    for (int i = 1; i < call.getArgumentCount(); i++) {
+      if (!call.isNull(i) && (best.isNull(row) || Ordering.compareRows(call.getResultType().kind(), call.getColumn(i), row, best, row) * direction > 0)) {
+        best = call.getColumn(i);
+      }
+    }
+    call.getOutput().appendRow(best, row);
+  }
+
+  private static void generateUuid(Invocation call) {
+    UUID uuid = UUID.randomUUID();
+    call.getOutput().appendInt128(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
+  }
+
+  private static void sleep(Invocation call) {
+    try {
+      TimeUnit.MICROSECONDS.sleep((long) (call.getDouble(0) * DateTimes.MICROSECONDS_PER_SECOND));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw WharfException.from(e);
+    }
+    call.returnString("");
+  }
+}

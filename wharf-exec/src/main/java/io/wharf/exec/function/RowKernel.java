@@ -1,0 +1,46 @@
+package io.wharf.exec.function;
+
+import io.wharf.vector.ColumnVector;
+import io.wharf.sql.expression.EvaluationContext;
+import java.util.List;
+import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.expression.Expression.Cast;
+
+/** Applies a function or cast to each row. A strict function never sees a NULL argument. Not thread-safe. */
+public final class RowKernel {
+  private final RowFunction function;
+  private final boolean strict;
+  private final Invocation invocation;
+
+  private RowKernel(RowFunction function, boolean strict, Invocation invocation) {
+    this.function = function;
+    this.strict = strict;
+    this.invocation = invocation;
+  }
+
+  public static RowKernel createForCall(Call call, EvaluationContext context) {
+    return new RowKernel(RowFunctions.create(call), call.function().isStrict(), new Invocation(call.arguments(), call.type(), context));
+  }
+
+  public static RowKernel createForCast(Cast cast, EvaluationContext context) {
+    return new RowKernel(CastFunctions.create(cast), true, new Invocation(List.of(cast.operand()), cast.type(), context));
+  }
+
+  /** Returns a result that is valid until the next call. */
+  public ColumnVector apply(int rowCount, ColumnVector... arguments) {
+    boolean skipsNulls = false;
+    for (ColumnVector argument : arguments) {
+      skipsNulls |= strict && argument.nulls() != null;
+    }
+    invocation.startBatch(arguments);
+    for (int row = 0; row < rowCount; row++) {
+      invocation.setRow(row);
+      if (skipsNulls && invocation.hasNullArgument()) {
+        invocation.returnNull();
+      } else {
+        function.apply(invocation);
+      }
+    }
+    return invocation.getOutput().getView();
+  }
+}

@@ -1,7 +1,13 @@
 package io.wharf.storage.parquet;
 
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.FlatBytesColumn;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.wharf.storage.RangeReader;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import static java.util.Objects.requireNonNull;
 /**
  * Decodes rows of a column chunk. Rows count from the start of the row group, and calls may come in
  * any order, although ascending order is fastest. A result is valid until the next call. Strings
@@ -10,15 +16,183 @@ import io.wharf.storage.RangeReader;
  * <p>Not thread-safe. Buffers grow on demand and are kept, so reuse a reader across chunks.
  */
 public final class ColumnReader {
-  /** Starts to read {@code chunk}. It performs no I/O. */
-  public void open(RangeReader input, ColumnChunk chunk) { throw new UnsupportedOperationException(); }
+  private static final int NO_PAGE = -1;
 
-  /** Returns rows [startRow, startRow + rowCount), for any positive row count. */
-  public ColumnVector readRange(int startRow, int rowCount) { throw new UnsupportedOperationException(); }
+  private final PageFetcher fetcher = new PageFetcher();
+  private final DictionaryPage dictionary = new DictionaryPage();
+  private final DataPage page = new DataPage(dictionary);
+  private final RowAssembler assembler = new RowAssembler();
+  private int[] pageRows = {};
+  private int loadedPage = NO_PAGE;
+
+  /** Both are null before the first call of {@link #open}. */
+  private @Nullable RangeReader input;
+
+  private @Nullable ColumnChunk chunk;
+
+  /** Null until the chunk's first read. */
+  private @Nullable PageLocations locations;
+
+  /** Starts to read {@code chunk}. It performs no I/O. */
+  public void open(RangeReader input, ColumnChunk chunk) {
+    this.input = input;
+    this.chunk = chunk;
+    locations = null;
+  }
+
+  /**
+   * Returns rows [startRow, startRow + rowCount), for any positive row count. Nothing is copied if
+   * the rows are those of one page.
+   */
+  public ColumnVector readRange(int startRow, int rowCount) {
+    ColumnChunk current = requireNonNull(chunk);
+    Objects.checkFromIndexSize(startRow, rowCount, current.getRowCount());
+    try {
+      return current.attachBounds(decodeRange(current, startRow, rowCount));
+    } catch (RuntimeException e) {
+      throw describeFailure(current, e);
+    }
+  }
 
   /**
    * Returns the rows named by {@code rows[offset, offset + count)}, which ascend, for any positive
-   * count. It fetches and decompresses only the pages that contain them.
+   * count. It decompresses only the pages that contain them.
    */
-  public ColumnVector readSelected(int[] rows, int offset, int count) { throw new UnsupportedOperationException(); }
+  public ColumnVector readSelected(int[] rows, int offset, int count) {
+    ColumnChunk current = requireNonNull(chunk);
+    Objects.checkFromToIndex(rows[offset], rows[offset + count - 1] + 1, current.getRowCount());
+    try {
+      return current.attachBounds(decodeSelected(current, rows, offset, offset + count));
+    } catch (RuntimeException e) {
+      throw describeFailure(current, e);
+    }
+  }
+
+  private ColumnVector decodeRange(ColumnChunk current, int startRow, int rowCount) {
+    PageLocations pages = locatePages(current);
+    int endRow = startRow + rowCount;
+    int firstPage = pages.findPage(startRow);
+    int lastPage = pages.findPage(endRow - 1);
+    if (firstPage == lastPage) {
+      loadPage(current, pages, firstPage, lastPage);
+      int start = startRow - pages.firstRows()[firstPage];
+      ColumnVector rows = page.getRows(current);
+      if (start == 0) {
+        return rows;
+      }
+      if (rows instanceof FlatBytesColumn) {
+        // Selecting copies the ranges, but not the bytes.
+        pageRows = Buffers.reserve(pageRows, rowCount);
+        for (int i = 0; i < rowCount; i++) {
+          pageRows[i] = start + i;
+        }
+        return page.selectRows(current, pageRows, rowCount);
+      }
+    }
+    assembler.reset(current.getFormat().type(), rowCount);
+    for (int index = firstPage; index <= lastPage; index++) {
+      loadPage(current, pages, index, lastPage);
+      int firstRow = pages.firstRows()[index];
+      int start = Math.max(startRow, firstRow);
+      int end = Math.min(endRow, pages.firstRows()[index + 1]);
+      assembler.append(page.getRows(current), start - firstRow, end - start);
+    }
+    return assembler.getResult();
+  }
+
+  private ColumnVector decodeSelected(ColumnChunk current, int[] rows, int start, int end) {
+    PageLocations pages = locatePages(current);
+    assembler.reset(current.getFormat().type(), end - start);
+    int lastAdjacentPage = NO_PAGE;
+    for (int next = start; next < end; ) {
+      int index = pages.findPage(rows[next]);
+      if (index > lastAdjacentPage) {
+        lastAdjacentPage = findLastAdjacentPage(pages, index, rows, next, end);
+      }
+      loadPage(current, pages, index, lastAdjacentPage);
+      int firstRow = pages.firstRows()[index];
+      int count = findFirstAtLeast(rows, next, end, pages.firstRows()[index + 1]) - next;
+      pageRows = Buffers.reserve(pageRows, count);
+      for (int i = 0; i < count; i++) {
+        pageRows[i] = rows[next + i] - firstRow;
+      }
+      ColumnVector selected = page.selectRows(current, pageRows, count);
+      if (count == end - start) {
+        return selected;
+      }
+      assembler.append(selected, 0, count);
+      next += count;
+    }
+    return assembler.getResult();
+  }
+
+  /** Returns the end of the run of pages, from {@code firstPage}, that all have selected rows. */
+  private static int findLastAdjacentPage(
+      PageLocations pages, int firstPage, int[] rows, int start, int end) {
+    int[] firstRows = pages.firstRows();
+    int lastPage = firstPage;
+    int next = findFirstAtLeast(rows, start, end, firstRows[lastPage + 1]);
+    while (next < end && rows[next] < firstRows[lastPage + 2]) {
+      lastPage++;
+      next = findFirstAtLeast(rows, next, end, firstRows[lastPage + 1]);
+    }
+    return lastPage;
+  }
+
+  /** Unlike {@code Arrays.binarySearch}, this finds the first of several equal rows. */
+  private static int findFirstAtLeast(int[] rows, int start, int end, int row) {
+    int low = start;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (rows[middle] < row) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private PageLocations locatePages(ColumnChunk current) {
+    PageLocations pages = locations;
+    if (pages == null) {
+      RangeReader file = requireNonNull(input);
+      loadedPage = NO_PAGE;
+      dictionary.clear();
+      pages = fetcher.start(file, current);
+      long dictionaryEnd = pages.offsets()[0];
+      if (current.getStartOffset() < dictionaryEnd) {
+        dictionary.load(current, fetcher.fetch(file, current.getStartOffset(), dictionaryEnd));
+      }
+      locations = pages;
+    }
+    return pages;
+  }
+
+  private void loadPage(ColumnChunk current, PageLocations pages, int index, int lastPage) {
+    if (index != loadedPage) {
+      ByteInput bytes = fetcher.fetchPage(requireNonNull(input), pages, index, lastPage);
+      page.load(current, bytes, pages.getRowCount(index));
+      loadedPage = index;
+    }
+  }
+
+  private RuntimeException describeFailure(ColumnChunk current, RuntimeException failure) {
+    // The buffers may hold a partly decoded page.
+    locations = null;
+    String location = current.describe(requireNonNull(input));
+    return switch (failure) {
+      case MalformedDataException malformed -> malformed.toCorruptionError(location);
+      case ArithmeticException _ ->
+          new WharfException(
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+              "%s has a value that is out of range for type %s: %s"
+                  .formatted(location, current.getFormat().type(), failure.getMessage()),
+              failure);
+      case WharfException error ->
+          new WharfException(error.getSqlState(), location + ": " + error.getMessage(), error);
+      default -> failure;
+    };
+  }
 }

@@ -1,12 +1,100 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.type.ColumnStatistics;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.PhysicalType;
+import io.wharf.error.SqlState;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.error.WharfException;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.SchemaElement;
+
 /** A top-level column of a Parquet file. */
 public final class ParquetColumn {
-  public String getName() { throw new UnsupportedOperationException(); }
+  /** The field id of a column that has none. */
+  public static final int NO_FIELD_ID = -1;
 
-  /** Returns the type of the decoded values, or fails with 0A000 for an unsupported column. */
-  public Type getType() { throw new UnsupportedOperationException(); }
+  private final String name;
+  private final int fieldId;
+  private final int index;
+  private final boolean nullable;
+  private final boolean hasOrderedBounds;
 
-  public boolean isNullable() { throw new UnsupportedOperationException(); }
+  /** Null if the column cannot be read. */
+  private final @Nullable ColumnFormat format;
+
+  /** {@code hasColumnOrder} is whether the file defines the order of the column's bounds. */
+  ParquetColumn(SchemaElement element, int index, boolean hasColumnOrder, boolean writtenByWharf) {
+    this.name = element.getName();
+    this.fieldId = element.isSetField_id() ? element.getField_id() : NO_FIELD_ID;
+    this.index = index;
+    this.nullable = element.getRepetition_type() != FieldRepetitionType.REQUIRED;
+    boolean primitive =
+        element.isSetType()
+            && element.getNum_children() == 0
+            && element.getRepetition_type() != FieldRepetitionType.REPEATED;
+    this.format = primitive ? ColumnFormat.find(element, writtenByWharf) : null;
+    this.hasOrderedBounds = hasColumnOrder && format != null && format.hasOrderedBounds();
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public int getFieldId() {
+    return fieldId;
+  }
+
+  public boolean isSupported() {
+    return format != null;
+  }
+
+  /**
+   * Returns the type of the decoded values, or fails with 0A000 for an unsupported column. Every
+   * string column has the type {@code text}.
+   */
+  public Type getType() {
+    return getFormat().type();
+  }
+
+  public boolean isNullable() {
+    return nullable;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  ColumnFormat getFormat() {
+    if (format == null) {
+      throw createUnsupportedError();
+    }
+    return format;
+  }
+
+  WharfException createUnsupportedError() {
+      return WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "Parquet column \"%s\" is not supported: it is a list, a map, a struct or a decimal of"
+              + " more than %d digits",
+          name,
+          Type.MAX_DECIMAL_PRECISION);
+  }
+
+  /** Decodes statistics, where a null bound or a negative count is unknown. */
+  ColumnStatistics createStatistics(
+      byte @Nullable [] minimum, byte @Nullable [] maximum, long nullCount, long nanCount) {
+    long unknown = ColumnStatistics.UNKNOWN_COUNT;
+    return new ColumnStatistics(
+        fieldId,
+        decodeBound(minimum),
+        decodeBound(maximum),
+        nullable ? Math.max(nullCount, unknown) : 0,
+        getType().getPhysicalType() == PhysicalType.DOUBLE ? Math.max(nanCount, unknown) : 0);
+  }
+
+  private Value decodeBound(byte @Nullable [] bound) {
+    return bound == null || !hasOrderedBounds ? Value.NULL : Bounds.decode(getFormat(), bound);
+  }
 }

@@ -1,29 +1,186 @@
 package io.wharf.storage.parquet;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import io.wharf.storage.RangeReader;
+import io.wharf.error.SqlState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.wharf.error.WharfException;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+
 /** The schema and layout of one Parquet file. Immutable and thread-safe. */
 public final class ParquetFooter {
   /** An object of at most this size is best fetched whole, and read as a loaded object. */
   public static final int SMALL_FILE_BYTES = 64 * 1024;
 
-  /** Reads the footer, usually with one range read. It does not retain {@code input}. */
-  public static ParquetFooter read(RangeReader input) { throw new UnsupportedOperationException(); }
+  static final int MAGIC = Buffers.getInt("PAR1".getBytes(UTF_8), 0);
+  private static final int ENCRYPTED_MAGIC = Buffers.getInt("PARE".getBytes(UTF_8), 0);
 
-  public long getRowCount() { throw new UnsupportedOperationException(); }
+  /** The footer's length and the magic. */
+  private static final int TRAILER_BYTES = 8;
+
+  private static final int FIRST_READ_BYTES = 16 * 1024;
+  private static final int COLUMN_BYTES = 128;
+
+  private final List<ParquetColumn> columns;
+  private final List<RowGroup> rowGroups;
+  private final long rowCount;
+
+  private ParquetFooter(FileMetaData metadata, long fileSize, boolean writtenByWharf) {
+    List<SchemaElement> schema = metadata.getSchema();
+    int[] leafIndexes = new int[schema.size() + 1];
+    List<ParquetColumn> topLevelColumns = new ArrayList<>();
+    for (int start = 1; start < schema.size(); ) {
+      int index = topLevelColumns.size();
+      int leafIndex = leafIndexes[index];
+      topLevelColumns.add(
+          new ParquetColumn(
+              schema.get(start), index, hasColumnOrder(metadata, leafIndex), writtenByWharf));
+      for (long pendingCount = 1; pendingCount > 0; pendingCount--) {
+        if (start == schema.size() || schema.get(start).getNum_children() < 0) {
+          throw new MalformedDataException("its schema is not a tree");
+        }
+        SchemaElement element = schema.get(start++);
+        pendingCount += element.getNum_children();
+        leafIndex += element.getNum_children() == 0 && element.isSetType() ? 1 : 0;
+      }
+      leafIndexes[index + 1] = leafIndex;
+    }
+    columns = List.copyOf(topLevelColumns);
+
+    List<RowGroup> groups = new ArrayList<>();
+    long firstRow = 0;
+    for (var group : metadata.getRow_groups()) {
+      if (group.getNum_rows() < 0
+          || group.getNum_rows() > Integer.MAX_VALUE
+          || group.getColumnsSize() != leafIndexes[columns.size()]) {
+        throw new MalformedDataException(
+            "a row group has %d rows and %d chunks for %d columns",
+            group.getNum_rows(), group.getColumnsSize(), leafIndexes[columns.size()]);
+      }
+      int groupRowCount = (int) group.getNum_rows();
+      if (groupRowCount > 0) {
+        @Nullable ColumnChunk[] chunks = new @Nullable ColumnChunk[columns.size()];
+        for (int i = 0; i < chunks.length; i++) {
+          if (columns.get(i).isSupported()) {
+            var chunk = group.getColumns().get(leafIndexes[i]);
+            chunks[i] =
+                new ColumnChunk(columns.get(i), chunk, groupRowCount, fileSize, writtenByWharf);
+          }
+        }
+        groups.add(new RowGroup(firstRow, groupRowCount, chunks));
+        firstRow += groupRowCount;
+      }
+    }
+    rowGroups = List.copyOf(groups);
+    rowCount = firstRow;
+  }
+
+  private static boolean hasColumnOrder(FileMetaData metadata, int leafIndex) {
+    if (leafIndex >= metadata.getColumn_ordersSize()) {
+      return false;
+    }
+    ColumnOrder order = metadata.getColumn_orders().get(leafIndex);
+    return order.isSetTYPE_ORDER() || order.isSetIEEE_754_TOTAL_ORDER();
+  }
+
+  /** Reads the footer, usually with one range read. It does not retain {@code input}. */
+  public static ParquetFooter read(RangeReader input) {
+    try {
+      return parse(input);
+    } catch (MalformedDataException e) {
+      throw e.toCorruptionError("Parquet file \"" + input.getName() + "\"");
+    }
+  }
+
+  private static ParquetFooter parse(RangeReader input) {
+    long size = input.getSize();
+    int tailLength = (int) Math.min(size, FIRST_READ_BYTES);
+    byte[] tail = Buffers.readRange(input, size - tailLength, tailLength, new byte[0]);
+    int magic = size < TRAILER_BYTES ? 0 : Buffers.getInt(tail, tailLength - Integer.BYTES);
+    if (magic == ENCRYPTED_MAGIC) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "Parquet file \"%s\" is encrypted, which is not supported",
+          input.getName());
+    }
+    if (magic != MAGIC) {
+      throw new MalformedDataException(
+          "it does not end with \"PAR1\", so it is truncated or has another format");
+    }
+    int footerLength = Buffers.getInt(tail, tailLength - TRAILER_BYTES);
+    if (footerLength <= 0 || footerLength > Math.min(size - TRAILER_BYTES, 1 << 30)) {
+      throw new MalformedDataException("its footer declares %d bytes", footerLength);
+    }
+    int neededLength =
+        (int) Math.min(size, footerLength + TRAILER_BYTES + Checksums.PREAMBLE_BYTES);
+    if (neededLength > tailLength) {
+      tailLength = neededLength;
+      tail = Buffers.readRange(input, size - tailLength, tailLength, tail);
+    }
+    int end = tailLength - TRAILER_BYTES;
+    int start = end - footerLength;
+    boolean writtenByWharf = Checksums.verifyFooter(input.getName(), tail, start, end);
+    FileMetaData metadata =
+        new ByteInput(tail, start, end)
+            .readThrift("the footer", bytes -> Util.readFileMetaData(bytes, footerLength));
+    return new ParquetFooter(metadata, size, writtenByWharf);
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
 
   /** Returns the top-level columns, including those that cannot be read. */
-  public List<ParquetColumn> getColumns() { throw new UnsupportedOperationException(); }
+  public List<ParquetColumn> getColumns() {
+    return columns;
+  }
 
   /** Returns null if no column has {@code fieldId}. */
-  public @Nullable ParquetColumn findColumn(int fieldId) { throw new UnsupportedOperationException(); }
+  public @Nullable ParquetColumn findColumn(int fieldId) {
+    for (ParquetColumn column : columns) {
+      if (column.getFieldId() == fieldId) {
+        return column;
+      }
+    }
+    return null;
+  }
 
   /** Prefers an exact match to one that ignores case. Returns null if there is neither. */
-  public @Nullable ParquetColumn findColumn(String name) { throw new UnsupportedOperationException(); }
+  public @Nullable ParquetColumn findColumn(String name) {
+    ParquetColumn exactMatch = findOnlyColumn(name, name::equals);
+    return exactMatch != null ? exactMatch : findOnlyColumn(name, name::equalsIgnoreCase);
+  }
 
-  public List<RowGroup> getRowGroups() { throw new UnsupportedOperationException(); }
+  /** Returns null if no column's name satisfies {@code matcher}. */
+  private @Nullable ParquetColumn findOnlyColumn(String name, Predicate<String> matcher) {
+    List<ParquetColumn> matches =
+        columns.stream().filter(column -> matcher.test(column.getName())).toList();
+    if (matches.size() > 1) {
+      throw WharfException.format(
+          SqlState.AMBIGUOUS_COLUMN,
+          "column \"%s\" is ambiguous: the Parquet file has columns %s",
+          name,
+          matches.stream().map(ParquetColumn::getName).toList());
+    }
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  public List<RowGroup> getRowGroups() {
+    return rowGroups;
+  }
 
   /** Returns an estimate that includes the page indexes, which chunks load on demand. */
-  public long getRetainedBytes() { throw new UnsupportedOperationException(); }
+  public long getRetainedBytes() {
+    long bytes = (long) COLUMN_BYTES * columns.size();
+    for (RowGroup group : rowGroups) {
+      bytes += group.getRetainedBytes();
+    }
+    return bytes;
+  }
 }

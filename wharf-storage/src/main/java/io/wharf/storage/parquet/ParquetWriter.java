@@ -1,25 +1,177 @@
 package io.wharf.storage.parquet;
 
+import java.util.ArrayList;
 import io.wharf.vector.Batch;
 import java.nio.ByteBuffer;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.schema.Field;
 import java.util.List;
-/** Encodes batches as one Parquet file in memory. Not thread-safe. */
+import io.wharf.storage.parquet.ColumnWriter.WrittenChunk;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+
+/**
+ * Encodes batches as one Parquet file in memory. Not thread-safe.
+ *
+ * <p>Invariant: the pages of all columns start at the same rows, so the rows that one column's page
+ * index selects are whole pages of every other column.
+ */
 public final class ParquetWriter {
+  static final int PAGE_ROWS = 8192;
+  static final int ROW_GROUP_ROWS = 1 << 20;
+
+  /** Pages end early once a column has buffered this much. */
+  private static final int MAX_PAGE_BYTES = 4 * 1024 * 1024;
+
+  /** The number of rows between checks of the buffered size. */
+  private static final int SLICE_ROWS = 1024;
+
+  private static final int PARQUET_VERSION = 2;
+  private static final String CREATED_BY = "wharf version 0.1.0";
+  private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
+
+  private final PageEncoder encoder = new PageEncoder();
+  private final FileOutput file = new FileOutput();
+  private final List<ColumnWriter> columns = new ArrayList<>();
+  private final List<WrittenChunk> chunks = new ArrayList<>();
+  private final FileMetaData metadata = new FileMetaData().setRow_groups(new ArrayList<>());
+  private int rowCount;
+  private int groupRowCount;
+  private int pageRowCount;
+
   /** The bytes and the description of a finished file, with statistics for each field. */
   public record WrittenFile(
       List<ByteBuffer> parts, long byteSize, int rowCount, List<ColumnStatistics> statistics) {}
 
   /** Creates a writer for batches that have one column for each of {@code fields}. */
-  public ParquetWriter(List<Field> fields) {}
+  public ParquetWriter(List<Field> fields) {
+    for (Field field : fields) {
+      columns.add(new ColumnWriter(field, encoder));
+    }
+    ByteOutput magic = encoder.startPage();
+    magic.writeInt(ParquetFooter.MAGIC);
+    file.append(magic.toArray());
+  }
 
   /** Appends any number of rows. A NULL in a field that is not nullable fails with 23502. */
-  public void append(Batch batch) { throw new UnsupportedOperationException(); }
+  public void append(Batch batch) {
+    rowCount = Math.addExact(rowCount, batch.rowCount());
+    for (int start = 0; start < batch.rowCount(); ) {
+      int capacity = Math.min(PAGE_ROWS - pageRowCount, ROW_GROUP_ROWS - groupRowCount);
+      int count = Math.min(Math.min(capacity, SLICE_ROWS), batch.rowCount() - start);
+      boolean pageFull = count == capacity;
+      for (int i = 0; i < columns.size(); i++) {
+        columns.get(i).append(batch.getColumn(i), start, count);
+        pageFull |= columns.get(i).getBufferedBytes() >= MAX_PAGE_BYTES;
+      }
+      start += count;
+      pageRowCount += count;
+      groupRowCount += count;
+      if (pageFull) {
+        finishPages();
+      }
+      if (groupRowCount == ROW_GROUP_ROWS) {
+        finishRowGroup();
+      }
+    }
+  }
 
-  public int getRowCount() { throw new UnsupportedOperationException(); }
+  public int getRowCount() {
+    return rowCount;
+  }
 
-  public long getRetainedBytes() { throw new UnsupportedOperationException(); }
+  public long getRetainedBytes() {
+    long bytes = file.getSize() + encoder.getRetainedBytes();
+    for (ColumnWriter column : columns) {
+      bytes += column.getRetainedBytes();
+    }
+    return bytes;
+  }
 
-  public WrittenFile finish() { throw new UnsupportedOperationException(); }
+  /** Completes the file. The writer cannot be used afterward. */
+  public WrittenFile finish() {
+    if (pageRowCount > 0) {
+      finishPages();
+    }
+    if (groupRowCount > 0) {
+      finishRowGroup();
+    }
+    ByteOutput tail = encoder.startPage();
+    writePageIndexes(tail);
+    writeFooter(tail);
+    file.append(tail.toArray());
+    return new WrittenFile(
+        file.getParts(),
+        file.getSize(),
+        rowCount,
+        columns.stream().map(ColumnWriter::getStatistics).toList());
+  }
+
+  private void finishPages() {
+    columns.forEach(ColumnWriter::finishPage);
+    pageRowCount = 0;
+  }
+
+  private void finishRowGroup() {
+    var group = new org.apache.parquet.format.RowGroup(new ArrayList<>(), 0, groupRowCount);
+    long startOffset = file.getSize();
+    long uncompressedBytes = 0;
+    for (ColumnWriter column : columns) {
+      WrittenChunk chunk = column.finishChunk(file);
+      chunks.add(chunk);
+      group.addToColumns(chunk.description());
+      uncompressedBytes += chunk.description().getMeta_data().getTotal_uncompressed_size();
+    }
+    metadata.addToRow_groups(
+        group
+            .setFile_offset(startOffset)
+            .setTotal_byte_size(uncompressedBytes)
+            .setTotal_compressed_size(file.getSize() - startOffset));
+    groupRowCount = 0;
+  }
+
+  private void writePageIndexes(ByteOutput tail) {
+    for (WrittenChunk chunk : chunks) {
+      if (chunk.columnIndex() != null) {
+        chunk
+            .description()
+            .setColumn_index_offset(file.getSize() + tail.getSize())
+            .setColumn_index_length(writeIndex(chunk.columnIndex(), Util::writeColumnIndex, tail));
+      }
+    }
+    for (WrittenChunk chunk : chunks) {
+      if (chunk.offsetIndex() != null) {
+        chunk
+            .description()
+            .setOffset_index_offset(file.getSize() + tail.getSize())
+            .setOffset_index_length(writeIndex(chunk.offsetIndex(), Util::writeOffsetIndex, tail));
+      }
+    }
+  }
+
+  /** Writes an index and its checksum, and returns the length of the index alone. */
+  private static <T> int writeIndex(T index, ByteOutput.ThriftWriter<T> writer, ByteOutput tail) {
+    int start = tail.getSize();
+    tail.writeThrift(index, writer);
+    int length = tail.getSize() - start;
+    tail.writeInt(Checksums.compute(tail.getData(), start, length));
+    return length;
+  }
+
+  private void writeFooter(ByteOutput tail) {
+    metadata.setVersion(PARQUET_VERSION).setNum_rows(rowCount).setCreated_by(CREATED_BY);
+    metadata.addToSchema(new SchemaElement("table").setNum_children(columns.size()));
+    for (ColumnWriter column : columns) {
+      metadata.addToSchema(column.toSchemaElement());
+      metadata.addToColumn_orders(TYPE_ORDER);
+    }
+    int preambleStart = tail.extend(Checksums.PREAMBLE_BYTES);
+    tail.writeThrift(metadata, Util::writeFileMetaData);
+    Checksums.fillPreamble(tail, preambleStart);
+    tail.writeInt(tail.getSize() - preambleStart - Checksums.PREAMBLE_BYTES);
+    tail.writeInt(ParquetFooter.MAGIC);
+  }
 }

@@ -1,12 +1,43 @@
 package io.wharf.storage.parquet;
 
-/** Consecutive rows of a file, with one chunk for each column. */
+import org.jspecify.annotations.Nullable;
+/** Consecutive rows of a file, at least one, with one chunk for each column. */
 public final class RowGroup {
-  /** Returns the position in the file of the group's row 0. */
-  public long getFirstRow() { throw new UnsupportedOperationException(); }
+  private final long firstRow;
+  private final int rowCount;
 
-  public int getRowCount() { throw new UnsupportedOperationException(); }
+  /** An element is null if its column is unsupported. */
+  private final @Nullable ColumnChunk[] chunks;
+
+  RowGroup(long firstRow, int rowCount, @Nullable ColumnChunk[] chunks) {
+    this.firstRow = firstRow;
+    this.rowCount = rowCount;
+    this.chunks = chunks;
+  }
+
+  /** Returns the position in the file of the group's row 0. */
+  public long getFirstRow() {
+    return firstRow;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
 
   /** Fails with 0A000 for an unsupported column. */
-  public ColumnChunk getChunk(ParquetColumn column) { throw new UnsupportedOperationException(); }
+  public ColumnChunk getChunk(ParquetColumn column) {
+    ColumnChunk chunk = chunks[column.getIndex()];
+    if (chunk == null) {
+      throw column.createUnsupportedError();
+    }
+    return chunk;
+  }
+
+  long getRetainedBytes() {
+    long bytes = 0;
+    for (ColumnChunk chunk : chunks) {
+      bytes += chunk == null ? 0 : chunk.getRetainedBytes();
+    }
+    return bytes;
+  }
 }

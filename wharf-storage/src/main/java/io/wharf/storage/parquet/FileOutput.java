@@ -1,0 +1,23 @@
+package io.wharf.storage.parquet;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.List;
+/** The finished parts of a file, which are never copied into one array. */
+final class FileOutput {
+  private final List<ByteBuffer> parts = new ArrayList<>();
+  private long size;
+
+  void append(byte[] part) {
+    parts.add(ByteBuffer.wrap(part));
+    size += part.length;
+  }
+
+  List<ByteBuffer> getParts() {
+    return parts;
+  }
+
+  long getSize() {
+    return size;
+  }
+}

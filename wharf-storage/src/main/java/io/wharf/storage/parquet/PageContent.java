@@ -1,0 +1,58 @@
+package io.wharf.storage.parquet;
+
+import io.wharf.vector.ColumnVector;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+
+/** The steps that data pages and dictionary pages share, with their reused buffers. */
+final class PageContent {
+  private final ValueDecoder decoder = new ValueDecoder();
+  private final ValueConverter converter = new ValueConverter();
+  private byte[] decompressed = {};
+
+  /** Moves {@code input} past the bytes that follow {@code header}, and returns them verified. */
+  static ByteInput readBody(PageHeader header, ByteInput input) {
+    ByteInput body = input.readSlice(header.getCompressed_page_size());
+    if (header.isSetCrc()) {
+      Checksums.verify(
+          "a page", body.getData(), body.getPosition(), body.available(), header.getCrc());
+    }
+    return body;
+  }
+
+  /** Returns the {@code length} bytes that the rest of {@code input} stands for. */
+  ByteInput decompress(ColumnChunk chunk, CompressionCodec codec, ByteInput input, int length) {
+    boolean stored = codec == CompressionCodec.UNCOMPRESSED || input.available() == 0;
+    if (length < 0 || length > chunk.getMaxPageBytes() || (stored && length != input.available())) {
+      throw new MalformedDataException(
+          "a page of %d bytes declares %d uncompressed bytes", input.available(), length);
+    }
+    if (stored) {
+      return input;
+    }
+    decompressed = Buffers.reserve(decompressed, length);
+    Codecs.decompress(codec, input, decompressed, length);
+    return new ByteInput(decompressed, 0, length);
+  }
+
+  /** Returns {@code count} non-null values of the column's SQL type. */
+  ColumnVector decodeValues(ColumnChunk chunk, Encoding encoding, ByteInput input, int count) {
+    ColumnFormat format = chunk.getFormat();
+    ColumnVector values =
+        converter.convert(format, decoder.decode(format, encoding, input, count), count);
+    if (chunk.isWrittenByWharf()) {
+      requireConsumed(input);
+    } else {
+      ValueValidator.validate(format.type(), values, count);
+    }
+    return values;
+  }
+
+  /** No checksum covers page headers. In Wharf's files, a wrong length or count leaves bytes. */
+  static void requireConsumed(ByteInput input) {
+    if (input.available() != 0) {
+      throw new MalformedDataException("a page has %d excess bytes", input.available());
+    }
+  }
+}

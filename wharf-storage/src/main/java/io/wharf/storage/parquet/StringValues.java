@@ -1,0 +1,205 @@
+package io.wharf.storage.parquet;
+
+import java.util.Arrays;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.Hashing;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.Type;
+import org.apache.parquet.format.Encoding;
+
+/**
+ * Strings and byte arrays. While the chunk's dictionary is enabled they are buffered as codes, and
+ * each entry of an input dictionary is hashed only once.
+ */
+final class StringValues implements PageValues {
+  /** A dictionary must have at most one entry for this many values of the first page. */
+  private static final int MIN_VALUES_PER_ENTRY = 2;
+
+  private static final int MAX_DICTIONARY_BYTES = 256 * 1024;
+
+  /** An input dictionary is remembered if it has at most this many entries for each row. */
+  private static final int MAX_ENTRIES_PER_ROW = 16;
+
+  private final Type type;
+  private final StringList flatValues = new StringList();
+  private final StringList entries = new StringList();
+  private boolean dictionaryEnabled = true;
+  private boolean dictionaryWritten;
+  private int valueCount;
+
+  /** The codes of the buffered values, or scratch space for their lengths. */
+  private long[] codes = {};
+
+  /** An open-addressing table of entry indexes plus 1, at most a quarter full. */
+  private int[] slots = new int[4];
+
+  /** The dictionary that {@code translatedCodes} belongs to, or null if there is none. */
+  private @Nullable Dictionary inputDictionary;
+
+  /** For each input code, the output code plus 1, or 0 if it has not occurred. */
+  private int[] translatedCodes = {};
+
+  StringValues(Type type) {
+    this.type = type;
+  }
+
+  @Override
+  public void append(ColumnVector column, int start, int count) {
+    BytesColumn strings = (BytesColumn) column;
+    byte[] data = strings.data();
+    codes = Buffers.grow(codes, valueCount + count);
+    if (!dictionaryEnabled) {
+      for (int row = start; row < start + count; row++) {
+        flatValues.add(data, strings.getStart(row), strings.getEnd(row));
+      }
+    } else if (strings instanceof DictionaryColumn input && rememberDictionary(input, count)) {
+      for (int i = 0, row = start; i < count; i++, row++) {
+        int inputCode = input.codes()[row];
+        if (translatedCodes[inputCode] == 0) {
+          translatedCodes[inputCode] = addEntry(data, input.getStart(row), input.getEnd(row)) + 1;
+        }
+        codes[valueCount + i] = translatedCodes[inputCode] - 1;
+      }
+    } else {
+      for (int i = 0, row = start; i < count; i++, row++) {
+        codes[valueCount + i] = addEntry(data, strings.getStart(row), strings.getEnd(row));
+      }
+    }
+    valueCount += count;
+  }
+
+  private boolean rememberDictionary(DictionaryColumn input, int rowCount) {
+    Dictionary dictionary = input.dictionary();
+    if (dictionary != inputDictionary && dictionary.getSize() / MAX_ENTRIES_PER_ROW <= rowCount) {
+      inputDictionary = dictionary;
+      translatedCodes = Buffers.grow(translatedCodes, dictionary.getSize());
+      Arrays.fill(translatedCodes, 0, dictionary.getSize(), 0);
+    }
+    return dictionary == inputDictionary;
+  }
+
+  /** Returns the code of a value, which it adds to the dictionary if necessary. */
+  private int addEntry(byte[] data, int start, int end) {
+    int slot = findSlot(data, start, end);
+    if (slots[slot] != 0) {
+      return slots[slot] - 1;
+    }
+    entries.add(data, start, end);
+    slots[slot] = entries.getSize();
+    if (4 * entries.getSize() > slots.length) {
+      slots = new int[4 * slots.length];
+      for (int code = 0; code < entries.getSize(); code++) {
+        slots[findSlot(entries.getData(), entries.getStart(code), entries.getEnd(code))] = code + 1;
+      }
+    }
+    return entries.getSize() - 1;
+  }
+
+  private int findSlot(byte[] data, int start, int end) {
+    int mask = slots.length - 1;
+    int slot = (int) Hashing.hashBytes(data, start, end) & mask;
+    while (slots[slot] != 0) {
+      int code = slots[slot] - 1;
+      if (Arrays.equals(
+          data, start, end, entries.getData(), entries.getStart(code), entries.getEnd(code))) {
+        break;
+      }
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  @Override
+  public Summary encode(PageEncoder encoder, ByteOutput output) {
+    if (dictionaryEnabled
+        && !dictionaryWritten
+        && entries.getSize() > valueCount / MIN_VALUES_PER_ENTRY) {
+      for (int i = 0; i < valueCount; i++) {
+        int code = (int) codes[i];
+        flatValues.add(entries.getData(), entries.getStart(code), entries.getEnd(code));
+      }
+      entries.clear();
+      dictionaryEnabled = false;
+    }
+    Summary summary = dictionaryEnabled ? encodeCodes(encoder) : encodeFlatValues(encoder, output);
+    valueCount = 0;
+    return summary;
+  }
+
+  private Summary encodeCodes(PageEncoder encoder) {
+    encoder.writeCodes(codes, valueCount, entries.getSize());
+    dictionaryWritten = true;
+    dictionaryEnabled =
+        entries.getSize() <= MAX_DICTIONARY_ENTRIES
+            && entries.getByteCount() <= MAX_DICTIONARY_BYTES;
+    boolean[] used = new boolean[entries.getSize()];
+    for (int i = 0; i < valueCount; i++) {
+      used[(int) codes[i]] = true;
+    }
+    return summarize(Encoding.RLE_DICTIONARY, entries, used);
+  }
+
+  private Summary encodeFlatValues(PageEncoder encoder, ByteOutput output) {
+    Encoding encoding = Encoding.PLAIN;
+    if (valueCount < PageEncoder.MIN_DELTA_VALUES) {
+      flatValues.writePlain(output);
+    } else {
+      encoding = Encoding.DELTA_LENGTH_BYTE_ARRAY;
+      for (int i = 0; i < valueCount; i++) {
+        codes[i] = flatValues.getEnd(i) - flatValues.getStart(i);
+      }
+      encoder.writeDeltas(codes, valueCount, Integer.SIZE);
+      output.write(flatValues.getData(), 0, flatValues.getByteCount());
+    }
+    Summary summary = summarize(encoding, flatValues, null);
+    flatValues.clear();
+    return summary;
+  }
+
+  /** {@code used} flags the strings that occur in the page, and is null if all do. */
+  private Summary summarize(Encoding encoding, StringList strings, boolean @Nullable [] used) {
+    int minimum = used == null ? 0 : (int) codes[0];
+    int maximum = minimum;
+    for (int i = 0; i < strings.getSize(); i++) {
+      if (used == null || used[i]) {
+        minimum = strings.compare(i, minimum) < 0 ? i : minimum;
+        maximum = strings.compare(i, maximum) > 0 ? i : maximum;
+      }
+    }
+    byte[] data = strings.getData();
+    return new Summary(
+        encoding,
+        Bounds.truncateMinimum(type, data, strings.getStart(minimum), strings.getEnd(minimum)),
+        Bounds.truncateMaximum(type, data, strings.getStart(maximum), strings.getEnd(maximum)),
+        0);
+  }
+
+  @Override
+  public int finishDictionary(ByteOutput output) {
+    int count = entries.getSize();
+    entries.writePlain(output);
+    entries.clear();
+    Arrays.fill(slots, 0);
+    inputDictionary = null;
+    dictionaryEnabled = true;
+    dictionaryWritten = false;
+    return count;
+  }
+
+  @Override
+  public long getBufferedBytes() {
+    return dictionaryEnabled ? entries.getByteCount() : flatValues.getByteCount();
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return flatValues.getRetainedBytes()
+        + entries.getRetainedBytes()
+        + 8L * codes.length
+        + 4L * slots.length
+        + 4L * translatedCodes.length;
+  }
+}

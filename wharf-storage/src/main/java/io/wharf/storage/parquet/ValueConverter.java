@@ -1,0 +1,158 @@
+package io.wharf.storage.parquet;
+
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.FlatBytesColumn;
+import io.wharf.vector.Int128Column;
+import io.wharf.type.Intervals;
+import io.wharf.vector.LongColumn;
+import io.wharf.type.PhysicalType;
+/**
+ * Converts non-null stored values to those of their SQL type. It may overwrite its input, and a
+ * result is valid until the next call.
+ */
+final class ValueConverter {
+  private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+  private static final long UNIT_RATIO = 1000;
+
+  private long[] lows = {};
+  private long[] highs = {};
+  private double[] doubles = {};
+
+  /**
+   * Returns the converted values.
+   *
+   * @throws ArithmeticException if the SQL type cannot hold a value
+   */
+  ColumnVector convert(ColumnFormat format, ColumnVector stored, int count) {
+    return stored instanceof LongColumn numbers
+        ? convertNumbers(format, numbers, count)
+        : convertBinary(format, (FlatBytesColumn) stored, count);
+  }
+
+  private ColumnVector convertNumbers(ColumnFormat format, LongColumn stored, int count) {
+    long[] values = stored.values();
+    switch (format.conversion()) {
+      case FROM_UNSIGNED_32 -> {
+        for (int i = 0; i < count; i++) {
+          values[i] &= 0xFFFF_FFFFL;
+        }
+      }
+      case FROM_MILLISECONDS -> {
+        for (int i = 0; i < count; i++) {
+          values[i] = Math.multiplyExact(values[i], UNIT_RATIO);
+        }
+      }
+      case FROM_NANOSECONDS -> {
+        for (int i = 0; i < count; i++) {
+          values[i] = Math.floorDiv(values[i], UNIT_RATIO);
+        }
+      }
+      case FROM_UNSIGNED_64, SIGN_EXTEND -> {
+        long signMask = format.conversion() == ColumnFormat.Conversion.SIGN_EXTEND ? -1 : 0;
+        highs = Buffers.reserve(highs, count);
+        for (int i = 0; i < count; i++) {
+          highs[i] = (values[i] >> 63) & signMask;
+        }
+        return new Int128Column(highs, values, null);
+      }
+      case FROM_FLOAT_32 -> {
+        doubles = Buffers.reserve(doubles, count);
+        for (int i = 0; i < count; i++) {
+          doubles[i] = Float.intBitsToFloat((int) values[i]);
+        }
+        return new DoubleColumn(doubles, null);
+      }
+      case FROM_FLOAT_64 -> {
+        doubles = Buffers.reserve(doubles, count);
+        for (int i = 0; i < count; i++) {
+          doubles[i] = Double.longBitsToDouble(values[i]);
+        }
+        return new DoubleColumn(doubles, null);
+      }
+      default -> {}
+    }
+    return stored;
+  }
+
+  private ColumnVector convertBinary(ColumnFormat format, FlatBytesColumn stored, int count) {
+    byte[] data = stored.data();
+    int[] starts = stored.starts();
+    return switch (format.conversion()) {
+      case FROM_FLOAT_16 -> {
+        doubles = Buffers.reserve(doubles, count);
+        for (int i = 0; i < count; i++) {
+          doubles[i] = Float.float16ToFloat((short) Buffers.getInt(data, starts[i]));
+        }
+        yield new DoubleColumn(doubles, null);
+      }
+      case FROM_INT96 -> {
+        lows = Buffers.reserve(lows, count);
+        for (int i = 0; i < count; i++) {
+          // Spark converts with arithmetic that wraps around, so wrapping restores its value.
+          long days = Buffers.getInt(data, starts[i] + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+          lows[i] =
+              days * Intervals.MICROSECONDS_PER_DAY
+                  + Math.floorDiv(Buffers.getLong(data, starts[i]), UNIT_RATIO);
+        }
+        yield new LongColumn(lows, null);
+      }
+      case FROM_LEGACY_INTERVAL -> {
+        reserveInt128(count);
+        for (int i = 0; i < count; i++) {
+          int months = Math.toIntExact(Integer.toUnsignedLong(Buffers.getInt(data, starts[i])));
+          int days = Math.toIntExact(Integer.toUnsignedLong(Buffers.getInt(data, starts[i] + 4)));
+          highs[i] = Intervals.packHigh(months, days);
+          lows[i] = Integer.toUnsignedLong(Buffers.getInt(data, starts[i] + 8)) * UNIT_RATIO;
+        }
+        yield new Int128Column(highs, lows, null);
+      }
+      case FROM_BIG_ENDIAN -> {
+        reserveInt128(count);
+        for (int i = 0; i < count; i++) {
+          readBigEndian(data, starts[i], stored.ends()[i], i);
+        }
+        yield format.type().getPhysicalType() == PhysicalType.LONG
+            ? narrowToLongs(count)
+            : new Int128Column(highs, lows, null);
+      }
+      default -> stored;
+    };
+  }
+
+  private void readBigEndian(byte[] data, int start, int end, int index) {
+    int length = end - start;
+    if (length == 0) {
+      throw new MalformedDataException("a decimal value has no bytes");
+    }
+    long first = Long.reverseBytes(Buffers.getLong(data, start));
+    if (length <= Long.BYTES) {
+      lows[index] = first >> (Byte.SIZE * (Long.BYTES - length));
+      highs[index] = first >> 63;
+      return;
+    }
+    int highStart = Math.max(start, end - 2 * Long.BYTES);
+    long high = Long.reverseBytes(Buffers.getLong(data, highStart));
+    highs[index] = high >> (Byte.SIZE * (2 * Long.BYTES - (end - highStart)));
+    lows[index] = Long.reverseBytes(Buffers.getLong(data, end - Long.BYTES));
+    for (int i = start; i < highStart; i++) {
+      if (data[i] != high >> 63) {
+        throw new ArithmeticException("a decimal value exceeds 128 bits");
+      }
+    }
+  }
+
+  private LongColumn narrowToLongs(int count) {
+    for (int i = 0; i < count; i++) {
+      if (highs[i] != lows[i] >> 63) {
+        throw new ArithmeticException("a decimal value exceeds 64 bits");
+      }
+    }
+    return new LongColumn(lows, null);
+  }
+
+  private void reserveInt128(int count) {
+    highs = Buffers.reserve(highs, count);
+    lows = Buffers.reserve(lows, count);
+  }
+}

@@ -1,23 +1,150 @@
 package io.wharf.storage;
 
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import io.wharf.error.SqlState;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import io.wharf.error.WharfException;
+import java.nio.file.FileSystems;
+import java.nio.file.FileVisitOption;
+import java.nio.file.PathMatcher;
+import java.util.regex.PatternSyntaxException;
+
 /** Finds and reads the files that COPY names. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
+  private static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)");
+  private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{]");
+  private static final String FILE_SCHEME = "file://";
+
+  private final S3Options options;
+  private final ConcurrentMap<String, ObjectStore> storesByBucket = new ConcurrentHashMap<>();
+
   /** A file that any node can open: an absolute path or an {@code s3://} URI. */
   public record ExternalFile(String location, long size) {}
 
-  public ExternalFiles(S3Options options) {}
+  public ExternalFiles(S3Options options) {
+    this.options = options;
+  }
 
-  /** Returns the files that match a path or S3 URI with a glob, or fails with 58P01 if none does. */
+  /**
+   * Returns, in order, the files that match a path or S3 URI, or fails with 58P01 if none does. In
+   * a glob, {@code *} stays within a directory and {@code **} does not.
+   */
   public List<ExternalFile> expand(String pattern) throws IOException {
-    throw new UnsupportedOperationException();
+    Matcher s3 = S3_LOCATION.matcher(pattern);
+    List<ExternalFile> files;
+    try {
+      files = s3.matches() ? expandKeys(s3.group(1), s3.group(2)) : expandPaths(pattern);
+    } catch (PatternSyntaxException e) {
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "file pattern \"%s\" is invalid: %s".formatted(pattern, e.getDescription()),
+          e);
+    }
+    if (files.isEmpty()) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_FILE,
+          "no file matches \"%s\": expected a path or an s3://bucket/key URI of a file, or a pattern"
+              + " such as directory/*.parquet",
+          pattern);
+    }
+    return files;
+  }
+
+  private List<ExternalFile> expandKeys(String bucket, String glob) throws IOException {
+    PathMatcher matcher = compileGlob(glob);
+    return openBucket(bucket).list(glob.substring(0, findLiteralLength(glob))).stream()
+        .filter(object -> !object.name().endsWith("/"))
+        .filter(object -> object.name().equals(glob) || matcher.matches(Path.of(object.name())))
+        .map(object -> new ExternalFile("s3://" + bucket + "/" + object.name(), object.size()))
+        .toList();
+  }
+
+  private static List<ExternalFile> expandPaths(String pattern) throws IOException {
+    String text = pattern.startsWith(FILE_SCHEME) ? pattern.substring(FILE_SCHEME.length()) : pattern;
+    Path literal = Path.of(text).toAbsolutePath();
+    if (Files.isRegularFile(literal)) {
+      return List.of(new ExternalFile(literal.toString(), Files.size(literal)));
+    }
+    int globStart = text.lastIndexOf('/', findLiteralLength(text)) + 1;
+    Path directory = Path.of(text.substring(0, globStart)).toAbsolutePath();
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    String glob = text.substring(globStart);
+    PathMatcher matcher = compileGlob(glob);
+    int maxDepth = glob.contains("**") ? Integer.MAX_VALUE : Path.of(glob).getNameCount();
+    List<ExternalFile> files = new ArrayList<>();
+    try (Stream<Path> matches =
+        Files.find(
+            directory,
+            maxDepth,
+            (path, attributes) ->
+                attributes.isRegularFile() && matcher.matches(directory.relativize(path)),
+            FileVisitOption.FOLLOW_LINKS)) {
+      for (Path path : matches.sorted().toList()) {
+        files.add(new ExternalFile(path.toString(), Files.size(path)));
+      }
+    }
+    return files;
+  }
+
+  private static int findLiteralLength(String glob) {
+    Matcher special = GLOB_CHARACTER.matcher(glob);
+    return special.find() ? special.start() : glob.length();
+  }
+
+  /** As in shells, {@code **} followed by '/' also matches no directory at all. */
+  private static PathMatcher compileGlob(String glob) {
+    return FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
   }
 
   public RangeReader open(ExternalFile file) {
-    throw new UnsupportedOperationException();
+    Matcher s3 = S3_LOCATION.matcher(file.location());
+    return s3.matches()
+        ? RangeReader.of(openBucket(s3.group(1)), s3.group(2), file.size())
+        : new LocalFile(file);
+  }
+
+  private ObjectStore openBucket(String bucket) {
+    return storesByBucket.computeIfAbsent(
+        bucket,
+        _ -> {
+          try {
+            return new S3ObjectStore(bucket, "", options);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    storesByBucket.values().forEach(ObjectStore::close);
+  }
+
+  private record LocalFile(ExternalFile file) implements RangeReader {
+    @Override
+    public String getName() {
+      return file.location();
+    }
+
+    @Override
+    public long getSize() {
+      return file.size();
+    }
+
+    @Override
+    public void read(long offset, int length, byte[] target) throws IOException {
+      LocalFiles.readRange(Path.of(file.location()), offset, length, target);
+    }
+  }
 }

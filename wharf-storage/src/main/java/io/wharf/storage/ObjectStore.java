@@ -1,5 +1,6 @@
 package io.wharf.storage;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -47,6 +48,12 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Deletes an object if it exists. */
   void delete(String name) throws IOException;
+
+  /**
+   * Frees the space of writes that started more than {@code minimumAge} ago and never completed. It
+   * is always safe: at worst, a write that is still running fails.
+   */
+  default void removeAbandonedWrites(Duration minimumAge) throws IOException {}
 
   @Override
   void close();

@@ -1,18 +1,53 @@
 package io.wharf.storage;
 
+import java.util.Arrays;
 import java.io.IOException;
+import java.nio.file.Path;
+import io.wharf.error.SqlState;
 import java.net.URI;
-/** Opens object stores by URI. */
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+/** Opens object stores by URI, and checks that they can hold a commit log. */
 public final class ObjectStores {
+  private static final String CHECK_PREFIX = "checks/";
+
   private ObjectStores() {}
 
   /** Opens {@code file:///directory}, a plain path, or {@code s3://bucket/prefix}. */
   public static ObjectStore open(URI uri, S3Options options) throws IOException {
-    throw new UnsupportedOperationException();
+    String authority = uri.getAuthority();
+    String path = uri.getPath();
+    boolean local = uri.getScheme() == null || uri.getScheme().equals("file");
+    if (local && authority == null && path != null && !path.isEmpty()) {
+      return new DirectoryObjectStore(Path.of(path));
+    }
+    if ("s3".equals(uri.getScheme()) && authority != null) {
+      String prefix = path.replaceAll("^/+|/+$", "");
+      return new S3ObjectStore(authority, prefix.isEmpty() ? "" : prefix + "/", options);
+    }
+    throw WharfException.format(
+        SqlState.CONFIG_FILE_ERROR,
+        "store \"%s\" is invalid: expected a directory, file:///directory or s3://bucket/prefix",
+        uri);
   }
 
   /** The start-up check: fails unless {@code store} honours put-if-absent. */
   public static void verifyPutIfAbsent(ObjectStore store) throws IOException {
-    throw new UnsupportedOperationException();
+    String name = CHECK_PREFIX + UUID.randomUUID();
+    byte[] first = "first".getBytes(UTF_8);
+    boolean wasAbsent = store.get(name) == null;
+    // The result is ignored, since a retry may collide with its own earlier attempt.
+    store.putIfAbsent(name, first);
+    boolean replaced = store.putIfAbsent(name, "second".getBytes(UTF_8));
+    boolean keptFirst = Arrays.equals(store.get(name), first);
+    store.delete(name);
+    if (!wasAbsent || replaced || !keptFirst) {
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "the store would lose commits: after two conditional writes of \"%s\" (If-None-Match: *),"
+              + " it did not refuse the second and return the first",
+          name);
+    }
   }
 }

@@ -1,11 +1,17 @@
 package io.wharf.storage;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.io.EOFException;
 
 /** Operations on byte ranges that all object stores share. */
 public final class Ranges {
+  /** Consumes a block that starts its array, and is valid only during the call. */
+  interface BlockConsumer {
+    void accept(ByteBuffer block) throws IOException;
+  }
+
   private Ranges() {}
 
   /** Returns the total number of remaining bytes. */
@@ -24,6 +30,26 @@ public final class Ranges {
       content.put(part.duplicate());
     }
     return content.array();
+  }
+
+  /** Passes the bytes of {@code parts} on in blocks of {@code blockSize}, but for the last one. */
+  static void forEachBlock(List<ByteBuffer> parts, int blockSize, BlockConsumer consumer)
+      throws IOException {
+    ByteBuffer block = ByteBuffer.allocate(Math.clamp(computeSize(parts), 1, blockSize));
+    for (ByteBuffer part : parts) {
+      for (int position = part.position(); position < part.limit(); ) {
+        int length = Math.min(block.remaining(), part.limit() - position);
+        block.put(part.slice(position, length));
+        position += length;
+        if (!block.hasRemaining()) {
+          consumer.accept(block.flip());
+          block.clear();
+        }
+      }
+    }
+    if (block.position() > 0) {
+      consumer.accept(block.flip());
+    }
   }
 
   static EOFException createPastEndError(String name, long offset, int length) {

@@ -1,5 +1,6 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.text.Utf8;
 import java.util.Arrays;
 import java.nio.ByteBuffer;
 import io.wharf.type.ColumnStatistics;
@@ -85,7 +86,7 @@ final class Bounds {
       int value = data[last] & 0xFF;
       boolean incrementable =
           type.isString()
-              ? !isContinuation(data[last + 1]) && value != 0x7F && value < 0xBF
+              ? !Utf8.isContinuation(data[last + 1]) && value != 0x7F && value < 0xBF
               : value != 0xFF;
       if (incrementable) {
         byte[] bound = Arrays.copyOfRange(data, start, last + 1);
@@ -101,14 +102,10 @@ final class Bounds {
       return end;
     }
     int prefixEnd = start + MAX_STRING_BYTES;
-    while (type.isString() && prefixEnd > start && isContinuation(data[prefixEnd])) {
+    while (type.isString() && prefixEnd > start && Utf8.isContinuation(data[prefixEnd])) {
       prefixEnd--;
     }
     return prefixEnd;
-  }
-
-  private static boolean isContinuation(byte value) {
-    return (value & 0xC0) == 0x80;
   }
 
   /** Unites statistics that Wharf computed, where a NULL bound means that there is no value. */

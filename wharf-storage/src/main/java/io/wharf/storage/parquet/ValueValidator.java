@@ -1,5 +1,8 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.type.DateTimes;
+import io.wharf.type.Int128;
+import io.wharf.text.Utf8;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import io.wharf.vector.ColumnVector;
@@ -14,12 +17,9 @@ import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import io.wharf.error.WharfException;
-import java.nio.charset.CharacterCodingException;
 
 /** Checks that the values in another writer's file satisfy the invariants of their SQL type. */
 final class ValueValidator {
-  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
-  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
   private ValueValidator() {}
 
@@ -36,7 +36,7 @@ final class ValueValidator {
           validateDecimals(type, wide, count);
       case FlatBytesColumn strings when type.isString() -> {
         for (int i = 0; i < count; i++) {
-          validateText(strings.data(), strings.starts()[i], strings.ends()[i]);
+          Utf8.validate(strings.data(), strings.starts()[i], strings.ends()[i]);
         }
       }
       default -> {}
@@ -46,6 +46,12 @@ final class ValueValidator {
   private static void validateLongs(Type type, long[] values, int count) {
     switch (type.kind()) {
       case SMALLINT -> requireRange(values, count, Short.MIN_VALUE, Short.MAX_VALUE);
+      case DATE -> requireRange(values, count, DateTimes.MIN_DATE, DateTimes.MAX_DATE);
+      case TIMESTAMP, TIMESTAMPTZ -> {
+        for (int i = 0; i < count; i++) {
+          DateTimes.requireTimestamp(values[i]);
+        }
+      }
       case TIME -> requireRange(values, count, 0, Intervals.MICROSECONDS_PER_DAY);
       case DECIMAL -> {
         long maximum = Math.powExact(10L, type.precision()) - 1;
@@ -65,41 +71,10 @@ final class ValueValidator {
   }
 
   private static void validateDecimals(Type type, Int128Column column, int count) {
-    BigInteger limit = BigInteger.TEN.pow(type.precision());
-    long limitHigh = limit.shiftRight(Long.SIZE).longValue();
-    long limitLow = limit.longValue();
+    Int128 value = new Int128();
     for (int i = 0; i < count; i++) {
-      long high = column.high()[i];
-      long low = column.low()[i];
-      // No limit is a multiple of 2^64, so the negated limit is (~limitHigh, -limitLow).
-      if (Ordering.compareInt128(type.kind(), high, low, limitHigh, limitLow) >= 0
-          || Ordering.compareInt128(type.kind(), high, low, ~limitHigh, -limitLow) <= 0) {
-        throw new ArithmeticException("a value has more than " + type.precision() + " digits");
-      }
-    }
-  }
-
-  private static void validateText(byte[] data, int start, int end) {
-    long suspectBits = 0;
-    for (int i = start; i < end; i += Long.BYTES) {
-      long word = Buffers.getLong(data, i);
-      long valueMask = -1L >>> (Byte.SIZE * Math.max(0, i + Long.BYTES - end));
-      // The high bit of a byte is set if that byte is 0 or is not ASCII.
-      suspectBits |= (word | (word - LOW_BITS)) & valueMask;
-    }
-    if ((suspectBits & HIGH_BITS) != 0 && !isValidText(ByteBuffer.wrap(data, start, end - start))) {
-      throw WharfException.format(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "invalid byte sequence for encoding \"UTF8\" in the value that starts with 0x%s",
-          HexFormat.of().formatHex(data, start, Math.min(end, start + 16)));
-    }
-  }
-
-  private static boolean isValidText(ByteBuffer bytes) {
-    try {
-      return UTF_8.newDecoder().decode(bytes).toString().indexOf('\0') < 0;
-    } catch (CharacterCodingException _) {
-      return false;
+      value.set(column.high()[i], column.low()[i]);
+      value.requirePrecision(type);
     }
   }
 }

@@ -1,0 +1,233 @@
+package io.wharf.storage;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+import static java.util.Objects.requireNonNull;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+
+/**
+ * An object store in a directory, which any number of processes may share.
+ *
+ * <p>Invariant: a name appears only when its content is complete and synced. The name itself is
+ * visible before it is durable, so writers and readers of whole objects both sync its directory.
+ */
+public final class DirectoryObjectStore implements ObjectStore {
+  private static final String TEMPORARY_DIRECTORY = ".temporary";
+  private static final Pattern NETWORK_FILE_SYSTEM = Pattern.compile("nfs\\d*|cifs|smb.*");
+  private static final Pattern DISK_FULL_MESSAGE =
+      Pattern.compile("No space left on device|Disk quota exceeded");
+
+  private final Path root;
+  private final Path temporaryDirectory;
+
+  /** Directories whose own names are known to be durable. None is ever deleted. */
+  private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
+
+  /** Opens the store in {@code directory}, which it creates if necessary. */
+  public DirectoryObjectStore(Path directory) throws IOException {
+    root = directory.toAbsolutePath().normalize();
+    temporaryDirectory = root.resolve(TEMPORARY_DIRECTORY);
+    Path existingAncestor = root;
+    while (!Files.exists(existingAncestor)) {
+      existingAncestor = getParent(existingAncestor);
+    }
+    durableDirectories.add(existingAncestor);
+    createDurableDirectory(temporaryDirectory);
+    String fileSystem = Files.getFileStore(root).type();
+    if (NETWORK_FILE_SYSTEM.matcher(fileSystem).matches()) {
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "store directory \"%s\" is on %s, which caches absent names and so could hide a commit:"
+              + " use a local directory or an S3 store",
+          root,
+          fileSystem);
+    }
+  }
+
+  @Override
+  public void put(String name, List<ByteBuffer> parts) throws IOException {
+    Path path = resolve(name);
+    Path temporaryFile = stage(path, parts);
+    try {
+      Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      Files.deleteIfExists(temporaryFile);
+      throw e;
+    }
+    LocalFiles.syncDirectory(getParent(path));
+  }
+
+  @Override
+  public boolean putIfAbsent(String name, byte[] content) throws IOException {
+    Path path = resolve(name);
+    Path temporaryFile = stage(path, List.of(ByteBuffer.wrap(content)));
+    try {
+      Files.createLink(path, temporaryFile);
+    } catch (FileAlreadyExistsException _) {
+      return false;
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    LocalFiles.syncDirectory(getParent(path));
+    return true;
+  }
+
+  /** Writes a temporary file. Nothing is visible yet, so a full disk is a definite failure. */
+  private Path stage(Path destination, List<ByteBuffer> parts) throws IOException {
+    Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
+    try {
+      LocalFiles.writeSynced(temporaryFile, parts);
+      createDurableDirectory(getParent(destination));
+      return temporaryFile;
+    } catch (IOException e) {
+      Files.deleteIfExists(temporaryFile);
+      if (DISK_FULL_MESSAGE.matcher(String.valueOf(e.getMessage())).find()) {
+        throw new WharfException(
+            SqlState.DISK_FULL,
+            "could not write \"%s\": %s".formatted(destination, e.getMessage()),
+            e);
+      }
+      throw e;
+    }
+  }
+
+  /** Syncs the parent even if the directory exists, since its creator may not have done so yet. */
+  private void createDurableDirectory(Path directory) throws IOException {
+    if (!durableDirectories.contains(directory)) {
+      createDurableDirectory(getParent(directory));
+      Files.createDirectories(directory);
+      LocalFiles.syncDirectory(getParent(directory));
+      durableDirectories.add(directory);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) throws IOException {
+    Path path = resolve(name);
+    byte[] content;
+    try {
+      content = Files.readAllBytes(path);
+    } catch (NoSuchFileException _) {
+      requireMounted();
+      return null;
+    }
+    LocalFiles.syncDirectory(getParent(path));
+    return content;
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    byte[] range = new byte[length];
+    readRange(name, offset, length, range);
+    return range;
+  }
+
+  @Override
+  public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+    try {
+      LocalFiles.readRange(resolve(name), offset, length, target);
+    } catch (NoSuchFileException e) {
+      requireMounted();
+      throw e;
+    }
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) throws IOException {
+    List<ObjectInfo> objects = new ArrayList<>();
+    collectObjects(prefix.substring(0, prefix.lastIndexOf('/') + 1), prefix, objects);
+    requireMounted();
+    objects.sort(Comparator.comparing(ObjectInfo::name));
+    return objects;
+  }
+
+  /** {@code directoryName} is empty or ends with '/'. */
+  private void collectObjects(String directoryName, String prefix, List<ObjectInfo> objects)
+      throws IOException {
+    Path directory = directoryName.isEmpty() ? root : resolve(directoryName);
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+      for (Path entry : entries) {
+        String name = directoryName + entry.getFileName();
+        if (name.startsWith(prefix) && !entry.equals(temporaryDirectory)) {
+          BasicFileAttributes attributes = findAttributes(entry);
+          if (attributes != null && attributes.isDirectory()) {
+            collectObjects(name + "/", prefix, objects);
+          } else if (attributes != null) {
+            objects.add(new ObjectInfo(name, attributes.size()));
+          }
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // No object has this prefix.
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    if (!Files.deleteIfExists(resolve(name))) {
+      requireMounted();
+    }
+  }
+
+  @Override
+  public void removeAbandonedWrites(Duration minimumAge) throws IOException {
+    Instant cutoff = Instant.now().minus(minimumAge);
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(temporaryDirectory)) {
+      for (Path entry : entries) {
+        BasicFileAttributes attributes = findAttributes(entry);
+        if (attributes != null && attributes.lastModifiedTime().toInstant().isBefore(cutoff)) {
+          Files.deleteIfExists(entry);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  /** Returns null if {@code path} has been deleted. */
+  private static @Nullable BasicFileAttributes findAttributes(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class);
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  /** An unmounted store must not look empty: an absent log entry proves that there is no commit. */
+  private void requireMounted() throws IOException {
+    if (!Files.isDirectory(temporaryDirectory)) {
+      throw new IOException("store directory \"" + root + "\" is no longer accessible");
+    }
+  }
+
+  private Path resolve(String name) {
+    if (name.isEmpty() || name.startsWith("/") || name.startsWith(".") || name.contains("/.")) {
+      throw new IllegalArgumentException(
+          "object name \"" + name + "\" is empty, absolute or has a component that starts with '.'");
+    }
+    return root.resolve(name);
+  }
+
+  private static Path getParent(Path path) {
+    return requireNonNull(path.getParent());
+  }
+}

@@ -1,0 +1,269 @@
+package io.wharf.storage;
+
+import java.util.ArrayList;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.time.Duration;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.locks.LockSupport;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+
+/**
+ * An object store under a prefix of an S3 bucket. Put-if-absent is {@code If-None-Match: *}. Every
+ * request ends within a timeout, and only "no such key" means that an object is absent.
+ */
+public final class S3ObjectStore implements ObjectStore {
+  private static final int PART_BYTES = 16 * 1024 * 1024;
+  private static final int MAX_CONNECTIONS = 256;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_CONFLICT_ATTEMPTS = 8;
+  private static final int CONFLICT = 409;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final S3Client client;
+  private final String bucket;
+  private final String keyPrefix;
+
+  /** {@code keyPrefix} is empty or ends with '/'. */
+  public S3ObjectStore(String bucket, String keyPrefix, S3Options options) throws IOException {
+    this.bucket = bucket;
+    this.keyPrefix = keyPrefix;
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .forcePathStyle(options.pathStyle())
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .overrideConfiguration(configuration -> configuration.apiCallTimeout(CALL_TIMEOUT))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTIONS)
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(SOCKET_TIMEOUT)
+                    // Without it, a server that refuses a write early resets the connection.
+                    .expectContinueEnabled(true));
+    if (options.endpoint() != null) {
+      builder.endpointOverride(options.endpoint());
+    }
+    if (options.region() != null) {
+      builder.region(Region.of(options.region()));
+    }
+    if (options.credentials() != null) {
+      builder.credentialsProvider(options.credentials());
+    }
+    try {
+      client = builder.build();
+    } catch (SdkException e) {
+      throw createFailure("open", "", e);
+    }
+  }
+
+  @Override
+  public void put(String name, List<ByteBuffer> parts) throws IOException {
+    try {
+      if (Ranges.computeSize(parts) <= PART_BYTES) {
+        client.putObject(describePut(name).build(), toBody(Ranges.concatenate(parts)));
+      } else {
+        putMultipart(keyPrefix + name, parts);
+      }
+    } catch (SdkException e) {
+      throw createFailure("write", name, e);
+    }
+  }
+
+  private void putMultipart(String key, List<ByteBuffer> parts) throws IOException {
+    String uploadId =
+        client.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
+    try {
+      List<CompletedPart> completed = new ArrayList<>();
+      Ranges.forEachBlock(
+          parts,
+          PART_BYTES,
+          block -> {
+            int partNumber = completed.size() + 1;
+            UploadPartRequest request =
+                UploadPartRequest.builder()
+                    .bucket(bucket)
+                    .key(key)
+                    .uploadId(uploadId)
+                    .partNumber(partNumber)
+                    .build();
+            String tag =
+                client.uploadPart(request, toBody(block.array(), block.remaining())).eTag();
+            completed.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
+          });
+      client.completeMultipartUpload(
+          request ->
+              request
+                  .bucket(bucket)
+                  .key(key)
+                  .uploadId(uploadId)
+                  .multipartUpload(upload -> upload.parts(completed)));
+    } catch (SdkException e) {
+      try {
+        abortUpload(key, uploadId);
+      } catch (SdkException abortFailure) {
+        e.addSuppressed(abortFailure);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public boolean putIfAbsent(String name, byte[] content) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        client.putObject(describePut(name).ifNoneMatch("*").build(), toBody(content));
+        return true;
+      } catch (SdkException e) {
+        if (hasStatus(e, PRECONDITION_FAILED)) {
+          return false;
+        }
+        // A conflict with a concurrent request implies no winner.
+        if (!hasStatus(e, CONFLICT) || attempt == MAX_CONFLICT_ATTEMPTS) {
+          throw createFailure("create", name, e);
+        }
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(1_000_000L << attempt));
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) throws IOException {
+    try {
+      return client.getObjectAsBytes(describeGet(name).build()).asByteArrayUnsafe();
+    } catch (NoSuchKeyException _) {
+      return null;
+    } catch (SdkException e) {
+      throw createFailure("read", name, e);
+    }
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    if (length == 0) {
+      return new byte[0];
+    }
+    String range = "bytes=" + offset + "-" + (offset + length - 1);
+    try {
+      byte[] content =
+          client.getObjectAsBytes(describeGet(name).range(range).build()).asByteArrayUnsafe();
+      if (content.length == length) {
+        return content;
+      }
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchFileException(name);
+    } catch (SdkException e) {
+      if (!hasStatus(e, RANGE_NOT_SATISFIABLE)) {
+        throw createFailure("read", name, e);
+      }
+    }
+    throw Ranges.createPastEndError(name, offset, length);
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) throws IOException {
+    try {
+      return client
+          .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix + prefix))
+          .contents()
+          .stream()
+          .map(object -> new ObjectInfo(object.key().substring(keyPrefix.length()), object.size()))
+          .sorted(Comparator.comparing(ObjectInfo::name))
+          .toList();
+    } catch (SdkException e) {
+      throw createFailure("list", prefix, e);
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    try {
+      client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + name));
+    } catch (SdkException e) {
+      throw createFailure("delete", name, e);
+    }
+  }
+
+  @Override
+  public void removeAbandonedWrites(Duration minimumAge) throws IOException {
+    Instant cutoff = Instant.now().minus(minimumAge);
+    try {
+      for (MultipartUpload upload :
+          client
+              .listMultipartUploadsPaginator(request -> request.bucket(bucket).prefix(keyPrefix))
+              .uploads()) {
+        if (upload.initiated().isBefore(cutoff)) {
+          abortUpload(upload.key(), upload.uploadId());
+        }
+      }
+    } catch (SdkException e) {
+      throw createFailure("remove abandoned uploads under", "", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void abortUpload(String key, String uploadId) {
+    try {
+      client.abortMultipartUpload(request -> request.bucket(bucket).key(key).uploadId(uploadId));
+    } catch (NoSuchUploadException _) {
+      // It has completed, or another node has aborted it.
+    }
+  }
+
+  private PutObjectRequest.Builder describePut(String name) {
+    return PutObjectRequest.builder().bucket(bucket).key(keyPrefix + name);
+  }
+
+  private GetObjectRequest.Builder describeGet(String name) {
+    return GetObjectRequest.builder().bucket(bucket).key(keyPrefix + name);
+  }
+
+  private static RequestBody toBody(byte[] content) {
+    return toBody(content, content.length);
+  }
+
+  /** Unlike {@code RequestBody.fromBytes}, this does not copy {@code content}. */
+  private static RequestBody toBody(byte[] content, int length) {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(content, 0, length), length, "application/octet-stream");
+  }
+
+  private static boolean hasStatus(SdkException failure, int statusCode) {
+    return failure instanceof S3Exception response && response.statusCode() == statusCode;
+  }
+
+  private IOException createFailure(String action, String name, SdkException cause) {
+    return new IOException(
+        "could not %s s3://%s/%s%s: %s"
+            .formatted(action, bucket, keyPrefix, name, cause.getMessage()),
+        cause);
+  }
+}

@@ -1,8 +1,8 @@
 package io.wharf.exec.pipeline;
 
 import io.wharf.vector.BatchSink;
-import io.wharf.vector.BatchSource;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import io.wharf.sql.plan.PlanNode;
 import java.util.function.Supplier;
 import io.wharf.exec.task.TaskContext;
@@ -27,16 +27,12 @@ public final class PlanExecutor {
    */
   public CompletableFuture<Void> execute(
       PlanNode root, TaskContext context, Supplier<BatchSink> outputs, Priority priority) {
-    return CompletableFuture.runAsync(
-        () -> {
-          BatchSource source = context.openSource(root);
-          BatchSource.Reader reader = source.openReader();
-          BatchSink sink = outputs.get();
-          for (int i = 0; i < source.getMorselCount() && reader.read(i, sink); i++) {
-            context.checkCanceled();
-          }
-          sink.finish();
-        },
-        scheduler.createExecutor(priority));
+    TaskRuntime runtime = new TaskRuntime(scheduler, priority, context);
+    Executor firstThread = priority == Priority.INTERACTIVE ? Runnable::run : runtime::schedule;
+    return TaskRuntime.complete()
+        .thenComposeAsync(
+            _ -> new PlanCompiler(runtime).compile(root).produce(() -> new LazySink(outputs)),
+            firstThread)
+        .whenComplete((_, _) -> runtime.releaseResources());
   }
 }

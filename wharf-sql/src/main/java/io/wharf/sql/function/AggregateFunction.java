@@ -94,7 +94,7 @@ public enum AggregateFunction {
       return Type.BYTEA;
     }
     return switch (this) {
-      case COUNT -> Type.BIGINT;
+      case COUNT, REGR_COUNT -> Type.BIGINT;
       case MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR ->
           argumentTypes.getFirst();
       case SUM -> {

@@ -1,0 +1,87 @@
+package io.wharf.exec.aggregate;
+
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.function.AggregateFunction;
+import java.util.ArrayList;
+import io.wharf.sql.expression.Expressions;
+import java.util.List;
+import io.wharf.type.PhysicalType;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.sql.expression.Variable;
+/** Chooses the accumulator of a call. */
+public final class Accumulators {
+  private Accumulators() {}
+
+  public static Accumulator create(AggregateCall call) {
+    AggregateFunction function = call.function();
+    if (!call.distinct() || function.ignoresDuplicates()) {
+      return createOrdered(call);
+    }
+    if (function.isDecomposable(call.argumentTypes(), true)) {
+      return new DistinctCountAccumulator();
+    }
+    return new DistinctAccumulator(getInputTypes(call), createOrdered(call));
+  }
+
+  /** Returns the columns that {@link Accumulator#addInput} takes: arguments, then sort keys. */
+  static List<Variable> getInputs(AggregateCall call) {
+    List<Variable> inputs = new ArrayList<>(call.arguments());
+    if (call.function().isOrderSensitive()) {
+      for (SortKey key : call.ordering()) {
+        if (!inputs.contains(key.variable())) {
+          inputs.add(key.variable());
+        }
+      }
+    }
+    return inputs;
+  }
+
+  public static Type getStateType(AggregateCall call) {
+    return call.function().getStateType(call.argumentTypes(), call.distinct());
+  }
+
+  private static List<Type> getInputTypes(AggregateCall call) {
+    return Expressions.getTypes(getInputs(call));
+  }
+
+  private static Accumulator createOrdered(AggregateCall call) {
+    return call.function().isOrderSensitive() && !call.ordering().isEmpty()
+        ? new OrderedAccumulator(
+            call.function(),
+            getInputTypes(call),
+            SortColumn.resolve(call.ordering(), getInputs(call)))
+        : createUnordered(call.function(), call.argumentTypes());
+  }
+
+  private static Accumulator createUnordered(AggregateFunction function, List<Type> types) {
+    Type resultType = function.resolve(types).resultType();
+    return switch (function) {
+      case COUNT, REGR_COUNT -> new CountAccumulator();
+      case SUM, AVG -> {
+        boolean average = function == AggregateFunction.AVG;
+        Type type = types.getFirst();
+        if (type.kind() == TypeKind.INTERVAL) {
+          yield new IntervalSumAccumulator(average);
+        }
+        yield type.getPhysicalType() == PhysicalType.DOUBLE
+            ? new DoubleSumAccumulator(average, resultType)
+            : new ExactSumAccumulator(average, type.scale(), resultType);
+      }
+      case MIN, MAX, ANY_VALUE ->
+          resultType.getPhysicalType() == PhysicalType.LONG
+              ? new LongFoldAccumulator(function)
+              : new ExtremeAccumulator(function, resultType);
+      case BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> new LongFoldAccumulator(function);
+      case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR, REGR_AVGX,
+              REGR_AVGY, REGR_SXX, REGR_SYY, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 ->
+          new MomentsAccumulator(function, types.getFirst().scale(), resultType);
+      case STRING_AGG -> new StringAggAccumulator();
+      case APPROX_COUNT_DISTINCT -> new SketchAccumulator(types);
+      case PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
+          throw new IllegalArgumentException(function.getSqlName() + " has no WITHIN GROUP");
+    };
+  }
+}

@@ -1,0 +1,202 @@
+package io.wharf.exec.aggregate;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import io.wharf.vector.Hashing;
+import java.util.function.LongConsumer;
+/**
+ * A set of 64-bit values: a bitset over one window, and a hash table for the rest. The window is
+ * chosen from the values themselves, whenever the table is full. Not thread-safe.
+ *
+ * <p>Invariant: the table holds no value inside the window.
+ */
+final class AdaptiveLongSet {
+  private static final long[] EMPTY = {};
+  private static final int MAX_WORD_COUNT = 1 << 26;
+  private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
+
+  private final int maxWordsPerValue;
+  private long firstWord;
+  private long[] words = EMPTY;
+
+  /** Open addressing; 0 marks an empty slot, and {@code hasZero} stands for the value. */
+  private long[] slots = EMPTY;
+
+  private int slotValueCount;
+  private boolean hasZero;
+
+  /** Creates a set whose bitset has at most about {@code maxWordsPerValue} words for each value. */
+  AdaptiveLongSet(int maxWordsPerValue) {
+    this.maxWordsPerValue = maxWordsPerValue;
+  }
+
+  /** Adds {@code value} if it lies in the window, and returns whether it does. */
+  boolean tryAddToWindow(long value) {
+    long index = (value >> 6) - firstWord;
+    if (Long.compareUnsigned(index, words.length) >= 0) {
+      return false;
+    }
+    words[(int) index] |= 1L << value;
+    return true;
+  }
+
+  void add(long value) {
+    if (tryAddToWindow(value)) {
+      return;
+    }
+    if (2 * slotValueCount >= slots.length) {
+      reorganize();
+    }
+    insert(value);
+  }
+
+  long countValues() {
+    long count = slotValueCount + (hasZero ? 1 : 0);
+    for (long word : words) {
+      count += Long.bitCount(word);
+    }
+    return count;
+  }
+
+  long getRetainedBytes() {
+    return 64 + 8L * words.length + 8L * slots.length;
+  }
+
+  /** Returns the window, if it is smaller than a list of its values, and a list of the others. */
+  byte[] serialize() {
+    long valueCount = countValues();
+    int tableCount = slotValueCount + (hasZero ? 1 : 0);
+    boolean keepsWindow = valueCount - tableCount >= words.length;
+    int wordCount = keepsWindow ? words.length : 0;
+    int listCount = keepsWindow ? tableCount : (int) valueCount;
+    int length = States.computeCapacity(0, HEADER_BYTES + 8L * wordCount + 8L * listCount);
+    ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    output.putLong(firstWord).putInt(wordCount).putInt(listCount);
+    if (keepsWindow) {
+      output.asLongBuffer().put(words);
+      output.position(HEADER_BYTES + Long.BYTES * wordCount);
+    } else {
+      for (int i = 0; i < words.length; i++) {
+        forEachBit(firstWord + i, words[i], output::putLong);
+      }
+    }
+    forEachTableValue(slots, hasZero, output::putLong);
+    return output.array();
+  }
+
+  /** Adds the values of a result of {@link #serialize}. */
+  void addSerialized(byte[] data, int start, int end) {
+    ByteBuffer input = ByteBuffer.wrap(data, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
+    long otherFirstWord = input.getLong();
+    int wordCount = input.getInt();
+    int listCount = input.getInt();
+    if (wordCount > 0) {
+      long otherLastWord = otherFirstWord + wordCount - 1;
+      if (coverWords(otherFirstWord, otherLastWord, 2L * (wordCount + words.length))) {
+        long[] window = words;
+        int offset = (int) (otherFirstWord - firstWord);
+        int position = input.position();
+        for (int i = 0; i < wordCount; i++) {
+          window[offset + i] |= input.getLong(position + Long.BYTES * i);
+        }
+        input.position(position + Long.BYTES * wordCount);
+      } else {
+        for (int i = 0; i < wordCount; i++) {
+          forEachBit(otherFirstWord + i, input.getLong(), this::add);
+        }
+      }
+    }
+    for (int i = 0; i < listCount; i++) {
+      add(input.getLong());
+    }
+  }
+
+  /** Makes room in the table, by moving its values into a wider window or else by growing it. */
+  private void reorganize() {
+    long minimum = hasZero ? 0 : Long.MAX_VALUE;
+    long maximum = hasZero ? 0 : Long.MIN_VALUE;
+    for (long value : slots) {
+      if (value != 0) {
+        minimum = Math.min(minimum, value);
+        maximum = Math.max(maximum, value);
+      }
+    }
+    if (slotValueCount == 0
+        || !coverWords(minimum >> 6, maximum >> 6, maxWordsPerValue * countValues())) {
+      rehash(States.computeCapacity(slots.length, 2L * slots.length));
+    }
+  }
+
+  /** Extends the window over [first, last] unless it would then exceed {@code maxWordCount}. */
+  private boolean coverWords(long first, long last, long maxWordCount) {
+    boolean hasWindow = words.length > 0;
+    long lastWord = firstWord + words.length - 1;
+    boolean growsDown = !hasWindow || first < firstWord;
+    boolean growsUp = !hasWindow || last > lastWord;
+    if (!growsDown && !growsUp) {
+      return true;
+    }
+    long newFirstWord = growsDown ? first : firstWord;
+    long newLastWord = growsUp ? last : lastWord;
+    long span = newLastWord - newFirstWord + 1;
+    if (span > Math.min(maxWordCount, MAX_WORD_COUNT)) {
+      return false;
+    }
+    // The margin makes growth geometric for ascending values, and covers most later outliers.
+    long margin = span / 16;
+    newFirstWord -= growsDown ? margin : 0;
+    newLastWord += growsUp ? margin : 0;
+    long[] window = new long[(int) (newLastWord - newFirstWord + 1)];
+    if (hasWindow) {
+      System.arraycopy(words, 0, window, (int) (firstWord - newFirstWord), words.length);
+    }
+    words = window;
+    firstWord = newFirstWord;
+    rehash(slots.length);
+    return true;
+  }
+
+  private void rehash(int slotCount) {
+    long[] previousSlots = slots;
+    boolean hadZero = hasZero;
+    slots = new long[slotCount];
+    slotValueCount = 0;
+    hasZero = false;
+    forEachTableValue(previousSlots, hadZero, this::insert);
+  }
+
+  private void insert(long value) {
+    if (tryAddToWindow(value)) {
+      return;
+    }
+    if (value == 0) {
+      hasZero = true;
+      return;
+    }
+    int mask = slots.length - 1;
+    // Seeding by the size keeps the iteration order of one table from clustering in a smaller one.
+    int index = (int) Hashing.mix(value + mask) & mask;
+    while (slots[index] != 0 && slots[index] != value) {
+      index = (index + 1) & mask;
+    }
+    slotValueCount += slots[index] == 0 ? 1 : 0;
+    slots[index] = value;
+  }
+
+  private static void forEachTableValue(long[] table, boolean includesZero, LongConsumer action) {
+    if (includesZero) {
+      action.accept(0);
+    }
+    for (long value : table) {
+      if (value != 0) {
+        action.accept(value);
+      }
+    }
+  }
+
+  private static void forEachBit(long wordIndex, long word, LongConsumer action) {
+    for (long bits = word; bits != 0; bits &= bits - 1) {
+      action.accept(wordIndex << 6 | Long.numberOfTrailingZeros(bits));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.wharf.exec.aggregate;
+
+import java.util.concurrent.atomic.AtomicReference;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import io.wharf.exec.spill.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNode;
+/**
+ * One driver's aggregator. Drivers that finish with small results merge them pairwise, through one
+ * shared slot and without a lock, so that one merged result remains in the slot at the end.
+ */
+abstract class AggregatingSink implements BatchSink {
+  private static final int MAX_MERGED_GROUP_COUNT = 8192;
+  private static final long MAX_MERGED_BYTES = 16 << 20;
+
+  protected final MemoryBudget.Lease lease;
+  protected GroupedAggregator aggregator;
+  private final AtomicReference<@Nullable AggregatingSink> mergeSlot;
+
+  AggregatingSink(
+      PlanNode.Aggregate node,
+      MemoryBudget budget,
+      AtomicReference<@Nullable AggregatingSink> mergeSlot) {
+    this.lease = budget.createLease();
+    this.aggregator = new GroupedAggregator(node);
+    this.mergeSlot = mergeSlot;
+  }
+
+  /** Disposes of the final groups of this sink, which are merged with no other's. */
+  abstract void finishAlone();
+
+  /** Called when another sink has merged this sink's groups into its own. */
+  void finishMerged() {
+    lease.release();
+  }
+
+  @Override
+  public final void finish() {
+    while (aggregator.getGroupCount() <= MAX_MERGED_GROUP_COUNT
+        && aggregator.getRetainedBytes() <= MAX_MERGED_BYTES
+        && lease.tryResize(aggregator.getRetainedBytes())) {
+      if (mergeSlot.compareAndSet(null, this)) {
+        return;
+      }
+      AggregatingSink other = mergeSlot.getAndSet(null);
+      if (other != null) {
+        other.aggregator.prepareOutput();
+        other.aggregator.openStates().emitAll(this::mergeStates);
+        other.finishMerged();
+      }
+    }
+    finishAlone();
+  }
+
+  private boolean mergeStates(Batch states) {
+    aggregator.addStates(states);
+    return true;
+  }
+}

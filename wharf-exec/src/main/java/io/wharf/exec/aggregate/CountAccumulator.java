@@ -1,0 +1,58 @@
+package io.wharf.exec.aggregate;
+
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
+/** {@code count} and {@code regr_count}. */
+final class CountAccumulator implements Accumulator {
+  private long[] counts = {};
+
+  @Override
+  public void reserveGroups(int groupCount) {
+    counts = States.grow(counts, groupCount);
+  }
+
+  @Override
+  public void addInput(GroupIds groups, Batch arguments) {
+    long[] totals = counts;
+    int rowCount = groups.getRowCount();
+    if (groups.isConstant()) {
+      totals[groups.getConstantGroup()] += rowCount;
+    } else if (groups.hasFewGroups()) {
+      long[] batchCounts = groups.countRows();
+      for (int group = 0; group < groups.getGroupCount(); group++) {
+        totals[group] += batchCounts[group];
+      }
+    } else {
+      int[] ids = groups.getIds();
+      for (int row = 0; row < rowCount; row++) {
+        totals[ids[row]]++;
+      }
+    }
+  }
+
+  @Override
+  public void addStates(GroupIds groups, ColumnVector states) {
+    int[] ids = groups.getIds();
+    long[] values = ((LongColumn) states).values();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      counts[ids[row]] += values[row];
+    }
+  }
+
+  @Override
+  public void appendState(int group, ColumnBuilder output) {
+    output.appendLong(counts[group]);
+  }
+
+  @Override
+  public void appendResult(int group, ColumnBuilder output) {
+    output.appendLong(counts[group]);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 8L * counts.length;
+  }
+}

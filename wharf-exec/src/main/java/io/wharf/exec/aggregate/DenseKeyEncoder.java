@@ -1,0 +1,179 @@
+package io.wharf.exec.aggregate;
+
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.LongColumn;
+import org.jspecify.annotations.Nullable;
+/**
+ * Encodes keys of dictionary codes and bounded integers as one mixed-radix number. Not thread-safe.
+ *
+ * <p>Invariant: while the layout is unchanged, equal codes mean equal keys.
+ */
+final class DenseKeyEncoder {
+  static final int MAX_CODE_COUNT = 1 << 21;
+
+  private static final int MAX_DECLARED_RANGE = 256;
+
+  /** Null for a column that has no dictionary. */
+  private final @Nullable Dictionary[] dictionaries;
+
+  private final long[] minimums;
+  private final int[] valueCounts;
+  private final boolean[] nullable;
+  private int[] codes = {};
+  private long layoutVersion;
+
+  DenseKeyEncoder(int columnCount) {
+    dictionaries = new Dictionary[columnCount];
+    minimums = new long[columnCount];
+    valueCounts = new int[columnCount];
+    nullable = new boolean[columnCount];
+  }
+
+  /** Returns a number that changes whenever codes change their meaning. */
+  long getLayoutVersion() {
+    return layoutVersion;
+  }
+
+  /** Adapts the layout to {@code keys}, and returns its number of codes, or 0 if none is dense. */
+  int updateLayout(Batch keys) {
+    long codeCount = 1;
+    for (int i = 0; i < valueCounts.length; i++) {
+      ColumnVector column = keys.getColumn(i);
+      if (column instanceof DictionaryColumn encoded) {
+        if (encoded.dictionary() != dictionaries[i]) {
+          dictionaries[i] = encoded.dictionary();
+          valueCounts[i] = encoded.dictionary().getSize();
+          layoutVersion++;
+        }
+      } else if (!(column instanceof LongColumn longs && coverValues(i, longs, keys.rowCount()))) {
+        return 0;
+      }
+      if (column.nulls() != null && !nullable[i]) {
+        nullable[i] = true;
+        layoutVersion++;
+      }
+      codeCount *= getRadix(i);
+      if (codeCount > MAX_CODE_COUNT) {
+        return 0;
+      }
+    }
+    return (int) codeCount;
+  }
+
+  /** Returns the code of each row of the batch last passed to {@link #updateLayout}. */
+  int[] encode(Batch keys) {
+    int rowCount = keys.rowCount();
+    int stride = 1;
+    codes = Buffers.reserve(codes, rowCount);
+    int[] result = codes;
+    for (int i = 0; i < valueCounts.length; i++) {
+      if (getRadix(i) == 1) {
+        continue;
+      }
+      ColumnVector column = keys.getColumn(i);
+      if (stride == 1 && column instanceof DictionaryColumn encoded && column.nulls() == null) {
+        result = encoded.codes();
+      } else {
+        if (stride == 1) {
+          Arrays.fill(codes, 0, rowCount, 0);
+        }
+        addDigits(i, column, rowCount, stride, result);
+        result = codes;
+      }
+      stride *= getRadix(i);
+    }
+    if (stride == 1) {
+      Arrays.fill(codes, 0, rowCount, 0);
+    }
+    return result;
+  }
+
+  private void addDigits(int index, ColumnVector column, int rowCount, int stride, int[] addends) {
+    int[] sums = codes;
+    boolean[] nulls = column.nulls();
+    int nullDigit = valueCounts[index];
+    if (column instanceof DictionaryColumn encoded) {
+      int[] digits = encoded.codes();
+      if (nulls == null) {
+        for (int row = 0; row < rowCount; row++) {
+          sums[row] = addends[row] + stride * digits[row];
+        }
+      } else {
+        for (int row = 0; row < rowCount; row++) {
+          sums[row] = addends[row] + stride * (nulls[row] ? nullDigit : digits[row]);
+        }
+      }
+      return;
+    }
+    long[] values = ((LongColumn) column).values();
+    int minimum = (int) minimums[index];
+    if (nulls == null) {
+      for (int row = 0; row < rowCount; row++) {
+        sums[row] = addends[row] + stride * ((int) values[row] - minimum);
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        sums[row] = addends[row] + stride * (nulls[row] ? nullDigit : (int) values[row] - minimum);
+      }
+    }
+  }
+
+  private int getRadix(int index) {
+    return valueCounts[index] + (nullable[index] ? 1 : 0);
+  }
+
+  /** Makes the column's range include its values, and returns false if they are too far apart. */
+  private boolean coverValues(int index, LongColumn declared, int rowCount) {
+    if (isCovered(index, declared)) {
+      return true;
+    }
+    LongColumn column =
+        hasRangeBelow(declared, MAX_DECLARED_RANGE)
+            ? declared
+            : Batches.computeBounds(declared, rowCount);
+    if (isCovered(index, column)) {
+      return true;
+    }
+    if (!hasRangeBelow(column, MAX_CODE_COUNT)) {
+      return false;
+    }
+    // Rounding outward makes batches with nearly the same bounds share a layout.
+    long alignmentMask = Math.max(1, Long.highestOneBit(column.maximum() - column.minimum()) / 8) - 1;
+    long minimum = column.minimum() & ~alignmentMask;
+    long maximum = column.maximum() | alignmentMask;
+    LongColumn union =
+        new LongColumn(
+            column.values(),
+            null,
+            Math.min(minimum, minimums[index]),
+            Math.max(maximum, getMaximum(index)));
+    if (valueCounts[index] > 0 && hasRangeBelow(union, (maximum - minimum + 1) * 3 / 2)) {
+      minimum = union.minimum();
+      maximum = union.maximum();
+    }
+    minimums[index] = minimum;
+    valueCounts[index] = (int) (maximum - minimum + 1);
+    layoutVersion++;
+    return true;
+  }
+
+  private boolean isCovered(int index, LongColumn column) {
+    return valueCounts[index] > 0
+        && column.minimum() >= minimums[index]
+        && column.maximum() <= getMaximum(index);
+  }
+
+  private long getMaximum(int index) {
+    return minimums[index] + valueCounts[index] - 1;
+  }
+
+  private static boolean hasRangeBelow(LongColumn column, long limit) {
+    return Long.compareUnsigned(column.maximum() - column.minimum(), limit) < 0;
+  }
+}

@@ -1,0 +1,180 @@
+package io.wharf.exec.aggregate;
+
+import io.wharf.vector.Batch;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.type.Int128;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+/**
+ * {@code sum} and {@code avg} of integers and decimals.
+ *
+ * <p>Invariant: a group's sum is {@code high * 2^64 + low} with a signed {@code low}, so adding a
+ * 64-bit value touches the high word only on overflow.
+ */
+final class ExactSumAccumulator implements Accumulator {
+  private static final int LOW = 0;
+  private static final int COUNT = 1;
+  private static final int HIGH = 2;
+  private static final int WIDTH = 3;
+
+  private final boolean average;
+  private final int inputScale;
+  private final Type resultType;
+  private long[] words = {};
+
+  ExactSumAccumulator(boolean average, int inputScale, Type resultType) {
+    this.average = average;
+    this.inputScale = inputScale;
+    this.resultType = resultType;
+  }
+
+  @Override
+  public void reserveGroups(int groupCount) {
+    words = States.grow(words, (long) WIDTH * groupCount);
+  }
+
+  @Override
+  public void addInput(GroupIds groups, Batch arguments) {
+    int rowCount = groups.getRowCount();
+    if (!(arguments.getColumn(0) instanceof LongColumn column)) {
+      addWideValues(groups, (Int128Column) arguments.getColumn(0));
+      return;
+    }
+    long[] values = column.values();
+    if (groups.isConstant() && hasNarrowSum(column, rowCount)) {
+      add(groups.getConstantGroup(), sum(values, rowCount), rowCount);
+    } else if (groups.hasFewGroups() && hasNarrowSum(column, rowCount)) {
+      long[] sums = groups.sumValues(values);
+      long[] counts = groups.countRows();
+      for (int group = 0; group < groups.getGroupCount(); group++) {
+        add(group, sums[group], counts[group]);
+      }
+    } else {
+      int[] ids = groups.getIds();
+      for (int row = 0; row < rowCount; row++) {
+        add(ids[row], values[row], 1);
+      }
+    }
+  }
+
+  @Override
+  public void addStates(GroupIds groups, ColumnVector states) {
+    if (!(states instanceof BytesColumn bytes)) {
+      addWideValues(groups, (Int128Column) states);
+      return;
+    }
+    int[] ids = groups.getIds();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      addWide(
+          ids[row],
+          States.readWord(bytes, row, HIGH),
+          States.readWord(bytes, row, LOW),
+          States.readWord(bytes, row, COUNT));
+    }
+  }
+
+  @Override
+  public void appendState(int group, ColumnBuilder output) {
+    int offset = WIDTH * group;
+    if (words[offset + COUNT] == 0) {
+      output.appendNull();
+    } else if (average) {
+      States.appendWords(output, words[offset + LOW], words[offset + COUNT], getHigh(offset));
+    } else {
+      output.appendInt128(getHigh(offset), words[offset + LOW]);
+    }
+  }
+
+  @Override
+  public void appendResult(int group, ColumnBuilder output) {
+    int offset = WIDTH * group;
+    if (words[offset + COUNT] == 0) {
+      output.appendNull();
+      return;
+    }
+    Int128 result = new Int128().set(getHigh(offset), words[offset + LOW]);
+    if (average) {
+      result.divide(resultType.scale() - inputScale, 0, words[offset + COUNT]);
+    }
+    if (resultType.kind() == TypeKind.DECIMAL) {
+      result.requirePrecision(resultType);
+      output.appendInt128(result.getHigh(), result.getLow());
+    } else if (result.fitsLong()) {
+      output.appendLong(result.getLow());
+    } else {
+      throw States.createOverflowError(resultType);
+    }
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 8L * words.length;
+  }
+
+  /** Returns whether every sum of the column's values fits in 64 bits. */
+  private static boolean hasNarrowSum(LongColumn column, int rowCount) {
+    long limit = Long.MAX_VALUE / rowCount;
+    if (column.minimum() >= -limit && column.maximum() <= limit) {
+      return true;
+    }
+    long[] values = column.values();
+    long magnitudeBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      magnitudeBits |= values[row] ^ (values[row] >> 63);
+    }
+    return magnitudeBits < limit;
+  }
+
+  private static long sum(long[] values, int rowCount) {
+    long total = 0;
+    for (int row = 0; row < rowCount; row++) {
+      total += values[row];
+    }
+    return total;
+  }
+
+  private void addWideValues(GroupIds groups, Int128Column column) {
+    int[] ids = groups.getIds();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      addWide(ids[row], column.high()[row], column.low()[row], 1);
+    }
+  }
+
+  /** Adds a value in two's complement. */
+  private void addWide(int group, long high, long low, long count) {
+    add(group, low, count);
+    if (high != low >> 63) {
+      addHigh(WIDTH * group, high);
+      addHigh(WIDTH * group, low >>> 63);
+    }
+  }
+
+  private void add(int group, long value, long count) {
+    int offset = WIDTH * group;
+    long previous = words[offset + LOW];
+    long sum = previous + value;
+    words[offset + LOW] = sum;
+    words[offset + COUNT] += count;
+    if (((previous ^ sum) & (value ^ sum)) < 0) {
+      addHigh(offset, Long.signum(value));
+    }
+  }
+
+  private void addHigh(int offset, long value) {
+    long previous = words[offset + HIGH];
+    long sum = previous + value;
+    if (((previous ^ sum) & (value ^ sum)) < 0 || sum == Long.MIN_VALUE) {
+      throw States.createOverflowError(resultType);
+    }
+    words[offset + HIGH] = sum;
+  }
+
+  /** Returns the high word of the sum in two's complement. */
+  private long getHigh(int offset) {
+    return words[offset + HIGH] + (words[offset + LOW] >> 63);
+  }
+}

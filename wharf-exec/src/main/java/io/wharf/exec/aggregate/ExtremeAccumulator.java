@@ -1,0 +1,101 @@
+package io.wharf.exec.aggregate;
+
+import io.wharf.sql.function.AggregateFunction;
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.exec.sort.RowComparator;
+import io.wharf.type.Type;
+/**
+ * {@code min}, {@code max} and {@code any_value} of any type. Each improvement is appended to one
+ * column, which is compacted when most of it is obsolete.
+ */
+final class ExtremeAccumulator implements Accumulator {
+  private static final int MIN_COMPACTION_BYTES = 64 << 10;
+
+  private final Type type;
+
+  /** The sign of the comparison that an improvement has, or 0 to keep the first value. */
+  private final int direction;
+
+  private ColumnBuilder candidates;
+
+  /** Each group's row in {@code candidates} plus one, or 0 if it has none. */
+  private int[] bestRows = {};
+
+  private int presentCount;
+
+  ExtremeAccumulator(AggregateFunction function, Type type) {
+    this.type = type;
+    direction = function == AggregateFunction.MIN ? -1 : function == AggregateFunction.MAX ? 1 : 0;
+    candidates = new ColumnBuilder(type);
+  }
+
+  @Override
+  public void reserveGroups(int groupCount) {
+    if (groupCount > bestRows.length) {
+      bestRows = Arrays.copyOf(bestRows, States.computeCapacity(bestRows.length, groupCount));
+    }
+  }
+
+  @Override
+  public void addInput(GroupIds groups, Batch arguments) {
+    addStates(groups, arguments.getColumn(0));
+  }
+
+  @Override
+  public void addStates(GroupIds groups, ColumnVector states) {
+    int[] ids = groups.getIds();
+    ColumnVector best = candidates.getView();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      int bestRow = bestRows[ids[row]] - 1;
+      if (bestRow < 0 || isImprovement(states, row, best, bestRow)) {
+        presentCount += bestRow < 0 ? 1 : 0;
+        candidates.appendRow(states, row);
+        bestRows[ids[row]] = candidates.getRowCount();
+        best = candidates.getView();
+      }
+    }
+    if (candidates.getRowCount() > 2L * presentCount + bestRows.length / 4
+        && candidates.getRetainedBytes() >= MIN_COMPACTION_BYTES) {
+      compact();
+    }
+  }
+
+  @Override
+  public void appendState(int group, ColumnBuilder output) {
+    appendResult(group, output);
+  }
+
+  @Override
+  public void appendResult(int group, ColumnBuilder output) {
+    if (bestRows[group] == 0) {
+      output.appendNull();
+    } else {
+      output.appendRow(candidates.getView(), bestRows[group] - 1);
+    }
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 4L * bestRows.length + candidates.getRetainedBytes();
+  }
+
+  private boolean isImprovement(ColumnVector values, int row, ColumnVector best, int bestRow) {
+    return direction != 0
+        && Integer.signum(RowComparator.compareValues(type.kind(), values, row, best, bestRow))
+            == direction;
+  }
+
+  private void compact() {
+    ColumnVector previous = candidates.getView();
+    candidates = new ColumnBuilder(type);
+    for (int group = 0; group < bestRows.length; group++) {
+      if (bestRows[group] != 0) {
+        candidates.appendRow(previous, bestRows[group] - 1);
+        bestRows[group] = candidates.getRowCount();
+      }
+    }
+  }
+}

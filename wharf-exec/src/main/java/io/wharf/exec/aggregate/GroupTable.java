@@ -1,0 +1,120 @@
+package io.wharf.exec.aggregate;
+
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.vector.Gatherer;
+import java.util.List;
+import io.wharf.type.Type;
+/**
+ * Numbers the distinct keys of its input from 0. Not thread-safe.
+ *
+ * <p>A hash table is the authority. In front of it, an array caches ids by the keys' dense code. A
+ * layout gets its array only after enough rows to pay for clearing it, so small files with their
+ * own dictionaries cost one hash lookup for each row.
+ */
+public final class GroupTable {
+  private static final int MIN_DENSE_ROW_COUNT = 16;
+  private static final int MAX_CODES_PER_ROW = 8;
+  private static final int UNKNOWN = -1;
+  private static final int PENDING = -2;
+
+  private final KeyHashTable hashTable;
+  private final DenseKeyEncoder encoder;
+  private final Gatherer[] gatherers;
+  private final GroupIds groups = new GroupIds();
+  private long layoutVersion = -1;
+  private long layoutRowCount;
+  private boolean cacheValid;
+  private int[] idsByCode = {};
+  private int[] ids = {};
+  private int[] missedRows = {};
+  private int[] missedIds = {};
+
+  public GroupTable(List<Type> keyTypes) {
+    hashTable = new KeyHashTable(keyTypes);
+    encoder = new DenseKeyEncoder(keyTypes.size());
+    gatherers = Gatherer.createArray(keyTypes.size());
+  }
+
+  public int getGroupCount() {
+    return hashTable.getKeyCount();
+  }
+
+  /** Returns the keys in the order of their ids, valid until the next {@link #assignGroups}. */
+  public Batch getKeys() {
+    return hashTable.getKeys();
+  }
+
+  public long getRetainedBytes() {
+    return hashTable.getRetainedBytes() + 4L * idsByCode.length;
+  }
+
+  /** Returns the group of each row of {@code keys}, valid until the next call. */
+  public GroupIds assignGroups(Batch keys) {
+    int rowCount = keys.rowCount();
+    ids = Buffers.reserve(ids, rowCount);
+    int codeCount = rowCount < MIN_DENSE_ROW_COUNT ? 0 : encoder.updateLayout(keys);
+    if (codeCount == 0 || !prepareCache(codeCount, rowCount)) {
+      hashTable.assignIds(keys, ids);
+    } else if (codeCount == 1) {
+      if (idsByCode[0] == UNKNOWN) {
+        hashTable.assignIds(new Batch(1, keys.columns()), idsByCode);
+      }
+      return groups.setConstant(ids, idsByCode[0], rowCount, getGroupCount());
+    } else {
+      int[] codes = encoder.encode(keys);
+      if (!translateCodes(codes, rowCount)) {
+        resolveMisses(keys, codes);
+        translateCodes(codes, rowCount);
+      }
+    }
+    return groups.set(ids, rowCount, getGroupCount());
+  }
+
+  private boolean prepareCache(int codeCount, int rowCount) {
+    if (layoutVersion != encoder.getLayoutVersion()) {
+      layoutVersion = encoder.getLayoutVersion();
+      layoutRowCount = 0;
+      cacheValid = false;
+    }
+    layoutRowCount += rowCount;
+    if (!cacheValid && codeCount <= MAX_CODES_PER_ROW * layoutRowCount) {
+      if (idsByCode.length < codeCount) {
+        idsByCode = new int[codeCount];
+      }
+      Arrays.fill(idsByCode, 0, codeCount, UNKNOWN);
+      cacheValid = true;
+    }
+    return cacheValid;
+  }
+
+  /** Returns false if a code has no id yet. */
+  private boolean translateCodes(int[] codes, int rowCount) {
+    int[] cache = idsByCode;
+    int[] result = ids;
+    int signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int id = cache[codes[row]];
+      result[row] = id;
+      signs |= id;
+    }
+    return signs >= 0;
+  }
+
+  private void resolveMisses(Batch keys, int[] codes) {
+    missedRows = Buffers.reserve(missedRows, keys.rowCount());
+    int missCount = 0;
+    for (int row = 0; row < keys.rowCount(); row++) {
+      if (idsByCode[codes[row]] == UNKNOWN) {
+        idsByCode[codes[row]] = PENDING;
+        missedRows[missCount++] = row;
+      }
+    }
+    missedIds = Buffers.reserve(missedIds, missCount);
+    hashTable.assignIds(Gatherer.gatherBatch(gatherers, keys, missedRows, 0, missCount), missedIds);
+    for (int i = 0; i < missCount; i++) {
+      idsByCode[codes[missedRows[i]]] = missedIds[i];
+    }
+  }
+}

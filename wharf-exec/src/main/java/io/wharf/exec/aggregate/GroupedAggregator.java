@@ -1,0 +1,158 @@
+package io.wharf.exec.aggregate;
+
+import io.wharf.sql.plan.AggregateCall;
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchSink;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.vector.Gatherer;
+import io.wharf.vector.Hashing;
+import java.util.List;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Type;
+import io.wharf.sql.expression.Variable;
+/**
+ * The groups and accumulators of one Aggregate node, in memory.
+ *
+ * <p>Not thread-safe, but after {@link #prepareOutput} and until the next addition, threads may
+ * read it concurrently, each through its own {@link Output}.
+ */
+public final class GroupedAggregator {
+  private final PlanNode.Aggregate node;
+  private final List<Type> keyTypes;
+  private final int[] inputKeyColumns;
+  private final int[] stateKeyColumns;
+  private final GroupTable table;
+  private final CallInput[] inputs;
+  private final Accumulator[] accumulators;
+
+  /** For a FINAL step, the input column of each call's state; else empty. */
+  private final int[] inputStateColumns;
+
+  public GroupedAggregator(PlanNode.Aggregate node) {
+    this.node = node;
+    List<Variable> columns = node.input().outputs();
+    List<AggregateCall> calls = node.calls();
+    keyTypes = Expressions.getTypes(node.keys());
+    inputKeyColumns = Batches.findIndexes(node.keys(), columns);
+    stateKeyColumns = Buffers.createRange(0, keyTypes.size());
+    table = new GroupTable(keyTypes);
+    inputs = new CallInput[calls.size()];
+    Arrays.setAll(inputs, i -> new CallInput(calls.get(i), columns));
+    accumulators = new Accumulator[calls.size()];
+    Arrays.setAll(accumulators, i -> Accumulators.create(calls.get(i)));
+    inputStateColumns = new int[node.step() == PlanNode.Step.FINAL ? calls.size() : 0];
+    Arrays.setAll(inputStateColumns, i -> columns.indexOf(calls.get(i).arguments().getFirst()));
+  }
+
+  public int getGroupCount() {
+    return table.getGroupCount();
+  }
+
+  public long getRetainedBytes() {
+    long bytes = table.getRetainedBytes();
+    for (Accumulator accumulator : accumulators) {
+      bytes += accumulator.getRetainedBytes();
+    }
+    return bytes;
+  }
+
+  /** Adds a batch of the node's input. */
+  public void addInput(Batch batch) {
+    GroupIds groups = table.assignGroups(batch.selectColumns(inputKeyColumns));
+    for (int i = 0; i < accumulators.length; i++) {
+      if (node.step() == PlanNode.Step.FINAL) {
+        inputs[i].addStates(accumulators[i], groups, batch.getColumn(inputStateColumns[i]));
+      } else {
+        inputs[i].addInput(accumulators[i], groups, batch);
+      }
+    }
+  }
+
+  /** Merges a batch of keys followed by states, as {@link #openStates} emits them. */
+  public void addStates(Batch batch) {
+    GroupIds groups = table.assignGroups(batch.selectColumns(stateKeyColumns));
+    for (int i = 0; i < accumulators.length; i++) {
+      inputs[i].addStates(accumulators[i], groups, batch.getColumn(keyTypes.size() + i));
+    }
+  }
+
+  /** Creates the one group of an aggregation without keys, which exists even without input. */
+  public void addGlobalGroup() {
+    GroupIds _ = table.assignGroups(new Batch(1));
+    for (Accumulator accumulator : accumulators) {
+      accumulator.reserveGroups(1);
+    }
+  }
+
+  public void prepareOutput() {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.prepareOutput();
+    }
+  }
+
+  /** Divides the groups by the hash of their keys. */
+  public Partitioning partitionGroups(int level) {
+    long[] hashes = new long[getGroupCount()];
+    Hashing.hashRows(keyTypes, table.getKeys(), hashes);
+    return Partitioning.compute(hashes, hashes.length, level);
+  }
+
+  /** Returns a reader of keys followed by states. */
+  public Output openStates() {
+    return new Output(node.calls().stream().map(Accumulators::getStateType).toList(), false);
+  }
+
+  /** Returns a reader of keys followed by results. */
+  public Output openResults() {
+    return new Output(node.calls().stream().map(call -> call.output().type()).toList(), true);
+  }
+
+  /** Emits groups in reused buffers. Each method returns false if the sink needs no more input. */
+  public final class Output {
+    private final Gatherer[] gatherers = Gatherer.createArray(keyTypes.size());
+    private final BatchBuilder values;
+    private final boolean results;
+
+    private Output(List<Type> valueTypes, boolean results) {
+      this.values = new BatchBuilder(valueTypes);
+      this.results = results;
+    }
+
+    public boolean emitAll(BatchSink sink) {
+      return emit(Buffers.createRange(0, getGroupCount()), 0, getGroupCount(), sink);
+    }
+
+    /** Emits the groups {@code groups[start, end)}. */
+    public boolean emit(int[] groups, int start, int end, BatchSink sink) {
+      for (int offset = start; offset < end; offset += Batch.MAX_ROWS) {
+        int count = Math.min(Batch.MAX_ROWS, end - offset);
+        values.reset();
+        for (int i = 0; i < accumulators.length; i++) {
+          appendValues(accumulators[i], groups, offset, count, values.getColumn(i));
+        }
+        Batch keys = Gatherer.gatherBatch(gatherers, table.getKeys(), groups, offset, count);
+        if (!sink.accept(Batches.appendColumns(keys, values.getView().columns()))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private void appendValues(
+        Accumulator accumulator, int[] groups, int offset, int count, ColumnBuilder column) {
+      for (int i = offset; i < offset + count; i++) {
+        if (results) {
+          accumulator.appendResult(groups[i], column);
+        } else {
+          accumulator.appendState(groups[i], column);
+        }
+      }
+    }
+  }
+}

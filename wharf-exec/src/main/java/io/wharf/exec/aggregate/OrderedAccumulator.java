@@ -1,0 +1,109 @@
+package io.wharf.exec.aggregate;
+
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import java.util.List;
+import io.wharf.exec.sort.RowComparator;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.error.WharfException;
+/** The functions of a group's sorted rows: percentiles, {@code mode} and {@code string_agg}. */
+final class OrderedAccumulator extends RowListAccumulator {
+  private final AggregateFunction function;
+  private final TypeKind kind;
+  private final BatchBuilder rows;
+
+  OrderedAccumulator(AggregateFunction function, List<Type> inputTypes, List<SortColumn> ordering) {
+    super(inputTypes.size(), ordering);
+    this.function = function;
+    kind = inputTypes.getFirst().kind();
+    rows = new BatchBuilder(appendGroupType(inputTypes));
+  }
+
+  @Override
+  Batch getRows() {
+    return rows.getView();
+  }
+
+  @Override
+  public void addInput(GroupIds groups, Batch arguments) {
+    rows.append(appendGroupColumn(arguments, groups));
+  }
+
+  @Override
+  public void appendResult(int group, ColumnBuilder output) {
+    Batch sorted = getGroupRows(group);
+    if (sorted.rowCount() == 0) {
+      output.appendNull();
+      return;
+    }
+    switch (function) {
+      case STRING_AGG -> appendConcatenation(sorted, output);
+      case MODE -> output.appendRow(sorted.getColumn(0), findMode(sorted));
+      case PERCENTILE_CONT -> output.appendDouble(interpolate(sorted));
+      case PERCENTILE_DISC ->
+          output.appendRow(
+              sorted.getColumn(0),
+              Math.max(1, (int) Math.ceil(readFraction(sorted) * sorted.rowCount())) - 1);
+      default -> throw new IllegalArgumentException(function + " does not depend on order");
+    }
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return rows.getRetainedBytes() + getSortBytes(rows.getRowCount());
+  }
+
+  private static void appendConcatenation(Batch sorted, ColumnBuilder output) {
+    StringAggAccumulator concatenation = new StringAggAccumulator();
+    concatenation.reserveGroups(1);
+    for (int row = 0; row < sorted.rowCount(); row++) {
+      concatenation.addRow(0, sorted, row);
+    }
+    concatenation.appendResult(0, output);
+  }
+
+  /** Returns the first row of the first longest run of equal values. */
+  private int findMode(Batch sorted) {
+    ColumnVector values = sorted.getColumn(0);
+    int bestStart = 0;
+    int bestLength = 0;
+    int start = 0;
+    for (int row = 0; row < sorted.rowCount(); row++) {
+      if (RowComparator.compareValues(kind, values, start, values, row) != 0) {
+        start = row;
+      }
+      if (row - start + 1 > bestLength) {
+        bestStart = start;
+        bestLength = row - start + 1;
+      }
+    }
+    return bestStart;
+  }
+
+  private static double interpolate(Batch sorted) {
+    double[] values = ((DoubleColumn) sorted.getColumn(0)).values();
+    double position = readFraction(sorted) * (sorted.rowCount() - 1);
+    int lower = (int) position;
+    return lower == position
+        ? values[lower]
+        : values[lower] + (values[lower + 1] - values[lower]) * (position - lower);
+  }
+
+  private static double readFraction(Batch sorted) {
+    double fraction = ((DoubleColumn) sorted.getColumn(1)).values()[0];
+    if (!(fraction >= 0 && fraction <= 1)) {
+      throw WharfException.format(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "percentile value %s is not between 0 and 1",
+          fraction);
+    }
+    return fraction;
+  }
+}

@@ -1,0 +1,108 @@
+package io.wharf.exec.aggregate;
+
+import java.util.concurrent.atomic.AtomicReference;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import java.util.concurrent.CompletableFuture;
+import io.wharf.exec.pipeline.LazySink;
+import io.wharf.exec.spill.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.exec.pipeline.Producer;
+import java.util.function.Supplier;
+import io.wharf.exec.pipeline.TaskRuntime;
+/**
+ * The PARTIAL step. It never spills: a driver emits its groups when they outgrow their memory, and
+ * if they hardly reduced the input, aggregates each batch by itself for a while.
+ */
+public final class PartialAggregation implements Producer {
+  private static final int MAX_GROUP_COUNT = 1 << 21;
+  private static final double MIN_REDUCTION = 1.1;
+  private static final int BYPASSED_ROWS_PER_GROUP = 16;
+
+  private final TaskRuntime runtime;
+  private final PlanNode.Aggregate node;
+  private final Producer input;
+
+  public PartialAggregation(TaskRuntime runtime, PlanNode.Aggregate node, Producer input) {
+    this.runtime = runtime;
+    this.node = node;
+    this.input = input;
+  }
+
+  @Override
+  public CompletableFuture<Void> produce(Supplier<BatchSink> sinks) {
+    MemoryBudget budget = runtime.createMemoryBudget("aggregation");
+    AtomicReference<@Nullable AggregatingSink> mergeSlot = new AtomicReference<>();
+    return input
+        .produce(() -> new PartialSink(budget, mergeSlot, new LazySink(sinks)))
+        .thenRun(
+            () -> {
+              AggregatingSink merged = mergeSlot.get();
+              if (merged != null) {
+                merged.finishAlone();
+              }
+            });
+  }
+
+  private final class PartialSink extends AggregatingSink {
+    private final BatchSink downstream;
+    private long bufferedRowCount;
+    private long bypassRowCount;
+    private boolean needsInput = true;
+
+    PartialSink(
+        MemoryBudget budget,
+        AtomicReference<@Nullable AggregatingSink> mergeSlot,
+        BatchSink downstream) {
+      super(node, budget, mergeSlot);
+      this.downstream = downstream;
+    }
+
+    @Override
+    public boolean accept(Batch batch) {
+      aggregator.addInput(batch);
+      bufferedRowCount += batch.rowCount();
+      int groupCount = aggregator.getGroupCount();
+      if (bypassRowCount > 0) {
+        bypassRowCount -= batch.rowCount();
+        flushGroups();
+      } else if (groupCount > MAX_GROUP_COUNT || !lease.tryResize(aggregator.getRetainedBytes())) {
+        if (bufferedRowCount < MIN_REDUCTION * groupCount) {
+          bypassRowCount = (long) BYPASSED_ROWS_PER_GROUP * groupCount;
+        }
+        flushGroups();
+      }
+      return needsInput;
+    }
+
+    @Override
+    void finishAlone() {
+      emitGroups();
+      finishMerged();
+    }
+
+    @Override
+    void finishMerged() {
+      super.finishMerged();
+      downstream.finish();
+    }
+
+    private void flushGroups() {
+      emitGroups();
+      aggregator = new GroupedAggregator(node);
+      bufferedRowCount = 0;
+      lease.release();
+    }
+
+    private void emitGroups() {
+      aggregator.prepareOutput();
+      needsInput = needsInput && aggregator.openStates().emitAll(this::emitBatch);
+    }
+
+    private boolean emitBatch(Batch states) {
+      runtime.checkpoint();
+      return downstream.accept(states);
+    }
+  }
+}

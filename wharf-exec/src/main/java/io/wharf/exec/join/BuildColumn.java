@@ -1,0 +1,172 @@
+package io.wharf.exec.join;
+
+import io.wharf.vector.Batch;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.Gatherer;
+import io.wharf.exec.aggregate.GroupTable;
+import java.util.List;
+import io.wharf.vector.LongColumn;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+/** One column of a build side, with the representation that is fastest to read by row id. */
+sealed interface BuildColumn {
+  int MAX_DICTIONARY_SIZE = 4096;
+
+  /** Returns a reader for one thread. */
+  Reader openReader();
+
+  /** Reads values by row id. */
+  interface Reader {
+    /** Returns the values of {@code ids[0, count)}, valid until the next call. */
+    ColumnVector gather(int[] ids, int count);
+  }
+
+  /** Chooses the representation, encoding strings by dictionary only if {@code encode}. */
+  static BuildColumn create(BuildPages pages, int columnIndex, Type type, boolean encode) {
+    ColumnVector[] vectors = pages.getColumnPages(columnIndex);
+    if (vectors.length > 0 && encode && type.getPhysicalType() == PhysicalType.BYTES) {
+      Encoded encoded = Encoded.tryCreate(pages, vectors, type);
+      if (encoded != null) {
+        return encoded;
+      }
+    }
+    if (vectors.length == 1) {
+      return new OnePage(vectors[0]);
+    }
+    return type.getPhysicalType() == PhysicalType.LONG
+        ? Longs.create(vectors)
+        : new Paged(type, vectors);
+  }
+
+  /** A small build side. */
+  record OnePage(ColumnVector vector) implements BuildColumn {
+    @Override
+    public Reader openReader() {
+      Gatherer gatherer = new Gatherer();
+      return (ids, count) -> gatherer.gather(vector, ids, 0, count);
+    }
+  }
+
+  /** Values of any type, copied one at a time. */
+  record Paged(Type type, ColumnVector[] vectors) implements BuildColumn {
+    @Override
+    public Reader openReader() {
+      ColumnBuilder builder = new ColumnBuilder(type);
+      return (ids, count) -> {
+        builder.reset();
+        for (int i = 0; i < count; i++) {
+          builder.appendRow(vectors[ids[i] >>> BuildPages.ROW_BITS], ids[i] & BuildPages.ROW_MASK);
+        }
+        return builder.getView();
+      };
+    }
+  }
+
+  /** 64-bit values, which keep their bounds. */
+  record Longs(
+      ColumnVector[] vectors, long[][] values, boolean nullable, long minimum, long maximum)
+      implements BuildColumn {
+    static Longs create(ColumnVector[] vectors) {
+      long[][] values = new long[vectors.length][];
+      boolean nullable = false;
+      long minimum = Long.MAX_VALUE;
+      long maximum = Long.MIN_VALUE;
+      for (int i = 0; i < vectors.length; i++) {
+        LongColumn page = (LongColumn) vectors[i];
+        values[i] = page.values();
+        nullable |= page.nulls() != null;
+        minimum = Math.min(minimum, page.minimum());
+        maximum = Math.max(maximum, page.maximum());
+      }
+      return new Longs(vectors, values, nullable, minimum, maximum);
+    }
+
+    @Override
+    public Reader openReader() {
+      return new Reader() {
+        private long[] result = {};
+        private boolean[] nulls = {};
+
+        @Override
+        public ColumnVector gather(int[] ids, int count) {
+          result = Buffers.reserve(result, count);
+          for (int i = 0; i < count; i++) {
+            result[i] = values[ids[i] >>> BuildPages.ROW_BITS][ids[i] & BuildPages.ROW_MASK];
+          }
+          if (!nullable) {
+            return new LongColumn(result, null, minimum, maximum);
+          }
+          nulls = Buffers.reserve(nulls, count);
+          for (int i = 0; i < count; i++) {
+            nulls[i] = vectors[ids[i] >>> BuildPages.ROW_BITS].isNull(ids[i] & BuildPages.ROW_MASK);
+          }
+          return new LongColumn(result, nulls, minimum, maximum);
+        }
+      };
+    }
+  }
+
+  /**
+   * Strings with few distinct values, as codes by row id.
+   *
+   * @param nullCode the code that stands for NULL, or -1 if no row is NULL
+   */
+  record Encoded(Dictionary dictionary, short[] codes, int nullCode) implements BuildColumn {
+    /** Returns null if there are too many distinct values. */
+    static @Nullable Encoded tryCreate(BuildPages pages, ColumnVector[] vectors, Type type) {
+      GroupTable table = new GroupTable(List.of(type));
+      short[] codes = new short[pages.getIdLimit()];
+      for (int page = 0; page < vectors.length; page++) {
+        int rowCount = pages.getPage(page).rowCount();
+        int[] ids = table.assignGroups(new Batch(rowCount, vectors[page])).getIds();
+        if (table.getGroupCount() > MAX_DICTIONARY_SIZE) {
+          return null;
+        }
+        int firstId = BuildPages.getFirstId(page);
+        for (int row = 0; row < rowCount; row++) {
+          codes[firstId + row] = (short) ids[row];
+        }
+      }
+      // A builder stores its values back to back.
+      BytesColumn entries = (BytesColumn) table.getKeys().getColumn(0);
+      int[] offsets = new int[table.getGroupCount() + 1];
+      int nullCode = -1;
+      for (int code = 0; code < table.getGroupCount(); code++) {
+        offsets[code + 1] = entries.getEnd(code);
+        nullCode = entries.isNull(code) ? code : nullCode;
+      }
+      return new Encoded(
+          new Dictionary(entries.data(), offsets, table.getGroupCount()), codes, nullCode);
+    }
+
+    @Override
+    public Reader openReader() {
+      return new Reader() {
+        private int[] result = {};
+        private boolean[] nulls = {};
+
+        @Override
+        public ColumnVector gather(int[] ids, int count) {
+          result = Buffers.reserve(result, count);
+          for (int i = 0; i < count; i++) {
+            result[i] = codes[ids[i]];
+          }
+          if (nullCode < 0) {
+            return new DictionaryColumn(dictionary, result, null);
+          }
+          nulls = Buffers.reserve(nulls, count);
+          for (int i = 0; i < count; i++) {
+            nulls[i] = result[i] == nullCode;
+          }
+          return new DictionaryColumn(dictionary, result, nulls);
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.wharf.exec.join;
+
+import io.wharf.vector.Batch;
+/**
+ * Finds build rows by key. Rows with equal keys form a chain. Pages may be inserted concurrently;
+ * afterward the index is immutable.
+ */
+abstract class JoinIndex {
+  /** An upper bound on the size of any index, for each build row. */
+  static final int BYTES_PER_ROW = 40;
+
+  /** For each row id, the next row with the same key plus one; 0 at the end of a chain. */
+  private final int[] links;
+
+  private volatile boolean hasDuplicates;
+
+  JoinIndex(BuildPages pages) {
+    links = new int[pages.getIdLimit()];
+  }
+
+  /** Looks up keys on one thread. */
+  interface Prober {
+    /** Stores in {@code ids} the first build row of each key, or {@link BuildPages#NO_ROW}. */
+    void findFirstRows(Batch keys, int[] ids);
+  }
+
+  static JoinIndex create(JoinLayout layout, BuildPages pages) {
+    if (layout.keyTypes.isEmpty() || pages.getRowCount() == 0) {
+      return new KeylessIndex(pages);
+    }
+    JoinIndex dense = DenseIndex.tryCreate(layout, pages);
+    return dense == null ? new HashIndex(layout, pages) : dense;
+  }
+
+  abstract void insertPage(int pageIndex);
+
+  abstract Prober openProber();
+
+  final boolean hasDuplicates() {
+    return hasDuplicates;
+  }
+
+  /** Returns {@link BuildPages#NO_ROW} at the end of a chain. */
+  final int getNextRow(int id) {
+    return links[id] - 1;
+  }
+
+  final void link(int id, int nextId) {
+    links[id] = nextId + 1;
+    if (!hasDuplicates) {
+      hasDuplicates = true;
+    }
+  }
+}

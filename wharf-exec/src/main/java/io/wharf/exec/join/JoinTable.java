@@ -1,0 +1,41 @@
+package io.wharf.exec.join;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.sql.expression.Variable;
+/**
+ * An indexed build side. It is immutable and holds nothing of the task that built it, so it serves
+ * any probes with the same keys and build columns.
+ *
+ * @param columns one for each build column of the layout
+ */
+record JoinTable(BuildPages pages, JoinIndex index, BuildColumn[] columns) {
+  private static final int PAGES_PER_MORSEL = 8;
+
+  static CompletableFuture<JoinTable> build(
+      TaskRuntime runtime, JoinLayout layout, BuildPages pages) {
+    JoinIndex index = JoinIndex.create(layout, pages);
+    BuildColumn[] columns = new BuildColumn[layout.buildColumns.size()];
+    IntConsumer job =
+        morsel -> {
+          if (morsel < columns.length) {
+            Variable variable = layout.buildColumns.get(morsel);
+ columns[morsel] = BuildColumn.create(pages, morsel, variable.type(), layout.isUsed(variable));
+            return;
+          }
+          int start = (morsel - columns.length) * PAGES_PER_MORSEL;
+          int end = Math.min(pages.getPageCount(), start + PAGES_PER_MORSEL);
+          for (int page = start; page < end; page++) {
+            index.insertPage(page);
+          }
+        };
+    int morselCount = columns.length + Math.ceilDiv(pages.getPageCount(), PAGES_PER_MORSEL);
+    CompletableFuture<Void> completion =
+        pages.getPageCount() <= 1
+            ? runtime.runForEach(1, _ -> IntStream.range(0, morselCount).forEach(job))
+            : runtime.runForEach(morselCount, job);
+    return completion.thenApply(_ -> new JoinTable(pages, index, columns));
+  }
+}

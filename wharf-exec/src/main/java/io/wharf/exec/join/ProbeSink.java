@@ -1,0 +1,204 @@
+package io.wharf.exec.join;
+
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.expression.ExpressionCompiler;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.exec.expression.RowFilter;
+import io.wharf.error.SqlState;
+import io.wharf.exec.pipeline.StreamingSink;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.error.WharfException;
+/**
+ * Joins probe batches with a table. If every probe row has exactly one match, the probe columns
+ * pass through without being copied.
+ */
+final class ProbeSink extends StreamingSink {
+  private final TaskRuntime runtime;
+  private final JoinLayout layout;
+  private final JoinIndex index;
+  private final JoinIndex.Prober prober;
+  private final PairAssembler outputs;
+  private final PairAssembler conditionInputs;
+  private final boolean tracksProbeMatches;
+
+  /** Null if the join has no condition. */
+  private final @Nullable RowFilter condition;
+
+  /** Shared by all drivers, which only set flags. Empty unless the layout tracks build matches. */
+  private final boolean[] buildMatched;
+
+  private boolean[] probeMatched = {};
+  private int[] chainRows = {};
+  private int[] chainIds = {};
+  private int[] pairRows = {};
+  private int[] pairIds = {};
+  private int[] selected = {};
+
+  ProbeSink(
+      TaskRuntime runtime,
+      JoinLayout layout,
+      JoinTable table,
+      boolean[] buildMatched,
+      BatchSink downstream) {
+    super(downstream);
+    this.runtime = runtime;
+    this.layout = layout;
+    this.buildMatched = buildMatched;
+    index = table.index();
+    prober = index.openProber();
+    outputs = new PairAssembler(layout.outputs, layout, table);
+    conditionInputs = new PairAssembler(layout.conditionInputs, layout, table);
+    tracksProbeMatches = layout.emitsUnmatchedProbeRows() || layout.kind == PlanNode.JoinKind.SEMI;
+    condition =
+        layout.hasCondition()
+            ? ExpressionCompiler.compileFilter(
+                layout.condition,
+                layout.conditionInputs,
+                runtime.getContext().getEvaluationContext())
+            : null;
+  }
+
+  @Override
+  public boolean accept(Batch probe) {
+    int rowCount = probe.rowCount();
+    chainRows = Buffers.reserve(chainRows, rowCount);
+    chainIds = Buffers.reserve(chainIds, rowCount);
+    prober.findFirstRows(probe.selectColumns(layout.probeKeyIndexes), chainIds);
+    int chainCount = removeAbsentKeys(rowCount);
+    if (tracksProbeMatches) {
+      probeMatched = Buffers.reserve(probeMatched, rowCount);
+      Arrays.fill(probeMatched, 0, rowCount, false);
+    }
+    boolean needsOnlyFirstRows =
+        !index.hasDuplicates() || (condition == null && needsOneMatchPerProbeRow());
+    boolean needsInput =
+        needsOnlyFirstRows
+            ? processPairs(probe, chainRows, chainIds, chainCount, true)
+            : walkChains(probe, chainCount);
+    return needsInput && (!tracksProbeMatches || emitProbeRows(probe));
+  }
+
+  private boolean needsOneMatchPerProbeRow() {
+    return tracksProbeMatches && !layout.emitsPairs();
+  }
+
+  /** Lists the probe rows that have a chain in {@code chainRows}, and returns their number. */
+  private int removeAbsentKeys(int rowCount) {
+    int[] ids = chainIds;
+    int[] rows = chainRows;
+    int signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      signs |= ids[row];
+    }
+    if (signs >= 0) {
+      for (int row = 0; row < rowCount; row++) {
+        rows[row] = row;
+      }
+      return rowCount;
+    }
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int id = ids[row];
+      ids[count] = id;
+      rows[count] = row;
+      count += ~id >>> 31;
+    }
+    return count;
+  }
+
+  private boolean walkChains(Batch probe, int chainCount) {
+    pairRows = Buffers.reserve(pairRows, Batch.MAX_ROWS);
+    pairIds = Buffers.reserve(pairIds, Batch.MAX_ROWS);
+    boolean stopsAtProbeMatch = needsOneMatchPerProbeRow();
+    // Without a condition, whoever flags a chain's first row goes on to flag the whole chain.
+    boolean skipsFlaggedChains = condition == null && !layout.emitsPairs();
+    int pairCount = 0;
+    for (int chain = 0; chain < chainCount; chain++) {
+      int row = chainRows[chain];
+      if (skipsFlaggedChains && buildMatched[chainIds[chain]]) {
+        continue;
+      }
+      for (int id = chainIds[chain]; id != BuildPages.NO_ROW; id = index.getNextRow(id)) {
+        pairRows[pairCount] = row;
+        pairIds[pairCount++] = id;
+        if (pairCount == Batch.MAX_ROWS) {
+          runtime.checkpoint();
+          if (!processPairs(probe, pairRows, pairIds, pairCount, false)) {
+            return false;
+          }
+          pairCount = 0;
+          if (stopsAtProbeMatch && probeMatched[row]) {
+            break;
+          }
+        }
+      }
+    }
+    return processPairs(probe, pairRows, pairIds, pairCount, false);
+  }
+
+  /**
+   * Applies the condition to pairs with equal keys, and records and emits the matches.
+   *
+   * @param distinctRows whether {@code rows} is strictly ascending
+   */
+  private boolean processPairs(
+      Batch probe, int[] rows, int[] ids, int pairCount, boolean distinctRows) {
+    int count = pairCount;
+    if (condition != null && count > 0) {
+      selected = Buffers.reserve(selected, count);
+      int[] inputRows = distinctRows && count == probe.rowCount() ? null : rows;
+      count = condition.select(conditionInputs.assemble(probe, inputRows, ids, count), selected);
+      for (int i = 0; i < count; i++) {
+        rows[i] = rows[selected[i]];
+        ids[i] = ids[selected[i]];
+      }
+    }
+    if (tracksProbeMatches) {
+      flagProbeRows(rows, count);
+    }
+    if (buildMatched.length > 0) {
+      for (int i = 0; i < count; i++) {
+        // Reading first keeps the cache lines of hot rows shared between cores.
+        if (!buildMatched[ids[i]]) {
+          buildMatched[ids[i]] = true;
+        }
+      }
+    }
+    if (count == 0 || !layout.emitsPairs()) {
+      return true;
+    }
+    int[] outputRows = distinctRows && count == probe.rowCount() ? null : rows;
+    return downstream.accept(outputs.assemble(probe, outputRows, ids, count));
+  }
+
+  private void flagProbeRows(int[] rows, int count) {
+    boolean single = layout.kind == PlanNode.JoinKind.SINGLE;
+    for (int i = 0; i < count; i++) {
+      if (single && probeMatched[rows[i]]) {
+        throw new WharfException(
+            SqlState.CARDINALITY_VIOLATION,
+            "more than one row returned by a subquery used as an expression");
+      }
+      probeMatched[rows[i]] = true;
+    }
+  }
+
+  /** Emits the probe rows that the join kind selects by whether they matched. */
+  private boolean emitProbeRows(Batch probe) {
+    if (layout.kind == PlanNode.JoinKind.MARK) {
+      return downstream.accept(outputs.assembleMarked(probe, probeMatched));
+    }
+    boolean emitsMatched = layout.kind == PlanNode.JoinKind.SEMI;
+    int count = 0;
+    for (int row = 0; row < probe.rowCount(); row++) {
+      chainRows[count] = row;
+      count += probeMatched[row] == emitsMatched ? 1 : 0;
+    }
+    int[] rows = count == probe.rowCount() ? null : chainRows;
+    return count == 0 || downstream.accept(outputs.assemble(probe, rows, null, count));
+  }
+}

@@ -1,0 +1,159 @@
+package io.wharf.exec.pipeline;
+
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.FlatBytesColumn;
+import io.wharf.vector.Gatherer;
+import io.wharf.vector.Int128Column;
+import java.util.List;
+import io.wharf.vector.LongColumn;
+import org.jspecify.annotations.Nullable;
+import io.wharf.error.SqlState;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+/** Slices, copies and measures batches. */
+public final class Batches {
+  private static final int MAX_DICTIONARY_BYTES_PER_ROW = 16;
+
+  private Batches() {}
+
+  /** Returns the index in {@code columns} of each of {@code variables}. */
+  public static int[] findIndexes(List<Variable> variables, List<Variable> columns) {
+    int[] indexes = new int[variables.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = columns.indexOf(variables.get(i));
+      if (indexes[i] < 0) {
+        throw new IllegalArgumentException(variables.get(i) + " is not one of " + columns);
+      }
+    }
+    return indexes;
+  }
+
+  public static Batch appendColumns(Batch batch, ColumnVector... appended) {
+    int columnCount = batch.columns().length;
+    ColumnVector[] columns = Arrays.copyOf(batch.columns(), columnCount + appended.length);
+    System.arraycopy(appended, 0, columns, columnCount, appended.length);
+    return new Batch(batch.rowCount(), columns);
+  }
+
+  /** Returns rows [start, end), which are valid as long as {@code batch} is. */
+  public static Batch slice(Batch batch, int start, int end) {
+    return start == 0
+        ? new Batch(end, batch.columns())
+        : gather(batch, Buffers.createRange(start, end), 0, end - start);
+  }
+
+  /** Returns {@code rows[offset, offset + count)}, which are valid as long as {@code batch} is. */
+  public static Batch gather(Batch batch, int[] rows, int offset, int count) {
+    return Gatherer.gatherBatch(
+        Gatherer.createArray(batch.columns().length), batch, rows, offset, count);
+  }
+
+  /** Gathers the first {@code count} of the strictly ascending {@code rows}. */
+  public static Batch selectAscending(Gatherer[] gatherers, Batch batch, int[] rows, int count) {
+    return count == batch.rowCount()
+        ? batch
+        : Gatherer.gatherBatch(gatherers, batch, rows, 0, count);
+  }
+
+  /** Returns a copy that stays valid, in arrays of the exact size. It shares small dictionaries. */
+  public static Batch copy(Batch batch) {
+    ColumnVector[] columns = new ColumnVector[batch.columns().length];
+    Arrays.setAll(columns, i -> copyColumn(batch.getColumn(i), batch.rowCount()));
+    return new Batch(batch.rowCount(), columns);
+  }
+
+  /** Returns the size of a result of {@link #copy}. */
+  public static long getRetainedBytes(Batch copy) {
+    long bytes = 0;
+    for (ColumnVector column : copy.columns()) {
+      bytes += column.nulls() == null ? 0 : copy.rowCount();
+      bytes +=
+          switch (column) {
+            case LongColumn _, DoubleColumn _ -> 8L * copy.rowCount();
+            case Int128Column _ -> 16L * copy.rowCount();
+            case FlatBytesColumn flat -> 8L * copy.rowCount() + flat.data().length;
+            case DictionaryColumn encoded ->
+                4L * copy.rowCount() + encoded.dictionary().getRetainedBytes();
+          };
+    }
+    return bytes;
+  }
+
+  /** Returns the column with the tightest bounds for its first {@code rowCount} rows. */
+  public static LongColumn computeBounds(LongColumn column, int rowCount) {
+    long[] values = column.values();
+    boolean[] nulls = column.nulls();
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    if (nulls == null) {
+      for (int row = 0; row < rowCount; row++) {
+        minimum = Math.min(minimum, values[row]);
+        maximum = Math.max(maximum, values[row]);
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        minimum = Math.min(minimum, nulls[row] ? Long.MAX_VALUE : values[row]);
+        maximum = Math.max(maximum, nulls[row] ? Long.MIN_VALUE : values[row]);
+      }
+    }
+    return minimum > maximum
+        ? new LongColumn(values, nulls, 0, 0)
+        : new LongColumn(values, nulls, minimum, maximum);
+  }
+
+  private static ColumnVector copyColumn(ColumnVector column, int rowCount) {
+    boolean[] sourceNulls = column.nulls();
+    boolean[] nulls = sourceNulls == null ? null : Arrays.copyOf(sourceNulls, rowCount);
+    return switch (column) {
+      case LongColumn longs ->
+          computeBounds(new LongColumn(Arrays.copyOf(longs.values(), rowCount), nulls), rowCount);
+      case DoubleColumn doubles ->
+          new DoubleColumn(Arrays.copyOf(doubles.values(), rowCount), nulls);
+      case Int128Column wide ->
+          new Int128Column(
+              Arrays.copyOf(wide.high(), rowCount), Arrays.copyOf(wide.low(), rowCount), nulls);
+      case DictionaryColumn encoded
+          when encoded.dictionary().getRetainedBytes()
+              <= (long) MAX_DICTIONARY_BYTES_PER_ROW * rowCount ->
+          new DictionaryColumn(
+              encoded.dictionary(), Arrays.copyOf(encoded.codes(), rowCount), nulls);
+      case BytesColumn bytes -> copyBytes(bytes, rowCount, nulls);
+    };
+  }
+
+  private static FlatBytesColumn copyBytes(
+      BytesColumn column, int rowCount, boolean @Nullable [] nulls) {
+    int[] starts = new int[rowCount];
+    int[] ends = new int[rowCount];
+    long length = 0;
+    boolean contiguous = true;
+    for (int row = 0; row < rowCount; row++) {
+      contiguous &= column.getStart(row) == column.getStart(0) + length;
+      starts[row] = (int) length;
+      length += column.getEnd(row) - column.getStart(row);
+      ends[row] = (int) length;
+    }
+    if (length > Integer.MAX_VALUE - 16) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "column of %d rows and %d bytes exceeds the limit of 2 GiB",
+          rowCount,
+          length);
+    }
+    byte[] data = new byte[(int) length];
+    if (contiguous && length > 0) {
+      System.arraycopy(column.data(), column.getStart(0), data, 0, data.length);
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        System.arraycopy(
+            column.data(), column.getStart(row), data, starts[row], ends[row] - starts[row]);
+      }
+    }
+    return new FlatBytesColumn(data, starts, ends, nulls);
+  }
+}

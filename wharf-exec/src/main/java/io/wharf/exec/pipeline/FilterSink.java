@@ -1,0 +1,32 @@
+package io.wharf.exec.pipeline;
+
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.vector.Gatherer;
+import java.util.List;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.exec.expression.RowFilter;
+import io.wharf.sql.expression.Variable;
+/** Passes on the rows that satisfy a predicate. */
+final class FilterSink extends StreamingSink {
+  private final RowFilter filter;
+  private final Gatherer[] gatherers;
+  private int[] selectedRows = {};
+
+  FilterSink(PlanNode.Filter node, EvaluationContext context, BatchSink downstream) {
+    super(downstream);
+    List<Variable> columns = node.outputs();
+    filter = ExpressionCompiler.compileFilter(node.predicate(), columns, context);
+    gatherers = Gatherer.createArray(columns.size());
+  }
+
+  @Override
+  public boolean accept(Batch batch) {
+    selectedRows = Buffers.reserve(selectedRows, batch.rowCount());
+    int count = filter.select(batch, selectedRows);
+    return count == 0
+        || downstream.accept(Batches.selectAscending(gatherers, batch, selectedRows, count));
+  }
+}

@@ -1,0 +1,113 @@
+package io.wharf.exec.pipeline;
+
+import io.wharf.sql.plan.Assignment;
+import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.vector.BatchSink;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.exec.sort.ExternalSorter;
+import java.util.List;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.error.SqlState;
+import java.util.function.UnaryOperator;
+import io.wharf.type.Value;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+/** Turns plan nodes into producers. A task's pipelines run one after another, each in parallel. */
+final class PlanCompiler {
+  private final TaskRuntime runtime;
+  private final EvaluationContext evaluationContext;
+
+  PlanCompiler(TaskRuntime runtime) {
+    this.runtime = runtime;
+    this.evaluationContext = runtime.getContext().getEvaluationContext();
+  }
+
+  Producer compile(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.ExchangeInput _ ->
+          sinks -> runtime.run(runtime.getContext().openSource(node), sinks);
+      case PlanNode.Values values ->
+          sinks -> runtime.runInOrder(new ValuesSource(values, evaluationContext), sinks);
+      case PlanNode.Series series -> new SeriesOperator(runtime, series, compile(series.input()));
+      case PlanNode.Filter filter ->
+          appendOperator(filter.input(), sink -> new FilterSink(filter, evaluationContext, sink));
+      case PlanNode.Project(PlanNode input, List<Assignment> assignments) ->
+          compileProjections(
+              input, List.of(assignments.stream().map(Assignment::expression).toList()));
+      case PlanNode.Expand expand -> compileProjections(expand.input(), expand.projections());
+      case PlanNode.Aggregate aggregate ->
+          aggregate.step() == PlanNode.Step.PARTIAL
+              ? new PartialAggregation(runtime, aggregate, compile(aggregate.input()))
+              : new CompleteAggregation(runtime, aggregate, compile(aggregate.input()));
+      case PlanNode.Join join ->
+          new HashJoin(runtime, join, compile(join.left()), compile(join.right()));
+      case PlanNode.Sort sort -> compileSort(sort, Long.MAX_VALUE);
+      case PlanNode.Limit limit -> compileLimit(limit);
+      case PlanNode.Window window -> new WindowOperator(runtime, window, compile(window.input()));
+      case PlanNode.UnionAll union ->
+          Producer.concatenate(union.inputs().stream().map(this::compile).toList());
+      case PlanNode.CteReference reference ->
+          throw new IllegalArgumentException(
+              "reference to CTE " + reference.cteId() + " was not removed by the optimizer");
+    };
+  }
+
+  private Producer appendOperator(PlanNode input, UnaryOperator<BatchSink> operator) {
+    Producer producer = compile(input);
+    return sinks -> producer.produce(() -> operator.apply(sinks.get()));
+  }
+
+  private Producer compileProjections(PlanNode input, List<List<Expression>> projections) {
+    List<Variable> inputs = input.outputs();
+    return appendOperator(
+        input, sink -> new ProjectionSink(projections, inputs, evaluationContext, sink));
+  }
+
+  private Producer compileSort(PlanNode.Sort sort, long rowLimit) {
+    Producer input = compile(sort.input());
+    List<Variable> columns = sort.outputs();
+    ExternalSorter sorter =
+        new ExternalSorter(
+            runtime,
+            Expressions.getTypes(columns),
+            List.of(),
+            SortColumn.resolve(sort.keys(), columns),
+            rowLimit);
+    return sinks -> sorter.sort(input, sinks);
+  }
+
+  private Producer compileLimit(PlanNode.Limit limit) {
+    long offset =
+        evaluateRowCount(
+            limit.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+    long count =
+        evaluateRowCount(
+            limit.count(), Long.MAX_VALUE, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+    if (count == 0) {
+      return _ -> TaskRuntime.complete();
+    }
+    long end = offset + Math.min(count, Long.MAX_VALUE - offset);
+    Producer input =
+        limit.input() instanceof PlanNode.Sort sort
+            ? compileSort(sort, end)
+            : compile(limit.input());
+    AtomicLong position = new AtomicLong();
+    return sinks -> input.produce(() -> new LimitSink(position, offset, end, sinks.get()));
+  }
+
+  private long evaluateRowCount(
+      Expression expression, long valueIfNull, String clause, SqlState stateIfNegative) {
+    if (!(ValuesSource.evaluateConstant(expression, evaluationContext)
+        instanceof Value.LongValue(long value))) {
+      return valueIfNull;
+    }
+    if (value < 0) {
+      throw WharfException.format(
+          stateIfNegative, "%s must not be negative, but is %d", clause, value);
+    }
+    return value;
+  }
+}

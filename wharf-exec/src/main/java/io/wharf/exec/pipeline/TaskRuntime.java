@@ -1,0 +1,93 @@
+package io.wharf.exec.pipeline;
+
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
+import io.wharf.exec.spill.MemoryBudget;
+import java.util.Queue;
+import io.wharf.exec.spill.SpillFile;
+import java.util.function.Supplier;
+import io.wharf.exec.task.TaskContext;
+/**
+ * The drivers, memory and spill files of one running task. Thread-safe.
+ *
+ * <p>Operators release resources as soon as they can; whatever remains, for example after a
+ * failure, is released when the task ends.
+ */
+public final class TaskRuntime {
+  private final MorselScheduler scheduler;
+  private final CpuAccount account;
+  private final TaskContext context;
+  private final Queue<Runnable> releaseActions = new ConcurrentLinkedQueue<>();
+
+  TaskRuntime(MorselScheduler scheduler, Priority priority, TaskContext context) {
+    this.scheduler = scheduler;
+    this.account = new CpuAccount(priority);
+    this.context = context;
+  }
+
+  public static CompletableFuture<Void> complete() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  public TaskContext getContext() {
+    return context;
+  }
+
+  /** Reads the morsels of {@code source} in parallel. */
+  public CompletableFuture<Void> run(BatchSource source, Supplier<BatchSink> sinks) {
+    return new PipelineRun(this, source, sinks, scheduler.getSlotCount()).start();
+  }
+
+  /** Reads the morsels of {@code source} in order, into one sink. */
+  public CompletableFuture<Void> runInOrder(BatchSource source, Supplier<BatchSink> sinks) {
+    return new PipelineRun(this, source, sinks, 1).start();
+  }
+
+  /** Calls {@code action} in parallel with each index below {@code count}. */
+  public CompletableFuture<Void> runForEach(int count, IntConsumer action) {
+    BatchSource.Reader reader =
+        (index, _) -> {
+          action.accept(index);
+          return true;
+        };
+    return run(new MorselSource(count, () -> reader), () -> _ -> true);
+  }
+
+  /** Throws if the task was canceled, and lets tasks of a higher priority run. */
+  public void checkpoint() {
+    context.checkCanceled();
+    MorselScheduler.yieldIfPreempted();
+  }
+
+  public MemoryBudget createMemoryBudget(String operatorName) {
+    MemoryBudget budget = new MemoryBudget(operatorName, context.getMemoryPool());
+    releaseActions.add(budget::close);
+    return budget;
+  }
+
+  /** Returns a file that is created by its first write. */
+  public SpillFile createSpillFile() {
+    SpillFile file = new SpillFile(context::getSpillDirectory);
+    releaseActions.add(file::close);
+    return file;
+  }
+
+  void schedule(Runnable action) {
+    scheduler.schedule(account, action);
+  }
+
+  boolean shouldReschedule(long startNanos, long nowNanos) {
+    return scheduler.shouldReschedule(startNanos, nowNanos);
+  }
+
+  void releaseResources() {
+    Runnable action = releaseActions.poll();
+    while (action != null) {
+      action.run();
+      action = releaseActions.poll();
+    }
+  }
+}

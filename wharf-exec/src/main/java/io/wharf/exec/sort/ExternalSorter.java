@@ -1,0 +1,244 @@
+package io.wharf.exec.sort;
+
+import java.util.ArrayList;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchCodec;
+import io.wharf.vector.BatchSink;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import io.wharf.vector.Gatherer;
+import io.wharf.vector.Hashing;
+import java.util.List;
+import io.wharf.vector.LongColumn;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.pipeline.MorselSource;
+import org.jspecify.annotations.Nullable;
+import io.wharf.exec.pipeline.Producer;
+import java.util.Queue;
+import io.wharf.exec.spill.SpillFile;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.type.Type;
+/**
+ * A parallel sort of any number of rows, for one use. Each driver sorts runs, which stay in memory
+ * or are spilled, and a merge streams them out.
+ *
+ * <p>With bucket columns, rows are divided by their hash, and each bucket is merged separately, in
+ * parallel. With a row limit, drivers keep only that many rows and drop input that cannot precede
+ * the last of them.
+ */
+public final class ExternalSorter {
+  private static final int BUCKET_COUNT = 16;
+  private static final int MAX_MERGE_WIDTH = 64;
+  private static final long MAX_RUN_BYTES = 64 << 20;
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+  private static final int MIN_ROWS_BETWEEN_TRUNCATIONS = 128;
+
+  private final TaskRuntime runtime;
+  private final List<Type> types;
+  private final List<SortColumn> bucketColumns;
+  private final List<SortColumn> keys;
+  private final long rowLimit;
+  private final RowComparator comparator;
+  private final MemoryBudget budget;
+  private final SpillFile file;
+
+  /** For each bucket its runs, each a non-empty list of pages. */
+  private final List<Queue<List<Supplier<Batch>>>> runsByBucket = new ArrayList<>();
+
+  /**
+   * Creates a sorter of rows with columns of {@code types}.
+   *
+   * @param bucketColumns empty for one total order; else each sink receives whole buckets, each
+   *     ordered, and rows that are equal in these columns are in one bucket
+   * @param rowLimit the number of leading rows that the consumer needs; more may be emitted
+   */
+  public ExternalSorter(
+      TaskRuntime runtime,
+      List<Type> types,
+      List<SortColumn> bucketColumns,
+      List<SortColumn> keys,
+      long rowLimit) {
+    this.runtime = runtime;
+    this.types = types;
+    this.bucketColumns = bucketColumns;
+    this.keys = keys;
+    this.rowLimit = rowLimit;
+    comparator = new RowComparator(keys);
+    budget = runtime.createMemoryBudget("sort");
+    file = runtime.createSpillFile();
+    for (int bucket = 0; bucket < (bucketColumns.isEmpty() ? 1 : BUCKET_COUNT); bucket++) {
+      runsByBucket.add(new ConcurrentLinkedQueue<>());
+    }
+  }
+
+  public CompletableFuture<Void> sort(Producer input, Supplier<BatchSink> sinks) {
+    return input
+        .produce(RunBuilder::new)
+        .thenCompose(
+            _ -> runtime.run(new MorselSource(runsByBucket.size(), () -> this::mergeBucket), sinks))
+        .thenRun(
+            () -> {
+              budget.close();
+              file.close();
+            });
+  }
+
+  private boolean mergeBucket(int bucket, BatchSink sink) {
+    Queue<List<Supplier<Batch>>> runs = runsByBucket.get(bucket);
+    while (runs.size() > MAX_MERGE_WIDTH) {
+      int width = Math.min(MAX_MERGE_WIDTH, runs.size() - MAX_MERGE_WIDTH + 1);
+      List<Supplier<Batch>> merged = new ArrayList<>();
+      BatchCodec codec = new BatchCodec();
+      RunMerger.merge(
+          removeRuns(runs, width),
+          types,
+          comparator,
+          page -> {
+            runtime.checkpoint();
+            merged.add(spillPage(codec, page));
+            return true;
+          });
+      runs.add(merged);
+    }
+    return RunMerger.merge(removeRuns(runs, runs.size()), types, comparator, sink);
+  }
+
+  private static <T> List<T> removeRuns(Queue<T> runs, int count) {
+    return Stream.generate(runs::remove).limit(count).toList();
+  }
+
+  private Supplier<Batch> spillPage(BatchCodec codec, Batch page) {
+    SpillFile.Block block = file.write(codec, page);
+    return () -> file.read(block);
+  }
+
+  private final class RunBuilder implements BatchSink {
+    private final MemoryBudget.Lease lease = budget.createLease();
+    private final Gatherer[] gatherers = Gatherer.createArray(types.size());
+    private BatchBuilder buffer = new BatchBuilder(types);
+    private long residentRunBytes;
+    private int[] selectedRows = {};
+
+    /** One row that at least {@code rowLimit} kept rows do not follow; null until there is one. */
+    private @Nullable Batch threshold;
+
+    @Override
+    public boolean accept(Batch batch) {
+      if (threshold == null) {
+        buffer.append(batch);
+      } else {
+        appendRowsBefore(threshold, batch);
+      }
+      if (buffer.getRowCount() - rowLimit >= Math.max(rowLimit, MIN_ROWS_BETWEEN_TRUNCATIONS)) {
+        truncateBuffer();
+      }
+      long bufferBytes =
+          buffer.getRetainedBytes() + (long) RowSorter.SCRATCH_BYTES_PER_ROW * buffer.getRowCount();
+      if (!lease.tryResize(residentRunBytes + bufferBytes)) {
+        finishRun(true);
+      } else if (bufferBytes >= MAX_RUN_BYTES) {
+        finishRun(false);
+      }
+      return true;
+    }
+
+    @Override
+    public void finish() {
+      finishRun(false);
+    }
+
+    private void appendRowsBefore(Batch limitRow, Batch batch) {
+      selectedRows = Buffers.reserve(selectedRows, batch.rowCount());
+      long limitPrefix = comparator.computePrefix(limitRow, 0);
+      int count = 0;
+      for (int row = 0; row < batch.rowCount(); row++) {
+        long prefix = comparator.computePrefix(batch, row);
+        if (prefix < limitPrefix
+            || (prefix == limitPrefix && comparator.compare(batch, row, limitRow, 0) < 0)) {
+          selectedRows[count++] = row;
+        }
+      }
+      buffer.appendSelected(batch, selectedRows, 0, count);
+    }
+
+    private void truncateBuffer() {
+      Batch rows = buffer.getView();
+      int[] order = RowSorter.sort(rows, keys);
+      buffer = new BatchBuilder(types);
+      buffer.appendSelected(rows, order, 0, (int) rowLimit);
+      threshold = Batches.copy(Batches.gather(rows, order, (int) rowLimit - 1, 1));
+    }
+
+    private void finishRun(boolean mustSpill) {
+      Batch rows = buffer.getView();
+      if (rows.rowCount() == 0) {
+        return;
+      }
+      long bufferBytes = buffer.getRetainedBytes();
+      // The sorted pages exist beside the buffer until the run is complete.
+      boolean spill = mustSpill || !lease.tryResize(residentRunBytes + 2 * bufferBytes);
+      int pageRowCount =
+          Math.clamp(
+              (long) MAX_PAGE_BYTES * rows.rowCount() / Math.max(1, bufferBytes), 1, Batch.MAX_ROWS);
+      if (bucketColumns.isEmpty()) {
+        int[] order = RowSorter.sort(rows, keys);
+        addRun(0, rows, order, 0, (int) Math.min(rowLimit, order.length), pageRowCount, spill);
+      } else {
+        long[] buckets = computeBuckets(rows);
+        List<SortColumn> bucketAndKeys = new ArrayList<>(keys);
+        bucketAndKeys.addFirst(SortColumn.ascending(types.size(), Type.BIGINT));
+        int[] order =
+            RowSorter.sort(
+                Batches.appendColumns(rows, new LongColumn(buckets, null)), bucketAndKeys);
+        int[] rowCounts = new int[BUCKET_COUNT];
+        for (long bucket : buckets) {
+          rowCounts[(int) bucket]++;
+        }
+        for (int bucket = 0, start = 0; start < order.length; start += rowCounts[bucket++]) {
+          addRun(bucket, rows, order, start, start + rowCounts[bucket], pageRowCount, spill);
+        }
+      }
+      buffer = new BatchBuilder(types);
+      boolean _ = lease.tryResize(residentRunBytes);
+    }
+
+    private long[] computeBuckets(Batch rows) {
+      long[] buckets = new long[rows.rowCount()];
+      Hashing.hashRows(
+          bucketColumns.stream().map(SortColumn::type).toList(),
+          rows.selectColumns(bucketColumns.stream().mapToInt(SortColumn::index).toArray()),
+          buckets);
+      for (int row = 0; row < buckets.length; row++) {
+        buckets[row] &= BUCKET_COUNT - 1;
+      }
+      return buckets;
+    }
+
+    private void addRun(
+        int bucket, Batch rows, int[] order, int start, int end, int pageRowCount, boolean spill) {
+      if (start == end) {
+        return;
+      }
+      List<Supplier<Batch>> run = new ArrayList<>();
+      BatchCodec codec = new BatchCodec();
+      for (int offset = start; offset < end; offset += pageRowCount) {
+        runtime.checkpoint();
+        int count = Math.min(pageRowCount, end - offset);
+        Batch page = Gatherer.gatherBatch(gatherers, rows, order, offset, count);
+        if (spill) {
+          run.add(spillPage(codec, page));
+        } else {
+          Batch copy = Batches.copy(page);
+          residentRunBytes += Batches.getRetainedBytes(copy);
+          run.add(() -> copy);
+        }
+      }
+      runsByBucket.get(bucket).add(run);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.wharf.exec.sort;
+
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Int128Column;
+import java.util.List;
+import io.wharf.vector.LongColumn;
+import io.wharf.type.Ordering;
+import io.wharf.type.TypeKind;
+/** Compares rows of two batches in the order of {@link RowSorter}. Immutable. */
+public final class RowComparator {
+  private final SortColumn[] keys;
+
+  public RowComparator(List<SortColumn> keys) {
+    this.keys = keys.toArray(SortColumn[]::new);
+  }
+
+  public int compare(Batch left, int leftRow, Batch right, int rightRow) {
+    for (SortColumn key : keys) {
+      int order =
+          compare(
+              key, left.getColumn(key.index()), leftRow, right.getColumn(key.index()), rightRow);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  /** Compares two values, which may be NULL, in the direction of {@code key}. */
+  public static int compare(
+      SortColumn key, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+    boolean leftNull = left.isNull(leftRow);
+    boolean rightNull = right.isNull(rightRow);
+    if (leftNull || rightNull) {
+      return leftNull == rightNull ? 0 : leftNull == key.nullsFirst() ? -1 : 1;
+    }
+    int order = compareValues(key.type().kind(), left, leftRow, right, rightRow);
+    return key.descending() ? -order : order;
+  }
+
+  /** Compares two non-null values in ascending order. */
+  public static int compareValues(
+      TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+    if (left instanceof LongColumn longs) {
+      return Long.compare(longs.values()[leftRow], ((LongColumn) right).values()[rightRow]);
+    }
+    if (left instanceof BytesColumn bytes) {
+      BytesColumn other = (BytesColumn) right;
+      return Arrays.compareUnsigned(
+          bytes.data(),
+          bytes.getStart(leftRow),
+          bytes.getEnd(leftRow),
+          other.data(),
+          other.getStart(rightRow),
+          other.getEnd(rightRow));
+    }
+    if (left instanceof DoubleColumn doubles) {
+      return Ordering.compareDoubles(
+          doubles.values()[leftRow], ((DoubleColumn) right).values()[rightRow]);
+    }
+    Int128Column wide = (Int128Column) left;
+    Int128Column other = (Int128Column) right;
+    return Ordering.compareInt128(
+        kind,
+        wide.high()[leftRow],
+        wide.low()[leftRow],
+        other.high()[rightRow],
+        other.low()[rightRow]);
+  }
+
+  /** Returns a number such that a row with a smaller one precedes a row with a greater one. */
+  long computePrefix(Batch batch, int row) {
+    if (keys.length == 0) {
+      return 0;
+    }
+    SortColumn key = keys[0];
+    ColumnVector column = batch.getColumn(key.index());
+    if (column.isNull(row)) {
+      return key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    TypeKind kind = key.type().kind();
+    long word =
+        column instanceof Int128Column wide && kind == TypeKind.DECIMAL
+            ? saturate(wide.high()[row], wide.low()[row])
+            : NormalizedKeys.encodeWord(kind, column, row, 0);
+    return key.descending() ? ~word : word;
+  }
+
+  /** Most wide decimals fit in 64 bits, so their high word would tell little. */
+  private static long saturate(long high, long low) {
+    return high == low >> 63 ? low : high < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+  }
+}

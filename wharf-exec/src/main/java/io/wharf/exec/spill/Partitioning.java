@@ -1,0 +1,44 @@
+package io.wharf.exec.spill;
+
+import io.wharf.vector.Hashing;
+/**
+ * Row indexes grouped by partition: those of partition p are {@code rows[offsets[p], offsets[p +
+ * 1])}.
+ */
+public record Partitioning(int[] rows, int[] offsets) {
+  public static final int PARTITION_COUNT = 32;
+
+  /** The deepest recursion. Rows that are still together then almost certainly have one key. */
+  public static final int MAX_LEVEL = 5;
+
+  /**
+   * Partitions by bits that are independent at each {@code level}, and independent of those that
+   * exchanges and hash tables use.
+   */
+  public static Partitioning compute(long[] hashes, int rowCount, int level) {
+    byte[] partitions = new byte[rowCount];
+    int[] offsets = new int[PARTITION_COUNT + 1];
+    for (int row = 0; row < rowCount; row++) {
+      int partition = Hashing.toBucket(Hashing.mix(hashes[row] + level), PARTITION_COUNT);
+      partitions[row] = (byte) partition;
+      offsets[partition + 1]++;
+    }
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      offsets[partition + 1] += offsets[partition];
+    }
+    int[] nextIndexes = offsets.clone();
+    int[] rows = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      rows[nextIndexes[partitions[row]]++] = row;
+    }
+    return new Partitioning(rows, offsets);
+  }
+
+  public int getStart(int partition) {
+    return offsets[partition];
+  }
+
+  public int getEnd(int partition) {
+    return offsets[partition + 1];
+  }
+}

@@ -1,0 +1,95 @@
+package io.wharf.exec.spill;
+
+import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchCodec;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.wharf.error.SqlState;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+/**
+ * A temporary file of batches, created by the first write and deleted on close. Thread-safe.
+ */
+public final class SpillFile {
+  private final Supplier<Path> directory;
+  private final AtomicLong length = new AtomicLong();
+
+  /** Null before the first write and after closing. */
+  private @Nullable FileChannel channel;
+
+  /** The location of one batch. */
+  public record Block(long offset, int length) {}
+
+  public SpillFile(Supplier<Path> directory) {
+    this.directory = directory;
+  }
+
+  public Block write(BatchCodec codec, Batch batch) {
+    ByteBuffer buffer = ByteBuffer.wrap(codec.encode(batch));
+    Block block = new Block(length.getAndAdd(buffer.remaining()), buffer.remaining());
+    try {
+      FileChannel output = getChannel();
+      while (buffer.hasRemaining()) {
+        output.write(buffer, block.offset() + buffer.position());
+      }
+    } catch (IOException e) {
+      throw createError("write", e);
+    }
+    return block;
+  }
+
+  /** Returns a batch that stays valid. */
+  public Batch read(Block block) {
+    ByteBuffer buffer = ByteBuffer.allocate(block.length());
+    try {
+      FileChannel input = getChannel();
+      while (buffer.hasRemaining()) {
+        if (input.read(buffer, block.offset() + buffer.position()) < 0) {
+          throw new IOException("file ends inside " + block);
+        }
+      }
+    } catch (IOException e) {
+      throw createError("read", e);
+    }
+    return BatchCodec.decode(buffer.array());
+  }
+
+  public synchronized void close() {
+    try {
+      if (channel != null) {
+        channel.close();
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SpillFile.class).warn("could not close a spill file", e);
+    }
+    channel = null;
+  }
+
+  private synchronized FileChannel getChannel() throws IOException {
+    if (channel == null) {
+      channel =
+          FileChannel.open(
+              directory.get().resolve(UUID.randomUUID() + ".spill"),
+              StandardOpenOption.CREATE_NEW,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+    }
+    return channel;
+  }
+
+  private WharfException createError(String verb, IOException cause) {
+    return new WharfException(
+        SqlState.IO_ERROR,
+        "could not %s a spill file of %d bytes in %s: %s"
+            .formatted(verb, length.get(), directory.get(), cause.getMessage()),
+        cause);
+  }
+}

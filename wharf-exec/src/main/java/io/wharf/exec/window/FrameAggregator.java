@@ -1,0 +1,196 @@
+package io.wharf.exec.window;
+
+import io.wharf.exec.aggregate.Accumulator;
+import io.wharf.exec.aggregate.Accumulators;
+import io.wharf.sql.plan.AggregateCall;
+import java.util.ArrayList;
+import io.wharf.vector.Batch;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.aggregate.CallInput;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Gatherer;
+import io.wharf.exec.aggregate.GroupIds;
+import java.util.List;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.sql.plan.WindowCall;
+/**
+ * Evaluates an aggregate over each row's frame, with the accumulators of GROUP BY.
+ *
+ * <p>Frames that only grow share one running group for each partition. Other frames are each a
+ * group that merges O(log n) nodes of a segment tree, whose levels are columns of states.
+ */
+final class FrameAggregator {
+  private static final int FANOUT = 8;
+
+  private final TaskRuntime runtime;
+  private final WindowChunk chunk;
+  private final AggregateCall call;
+  private final WindowChunk.Frames frames;
+  private final List<Variable> inputColumns;
+  private final CallInput input;
+  private final ColumnBuilder output;
+
+  FrameAggregator(TaskRuntime runtime, WindowChunk chunk, WindowCall.Aggregated aggregated) {
+    this.runtime = runtime;
+    this.chunk = chunk;
+    call = aggregated.call();
+    frames = chunk.computeFrames(aggregated.frame());
+    inputColumns = CallInput.listColumns(call);
+    input = new CallInput(call, inputColumns);
+    output = new ColumnBuilder(call.output().type());
+  }
+
+  ColumnVector evaluate() {
+    Level rows =
+        new Level(chunk.rows.selectColumns(Batches.findIndexes(inputColumns, chunk.columns)), true);
+    if (haveGrowingFrames()) {
+      evaluateRunning(rows);
+    } else {
+      evaluateByTree(rows);
+    }
+    return output.getView();
+  }
+
+  private boolean haveGrowingFrames() {
+    for (int row = 1; row < chunk.rows.rowCount(); row++) {
+      if (row != chunk.partitions.getStart(row)
+          && (frames.starts()[row] != frames.starts()[row - 1]
+              || frames.ends()[row] < frames.ends()[row - 1])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void evaluateRunning(Level rows) {
+    int rowCount = chunk.rows.rowCount();
+    Accumulator accumulator = Accumulators.create(call);
+    accumulator.reserveGroups(chunk.partitions.runOfRow()[rowCount - 1] + 1);
+    for (int row = 0; row < rowCount; row++) {
+      if (row % Batch.MAX_ROWS == 0) {
+        runtime.checkpoint();
+      }
+      int group = chunk.partitions.runOfRow()[row];
+      boolean isFirst = row == chunk.partitions.getStart(row);
+      int start = isFirst ? frames.starts()[row] : frames.ends()[row - 1];
+      if (!isFirst && start == frames.ends()[row]) {
+        output.appendRow(output.getView(), row - 1);
+      } else {
+        rows.addRange(accumulator, group, start, frames.ends()[row]);
+        rows.flush(accumulator);
+        accumulator.prepareOutput();
+        accumulator.appendResult(group, output);
+      }
+    }
+  }
+
+  private void evaluateByTree(Level rows) {
+    List<Level> levels = buildLevels(rows);
+    for (int firstRow = 0; firstRow < chunk.rows.rowCount(); firstRow += Batch.MAX_ROWS) {
+      int frameCount = Math.min(Batch.MAX_ROWS, chunk.rows.rowCount() - firstRow);
+      Accumulator accumulator = Accumulators.create(call);
+      accumulator.reserveGroups(frameCount);
+      for (int group = 0; group < frameCount; group++) {
+        addFrame(levels, accumulator, group, firstRow + group);
+      }
+      levels.forEach(level -> level.flush(accumulator));
+      accumulator.prepareOutput();
+      for (int group = 0; group < frameCount; group++) {
+        accumulator.appendResult(group, output);
+      }
+    }
+  }
+
+  private void addFrame(List<Level> levels, Accumulator accumulator, int group, int row) {
+    int start = frames.starts()[row];
+    int end = frames.ends()[row];
+    for (int height = 0; start < end; height++) {
+      Level level = levels.get(height);
+      int parentStart = Math.ceilDiv(start, FANOUT);
+      int parentEnd = end / FANOUT;
+      if (parentStart >= parentEnd || height == levels.size() - 1) {
+        level.addRange(accumulator, group, start, end);
+        return;
+      }
+      level.addRange(accumulator, group, start, parentStart * FANOUT);
+      level.addRange(accumulator, group, parentEnd * FANOUT, end);
+      start = parentStart;
+      end = parentEnd;
+    }
+  }
+
+  /** Returns only the rows for a function whose states are no cheaper to merge than its input. */
+  private List<Level> buildLevels(Level rows) {
+    List<Level> levels = new ArrayList<>(List.of(rows));
+    if (call.distinct() || !call.function().isDecomposable(call.argumentTypes(), false)) {
+      return levels;
+    }
+    int longestFrame = 0;
+    for (int row = 0; row < chunk.rows.rowCount(); row++) {
+      longestFrame = Math.max(longestFrame, frames.ends()[row] - frames.starts()[row]);
+    }
+    for (long nodeSize = FANOUT; 2 * nodeSize <= longestFrame; nodeSize *= FANOUT) {
+      Level children = levels.getLast();
+      int nodeCount = children.entries.rowCount() / FANOUT;
+      Accumulator accumulator = Accumulators.create(call);
+      accumulator.reserveGroups(nodeCount);
+      for (int node = 0; node < nodeCount; node++) {
+        children.addRange(accumulator, node, node * FANOUT, (node + 1) * FANOUT);
+      }
+      children.flush(accumulator);
+      accumulator.prepareOutput();
+      ColumnBuilder states = new ColumnBuilder(Accumulators.getStateType(call));
+      for (int node = 0; node < nodeCount; node++) {
+        accumulator.appendState(node, states);
+      }
+      levels.add(new Level(new Batch(nodeCount, states.getView()), false));
+    }
+    return levels;
+  }
+
+  /** The input rows, or one level of states, with the additions that are not yet applied. */
+  private final class Level {
+    private final Batch entries;
+    private final boolean isInput;
+    private final Gatherer[] gatherers;
+    private final GroupIds groups = new GroupIds();
+    private final int[] pendingEntries;
+    private final int[] pendingGroups;
+    private int pendingCount;
+
+    Level(Batch entries, boolean isInput) {
+      this.entries = entries;
+      this.isInput = isInput;
+      gatherers = Gatherer.createArray(entries.columns().length);
+      pendingEntries = new int[Math.min(Batch.MAX_ROWS, Gatherer.roundCapacity(entries.rowCount()))];
+      pendingGroups = new int[pendingEntries.length];
+    }
+
+    /** Adds entries [start, end) to {@code group}. Between flushes, groups do not decrease. */
+    void addRange(Accumulator accumulator, int group, int start, int end) {
+      for (int entry = start; entry < end; entry++) {
+        pendingEntries[pendingCount] = entry;
+        pendingGroups[pendingCount++] = group;
+        if (pendingCount == pendingEntries.length) {
+          runtime.checkpoint();
+          flush(accumulator);
+        }
+      }
+    }
+
+    void flush(Accumulator accumulator) {
+      if (pendingCount == 0) {
+        return;
+      }
+      Batch batch = Gatherer.gatherBatch(gatherers, entries, pendingEntries, 0, pendingCount);
+      groups.set(pendingGroups, pendingCount, pendingGroups[pendingCount - 1] + 1);
+      if (isInput) {
+        input.addInput(accumulator, groups, batch);
+      } else {
+        input.addStates(accumulator, groups, batch.getColumn(0));
+      }
+      pendingCount = 0;
+    }
+  }
+}

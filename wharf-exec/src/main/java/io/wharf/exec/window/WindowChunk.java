@@ -1,0 +1,151 @@
+package io.wharf.exec.window;
+
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import java.util.List;
+import io.wharf.vector.LongColumn;
+import io.wharf.exec.sort.RowComparator;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.error.SqlState;
+import java.util.stream.Stream;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+import io.wharf.sql.plan.WindowCall;
+import static java.util.Objects.requireNonNull;
+/** Sorted rows of whole partitions, with the boundaries of their partitions and peer groups. */
+final class WindowChunk {
+  final Batch rows;
+  final List<Variable> columns;
+  final Runs partitions;
+  final Runs peers;
+  private final List<SortColumn> ordering;
+
+  /** Consecutive runs of rows: run r is rows [starts[r], starts[r + 1]). */
+  record Runs(int[] runOfRow, int[] starts) {
+    int getStart(int row) {
+      return starts[runOfRow[row]];
+    }
+
+    int getEnd(int row) {
+      return starts[runOfRow[row] + 1];
+    }
+  }
+
+  /** The frame of row i is rows [starts[i], ends[i]); it is never of negative length. */
+  record Frames(int[] starts, int[] ends) {}
+
+  WindowChunk(
+      Batch rows,
+      List<Variable> columns,
+      List<SortColumn> partitioning,
+      List<SortColumn> ordering) {
+    this.rows = rows;
+    this.columns = columns;
+    this.ordering = ordering;
+    partitions = findRuns(rows, partitioning);
+    peers = findRuns(rows, Stream.concat(ordering.stream(), partitioning.stream()).toList());
+  }
+
+  ColumnVector getColumn(Variable variable) {
+    return rows.getColumn(columns.indexOf(variable));
+  }
+
+  Frames computeFrames(WindowCall.Frame frame) {
+    int[] starts = computeBoundaries(frame.unit(), frame.start(), false);
+    int[] ends = computeBoundaries(frame.unit(), frame.end(), true);
+    Arrays.setAll(ends, row -> Math.max(starts[row], ends[row]));
+    return new Frames(starts, ends);
+  }
+
+  private static Runs findRuns(Batch rows, List<SortColumn> keys) {
+    RowComparator comparator = new RowComparator(keys);
+    int[] runOfRow = new int[rows.rowCount()];
+    int[] starts = new int[rows.rowCount() + 1];
+    int run = 0;
+    for (int row = 1; row < runOfRow.length; row++) {
+      if (comparator.compare(rows, row - 1, rows, row) != 0) {
+        starts[++run] = row;
+      }
+      runOfRow[row] = run;
+    }
+    starts[run + 1] = runOfRow.length;
+    return new Runs(runOfRow, starts);
+  }
+
+  /** Returns each frame's first row or, if {@code isEnd}, the row after its last. */
+  private int[] computeBoundaries(WindowCall.Unit unit, WindowCall.Bound bound, boolean isEnd) {
+    int[] boundaries = new int[rows.rowCount()];
+    switch (bound.kind()) {
+      case UNBOUNDED_PRECEDING -> Arrays.setAll(boundaries, partitions::getStart);
+      case UNBOUNDED_FOLLOWING -> Arrays.setAll(boundaries, partitions::getEnd);
+      case CURRENT_ROW -> Arrays.setAll(boundaries, row -> moveBoundary(unit, row, isEnd ? 1 : 0));
+      case PRECEDING, FOLLOWING -> {
+        ColumnVector offsets = getColumn(requireNonNull(bound.offset()));
+        int direction = bound.kind() == WindowCall.BoundKind.PRECEDING ? -1 : 1;
+        Arrays.setAll(
+            boundaries,
+            row ->
+                unit == WindowCall.Unit.RANGE
+                    ? searchBoundary(offsets, row, direction, isEnd)
+                    : moveBoundary(unit, row, direction * readOffset(offsets, row) + (isEnd ? 1 : 0)));
+      }
+    }
+    return boundaries;
+  }
+
+  /** Returns the start of the row or peer group at {@code distance} from that of {@code row}. */
+  private int moveBoundary(WindowCall.Unit unit, int row, long distance) {
+    int start = partitions.getStart(row);
+    int end = partitions.getEnd(row);
+    if (unit == WindowCall.Unit.ROWS) {
+      return Math.clamp(row + distance, start, end);
+    }
+    int[] peerOfRow = peers.runOfRow();
+    return peers
+        .starts()[Math.clamp(peerOfRow[row] + distance, peerOfRow[start], peerOfRow[end - 1] + 1)];
+  }
+
+  /** Returns the first row that does not precede, or for an end follows, the boundary value. */
+  private int searchBoundary(ColumnVector boundaryValues, int row, int direction, boolean isEnd) {
+    SortColumn key = ordering.getFirst();
+    ColumnVector values = rows.getColumn(key.index());
+    if (values.isNull(row)) {
+      return isEnd ? peers.getEnd(row) : peers.getStart(row);
+    }
+    requireOffset(boundaryValues, row);
+    if (Integer.signum(RowComparator.compare(key, values, row, boundaryValues, row)) == direction) {
+      throw new WharfException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "RANGE frame offset must not be negative");
+    }
+    int low = partitions.getStart(row);
+    int high = partitions.getEnd(row);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (RowComparator.compare(key, values, middle, boundaryValues, row) < (isEnd ? 1 : 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static long readOffset(ColumnVector offsets, int row) {
+    requireOffset(offsets, row);
+    long offset = ((LongColumn) offsets).values()[row];
+    if (offset < 0) {
+      throw WharfException.format(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+          "frame offset must not be negative, but is %d",
+          offset);
+    }
+    return Math.min(offset, Integer.MAX_VALUE);
+  }
+
+  private static void requireOffset(ColumnVector offsets, int row) {
+    if (offsets.isNull(row)) {
+      throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
+    }
+  }
+}

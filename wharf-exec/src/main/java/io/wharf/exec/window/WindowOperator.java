@@ -1,0 +1,170 @@
+package io.wharf.exec.window;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchSink;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.vector.ColumnVector;
+import java.util.concurrent.CompletableFuture;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.exec.sort.ExternalSorter;
+import io.wharf.vector.Gatherer;
+import java.util.List;
+import io.wharf.vector.LongColumn;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.exec.pipeline.Producer;
+import io.wharf.exec.sort.RowComparator;
+import io.wharf.exec.sort.SortColumn;
+import java.util.stream.Stream;
+import io.wharf.exec.pipeline.StreamingSink;
+import java.util.function.Supplier;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.function.WindowFunction;
+/** Executes a Window node. Its input may spill, but each partition must fit in memory. */
+public final class WindowOperator implements Producer {
+  private static final int WORKING_BYTES_PER_ROW = 32;
+  private static final int RESULT_BYTES_PER_ROW = 48;
+
+  private final TaskRuntime runtime;
+  private final PlanNode.Window node;
+  private final Producer input;
+  private final List<Variable> columns;
+  private final List<SortColumn> partitioning;
+  private final List<SortColumn> ordering;
+
+  public WindowOperator(TaskRuntime runtime, PlanNode.Window node, Producer input) {
+    this.runtime = runtime;
+    this.node = node;
+    this.input = input;
+    columns = node.input().outputs();
+    partitioning =
+        node.partitionKeys().stream()
+            .map(key -> SortColumn.ascending(columns.indexOf(key), key.type()))
+            .toList();
+    ordering = SortColumn.resolve(node.ordering(), columns);
+  }
+
+  @Override
+  public CompletableFuture<Void> produce(Supplier<BatchSink> sinks) {
+    List<SortColumn> keys = Stream.concat(partitioning.stream(), ordering.stream()).toList();
+    boolean numbersRows =
+        partitioning.isEmpty() && node.calls().stream().allMatch(WindowOperator::isRowNumber);
+    AtomicLong rowCount = new AtomicLong();
+    MemoryBudget budget = runtime.createMemoryBudget("window");
+    Supplier<BatchSink> windowSinks =
+        () ->
+            numbersRows
+                ? new RowNumberSink(rowCount, sinks.get())
+                : new PartitionSink(budget.createLease(), sinks.get());
+    if (numbersRows && keys.isEmpty()) {
+      return input.produce(windowSinks);
+    }
+    return new ExternalSorter(
+            runtime, Expressions.getTypes(columns), partitioning, keys, Long.MAX_VALUE)
+        .sort(input, windowSinks);
+  }
+
+  private static boolean isRowNumber(WindowCall call) {
+    return call instanceof WindowCall.Builtin builtin
+        && builtin.function() == WindowFunction.ROW_NUMBER;
+  }
+
+  /** Numbers the rows of one partition without buffering them. */
+  private final class RowNumberSink extends StreamingSink {
+    private final AtomicLong rowCount;
+    private long[] numbers = {};
+
+    RowNumberSink(AtomicLong rowCount, BatchSink downstream) {
+      super(downstream);
+      this.rowCount = rowCount;
+    }
+
+    @Override
+    public boolean accept(Batch batch) {
+      long first = rowCount.getAndAdd(batch.rowCount()) + 1;
+      numbers = Buffers.reserve(numbers, batch.rowCount());
+      for (int row = 0; row < batch.rowCount(); row++) {
+        numbers[row] = first + row;
+      }
+      ColumnVector[] results = new ColumnVector[node.calls().size()];
+      Arrays.fill(results, new LongColumn(numbers, null, first, first + batch.rowCount() - 1));
+      return downstream.accept(Batches.appendColumns(batch, results));
+    }
+  }
+
+  /** Buffers sorted rows, and evaluates them up to the last partition boundary of each batch. */
+  private final class PartitionSink implements BatchSink {
+    private final MemoryBudget.Lease lease;
+    private final BatchSink downstream;
+    private final RowComparator partitionComparator = new RowComparator(partitioning);
+    private final Gatherer[] gatherers = Gatherer.createArray(columns.size() + node.calls().size());
+    private BatchBuilder buffer = new BatchBuilder(Expressions.getTypes(columns));
+
+    PartitionSink(MemoryBudget.Lease lease, BatchSink downstream) {
+      this.lease = lease;
+      this.downstream = downstream;
+    }
+
+    @Override
+    public boolean accept(Batch batch) {
+      int lastRow = batch.rowCount() - 1;
+      int boundary = lastRow;
+      while (boundary > 0 && partitionComparator.compare(batch, boundary - 1, batch, lastRow) == 0) {
+        boundary--;
+      }
+      boolean continuesPartition =
+          boundary == 0
+              && buffer.getRowCount() > 0
+              && partitionComparator.compare(buffer.getView(), 0, batch, 0) == 0;
+      buffer.appendRange(batch, 0, boundary);
+      if (!continuesPartition && !emitBuffer()) {
+        return false;
+      }
+      buffer.appendRange(batch, boundary, batch.rowCount() - boundary);
+      long bytesPerRow = WORKING_BYTES_PER_ROW + (long) RESULT_BYTES_PER_ROW * node.calls().size();
+      lease.resize(buffer.getRetainedBytes() + bytesPerRow * buffer.getRowCount());
+      return true;
+    }
+
+    @Override
+    public void finish() {
+      emitBuffer();
+      lease.release();
+      downstream.finish();
+    }
+
+    private boolean emitBuffer() {
+      Batch rows = buffer.getView();
+      if (rows.rowCount() == 0) {
+        return true;
+      }
+      buffer = new BatchBuilder(Expressions.getTypes(columns));
+      WindowChunk chunk = new WindowChunk(rows, columns, partitioning, ordering);
+      ColumnVector[] results = new ColumnVector[node.calls().size()];
+      Arrays.setAll(results, i -> evaluateCall(chunk, node.calls().get(i)));
+      Batch output = Batches.appendColumns(rows, results);
+      for (int start = 0; start < rows.rowCount(); start += Batch.MAX_ROWS) {
+        runtime.checkpoint();
+        int[] range = Buffers.createRange(start, Math.min(rows.rowCount(), start + Batch.MAX_ROWS));
+        if (!downstream.accept(Batches.selectAscending(gatherers, output, range, range.length))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private ColumnVector evaluateCall(WindowChunk chunk, WindowCall call) {
+      return switch (call) {
+        case WindowCall.Builtin builtin -> BuiltinEvaluator.evaluate(chunk, builtin);
+        case WindowCall.Aggregated aggregated ->
+            new FrameAggregator(runtime, chunk, aggregated).evaluate();
+      };
+    }
+  }
+}

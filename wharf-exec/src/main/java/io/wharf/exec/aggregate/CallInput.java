@@ -1,5 +1,6 @@
 package io.wharf.exec.aggregate;
 
+import java.util.stream.Stream;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.vector.Batch;

@@ -1,5 +1,9 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.exec.aggregate.CompleteAggregation;
+import io.wharf.exec.join.HashJoin;
+import io.wharf.exec.aggregate.PartialAggregation;
+import io.wharf.exec.window.WindowOperator;
 import io.wharf.sql.plan.Assignment;
 import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.vector.BatchSink;

@@ -121,6 +121,7 @@ public final class ExternalSorter {
     private final MemoryBudget.Lease lease = budget.createLease();
     private final Gatherer[] gatherers = Gatherer.createArray(types.size());
     private BatchBuilder buffer = new BatchBuilder(types);
+    private final List<List<Supplier<Batch>>> residentRuns = new ArrayList<>();
     private long residentRunBytes;
     private int[] selectedRows = {};
 
@@ -140,6 +141,7 @@ public final class ExternalSorter {
       long bufferBytes =
           buffer.getRetainedBytes() + (long) RowSorter.SCRATCH_BYTES_PER_ROW * buffer.getRowCount();
       if (!lease.tryResize(residentRunBytes + bufferBytes)) {
+        spillResidentRuns();
         finishRun(true);
       } else if (bufferBytes >= MAX_RUN_BYTES) {
         finishRun(false);
@@ -150,6 +152,15 @@ public final class ExternalSorter {
     @Override
     public void finish() {
       finishRun(false);
+    }
+
+    private void spillResidentRuns() {
+      BatchCodec codec = new BatchCodec();
+      for (List<Supplier<Batch>> run : residentRuns) {
+        run.replaceAll(page -> spillPage(codec, page.get()));
+      }
+      residentRuns.clear();
+      residentRunBytes = 0;
     }
 
     private void appendRowsBefore(Batch limitRow, Batch batch) {
@@ -238,6 +249,9 @@ public final class ExternalSorter {
           run.add(() -> copy);
         }
       }
+      if (!spill) {
+ residentRuns.add(run);
+}
       runsByBucket.get(bucket).add(run);
     }
   }

@@ -1,5 +1,6 @@
 package io.wharf.exec.window;
 
+import io.wharf.sql.expression.Variable;
 import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.sql.plan.AggregateCall;

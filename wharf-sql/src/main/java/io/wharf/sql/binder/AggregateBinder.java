@@ -1,0 +1,99 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.List;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.function.ResolvedSignature;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+/**
+ * Binds aggregate calls and {@code grouping()}. As in SQL, a call belongs to the innermost query
+ * whose columns it uses, which may enclose the query that contains it.
+ */
+final class AggregateBinder {
+  private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
+  private AggregateBinder() {}
+
+  static Expression bindAggregate(AggregateFunction function, Expr.FunctionCall call, Scope scope) {
+    BoundAggregate aggregate = bindCall(function, call, scope.withClause(Clause.AGGREGATE));
+    return getOwnerCalls(aggregate.getInputs(), scope).addAggregate(aggregate);
+  }
+
+  static Expression bindGrouping(Expr.FunctionCall call, Scope scope) {
+    List<Expression> arguments = scope.withClause(Clause.AGGREGATE).bindAll(call.arguments());
+    if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENT_COUNT) {
+      throw WharfException.format(
+          SqlState.SYNTAX_ERROR, "GROUPING takes between 1 and %d arguments", MAX_GROUPING_ARGUMENT_COUNT);
+    }
+    return getOwnerCalls(arguments, scope).addGrouping(arguments);
+  }
+
+  private static SelectCalls getOwnerCalls(List<Expression> inputs, Scope scope) {
+    Scope owner = scope.findDefiningLevel(inputs);
+    if (!owner.clause().allowsAggregates() || owner.calls() == null) {
+      throw owner.clause().createMisplacedError(SqlState.GROUPING_ERROR, "aggregate functions");
+    }
+    return owner.calls();
+  }
+
+  /** Binds the arguments, ordering and filter of {@code call} in {@code scope}. */
+  static BoundAggregate bindCall(AggregateFunction function, Expr.FunctionCall call, Scope scope) {
+    BindState state = scope.state();
+    checkSyntax(function, call);
+    List<Expression> arguments = scope.bindAll(call.arguments());
+    List<SortExpression> ordering =
+        SortExpression.bindAll(call.orderBy(), key -> state.resolveUnknown(scope.bind(key)));
+    if (call.withinGroup()) {
+      checkDirectArguments(arguments, scope);
+      arguments.addAll(0, PlanNodes.mapAll(ordering, SortExpression::expression));
+    }
+    ResolvedSignature signature = function.resolve(Expressions.getTypes(arguments));
+    List<Expression> coerced = CallBinder.coerceArguments(arguments, signature, state);
+    ordering =
+        SortExpression.mapAll(
+            ordering,
+            key -> {
+              int index = arguments.indexOf(key);
+              if (index < 0 && call.distinct()) {
+                throw new WharfException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+              }
+              return index < 0 ? key : coerced.get(index);
+            });
+    Expression filter = call.filter() == null ? null : scope.bindCondition(call.filter(), "FILTER");
+    return new BoundAggregate(function, coerced, call.distinct(), filter, ordering, signature.resultType());
+  }
+
+  private static void checkSyntax(AggregateFunction function, Expr.FunctionCall call) {
+    if (function.isOrderedSet() != call.withinGroup()) {
+      throw WharfException.format(
+          SqlState.WRONG_OBJECT_TYPE,
+          "aggregate %s %s WITHIN GROUP",
+          call.name(),
+          call.withinGroup() ? "cannot have" : "requires");
+    }
+    if (call.withinGroup() && call.orderBy().size() != 1) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_FUNCTION, "aggregate %s takes one WITHIN GROUP expression", call.name());
+    }
+    if (function == AggregateFunction.COUNT && call.arguments().isEmpty() && !call.star()) {
+      throw new WharfException(
+          SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+    }
+  }
+
+  /** A direct argument has one value for the group; only constants are accepted for that. */
+  private static void checkDirectArguments(List<Expression> arguments, Scope scope) {
+    for (Expression argument : arguments) {
+      if (scope.namespace().definesAny(Expressions.collectVariables(argument))) {
+        throw new WharfException(
+            SqlState.GROUPING_ERROR, "direct arguments of an ordered-set aggregate cannot use columns");
+      }
+    }
+  }
+}

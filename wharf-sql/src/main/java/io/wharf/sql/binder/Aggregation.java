@@ -1,0 +1,170 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.plan.AggregateCall;
+import java.util.ArrayList;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression.Subquery;
+/** Plans the grouping of a SELECT, and rewrites the expressions that are evaluated after it. */
+final class Aggregation {
+  private final BindState state;
+  private final List<List<Expression>> groupingSets;
+  private final List<Expression> keys;
+  private final Set<Variable> ungroupedColumns;
+  private final Map<Variable, Expression> groupingValues = new HashMap<>();
+  private final Set<Variable> rewrittenOperands = new HashSet<>();
+  private final List<Variable> keyColumns = new ArrayList<>();
+  private final PlanNode plan;
+
+  Aggregation(PlanNode input, List<List<Expression>> groupingSets, SelectCalls calls, BindState state) {
+    this.state = state;
+    this.groupingSets = groupingSets;
+    this.keys = groupingSets.stream().flatMap(List::stream).distinct().toList();
+    this.ungroupedColumns = new HashSet<>(input.outputs());
+    this.plan = groupingSets.size() == 1 ? planSingleSet(input, calls) : planSets(input, calls);
+  }
+
+  /** Returns the plan of the groups that satisfy {@code having}. */
+  PlanNode filterGroups(Expression having) {
+    return Plans.createFilter(plan, rewriteNested(having), state);
+  }
+
+  private PlanNode planSingleSet(PlanNode input, SelectCalls calls) {
+    Projection projection = new Projection(input, state);
+    keys.forEach(key -> keyColumns.add(projection.append(key instanceof Variable column ? column.name() : "key", key)));
+    List<AggregateCall> aggregates = new ArrayList<>();
+    calls.getAggregates().forEach((call, output) -> aggregates.add(call.createCall(output, projection::define)));
+    defineGroupingValues(calls, Plans.createInteger(0));
+    if (keys.isEmpty() && aggregates.isEmpty()) {
+      return Plans.ONE_ROW;
+    }
+    return new PlanNode.Aggregate(projection.build(), keyColumns, aggregates, PlanNode.Step.SINGLE);
+  }
+
+  /**
+   * Repeats each row for each set, with the set's index and NULL for the keys outside it. An empty
+   * set must produce a group even without input, so it also gets one row that no aggregate counts.
+   */
+  private PlanNode planSets(PlanNode input, SelectCalls calls) {
+    Map<BoundAggregate, Variable> aggregates = calls.getAggregates();
+    boolean hasEmptySet = groupingSets.contains(List.<Expression>of());
+    List<BoundAggregate> guarded = new ArrayList<>();
+    for (BoundAggregate call : aggregates.keySet()) {
+      boolean ignoresNullRow = call.arguments().size() == 1 || call.filter() != null;
+      guarded.add(hasEmptySet && !ignoresNullRow ? call.withFilter(Expression.TRUE) : call);
+    }
+    List<Expression> inputs = guarded.stream().flatMap(call -> call.getInputs().stream()).distinct().toList();
+
+    Projection projection = new Projection(input, state);
+    List<Variable> keySources = projection.defineAll(keys);
+    List<Variable> inputSources = projection.defineAll(inputs);
+    List<Variable> columns = state.copyVariables(Plans.concatenate(keySources, inputSources));
+    columns.add(state.allocateVariable("grouping_set", Type.INTEGER));
+    List<List<Expression>> projections = new ArrayList<>();
+    List<List<Expression>> nullRows = new ArrayList<>();
+    for (List<Expression> set : groupingSets) {
+      List<Expression> row = PlanNodes.mapAll(columns, column -> Plans.createNull(column.type()));
+      row.set(row.size() - 1, Plans.createInteger(projections.size()));
+      if (set.isEmpty()) {
+        nullRows.add(List.copyOf(row));
+      }
+      set.forEach(key -> row.set(keys.indexOf(key), keySources.get(keys.indexOf(key))));
+      for (int index = 0; index < inputSources.size(); index++) {
+        row.set(keys.size() + index, inputSources.get(index));
+      }
+      projections.add(row);
+    }
+    PlanNode expanded =
+        new PlanNode.Expand(projection.build(), projections, hasEmptySet ? state.copyVariables(columns) : columns);
+    if (hasEmptySet) {
+      PlanNode padding = new PlanNode.Values(nullRows, state.copyVariables(columns));
+      expanded = new PlanNode.UnionAll(List.of(expanded, padding), columns);
+    }
+
+    keyColumns.addAll(columns.subList(0, keys.size()));
+    keyColumns.add(columns.getLast());
+    defineGroupingValues(calls, columns.getLast());
+    List<AggregateCall> planCalls = new ArrayList<>();
+    for (Variable output : aggregates.values()) {
+      planCalls.add(
+          guarded.get(planCalls.size()).createCall(output, value -> columns.get(keys.size() + inputs.indexOf(value))));
+    }
+    return new PlanNode.Aggregate(expanded, keyColumns, planCalls, PlanNode.Step.SINGLE);
+  }
+
+  private void defineGroupingValues(SelectCalls calls, Expression setIndex) {
+    calls.getGroupings().forEach((arguments, variable) -> {
+      if (!keys.containsAll(arguments)) {
+        throw new WharfException(
+            SqlState.GROUPING_ERROR,
+            "arguments to GROUPING must be grouping expressions of the associated query level");
+      }
+      List<Expression.When> branches = new ArrayList<>();
+      for (int index = 0; index < groupingSets.size(); index++) {
+        int mask = 0;
+        for (Expression argument : arguments) {
+          mask = (mask << 1) | (groupingSets.get(index).contains(argument) ? 0 : 1);
+        }
+        if (mask != 0) {
+          branches.add(
+              new Expression.When(Plans.compareWith(setIndex, ComparisonOperator.EQUAL, index), Plans.createInteger(mask)));
+        }
+      }
+      groupingValues.put(variable, Plans.createCase(branches, Plans.createInteger(0)));
+    });
+  }
+
+  /** Returns {@code expression} over the outputs of the aggregation, or throws 42803. */
+  Expression rewrite(Expression expression) {
+    return expression instanceof Expression.Constant && keys.contains(expression)
+        ? keyColumns.get(keys.indexOf(expression))
+        : rewriteNested(expression);
+  }
+
+  /** Leaves constants, which are the same in every grouping set even if they equal a key. */
+  private Expression rewriteNested(Expression expression) {
+    if (expression instanceof Expression.Constant) {
+      return expression;
+    }
+    int keyIndex = keys.indexOf(expression);
+    if (keyIndex >= 0) {
+      return keyColumns.get(keyIndex);
+    }
+    if (expression instanceof Variable variable) {
+      return rewriteVariable(variable);
+    }
+    Expression rewritten = Expressions.mapChildren(expression, this::rewriteNested);
+    return rewritten instanceof Subquery subquery
+        ? new Subquery(subquery.kind(), rewritePlan(subquery.plan()), subquery.test(), subquery.type())
+        : rewritten;
+  }
+
+  private Expression rewriteVariable(Variable variable) {
+    if (ungroupedColumns.contains(variable)) {
+      throw WharfException.format(
+          SqlState.GROUPING_ERROR,
+          "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
+          variable.name());
+    }
+    if (rewrittenOperands.add(variable)) {
+      state.getSharedOperands().mapDefinition(variable, this::rewriteNested);
+    }
+    return groupingValues.getOrDefault(variable, variable);
+  }
+
+  private PlanNode rewritePlan(PlanNode node) {
+    return PlanNodes.mapExpressions(PlanNodes.mapChildren(node, this::rewritePlan), this::rewriteNested);
+  }
+}

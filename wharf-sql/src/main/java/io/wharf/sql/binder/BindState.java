@@ -1,0 +1,120 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.expression.Expression;
+import java.util.List;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.VariableAllocator;
+import io.wharf.error.WharfException;
+/** What the binders of one statement share. Not thread-safe. */
+final class BindState {
+  private static final int MAX_DEPTH = 1000;
+  private static final int MAX_RELATION_COUNT = 10_000;
+
+  private final BindContext context;
+  private final ParameterTypes parameters;
+  private final RelationResolver relations;
+  private final VariableAllocator variables = new VariableAllocator(0);
+  private final SharedOperands sharedOperands = new SharedOperands(variables);
+  private int nextScanId;
+  private int nextCteId;
+  private int depth;
+  private int relationCount;
+  private boolean reusable = true;
+
+  BindState(BindContext context, ParameterTypes parameters) {
+    this.context = context;
+    this.parameters = parameters;
+    this.relations = new RelationResolver(context);
+  }
+
+  BindContext getContext() {
+    return context;
+  }
+
+  ParameterTypes getParameters() {
+    return parameters;
+  }
+
+  RelationResolver getRelations() {
+    return relations;
+  }
+
+  SharedOperands getSharedOperands() {
+    return sharedOperands;
+  }
+
+  Variable allocateVariable(String name, Type type) {
+    return variables.allocate(name, type);
+  }
+
+  /** Returns a new variable with the name and type of each of {@code originals}. */
+  List<Variable> copyVariables(List<Variable> originals) {
+    return PlanNodes.mapAll(originals, original -> allocateVariable(original.name(), original.type()));
+  }
+
+  int getNextVariableId() {
+    return variables.getNextId();
+  }
+
+  int allocateScanId() {
+    return nextScanId++;
+  }
+
+  int allocateCteId() {
+    return nextCteId++;
+  }
+
+  /** Converts {@code expression}, and infers its type if it is a parameter. */
+  Expression coerce(Expression expression, Type type, CastContext castContext) {
+    Expression coerced = Coercions.coerce(expression, type, castContext);
+    parameters.inferFrom(coerced);
+    return coerced;
+  }
+
+  /** Gives an unknown literal or parameter the type text. */
+  Expression resolveUnknown(Expression expression) {
+    return expression.type().kind() == TypeKind.UNKNOWN
+        ? coerce(expression, Type.TEXT, CastContext.IMPLICIT)
+        : expression;
+  }
+
+  boolean isReusable() {
+    return reusable;
+  }
+
+  void markSessionDependent() {
+    reusable = false;
+  }
+
+  /** Adds {@code levels}, which may be negative, to the depth of the tree being built. */
+  void addDepth(int levels) {
+    depth += levels;
+    if (depth > MAX_DEPTH) {
+      throw WharfException.format(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "expressions, joins, subqueries and views are nested more than %d levels deep",
+          MAX_DEPTH);
+    }
+  }
+
+  int getRelationCount() {
+    return relationCount;
+  }
+
+  /** Counts FROM entries, including those that views and common tables expand to. */
+  void addRelations(int count) {
+    relationCount += count;
+    if (relationCount > MAX_RELATION_COUNT) {
+      throw WharfException.format(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement has more than %d FROM entries, counting those of views and WITH queries",
+          MAX_RELATION_COUNT);
+    }
+  }
+}

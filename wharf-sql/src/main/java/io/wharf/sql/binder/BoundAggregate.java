@@ -1,0 +1,63 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.function.AggregateFunction;
+import java.util.ArrayList;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.type.Type;
+import java.util.function.UnaryOperator;
+import io.wharf.sql.expression.Variable;
+/**
+ * An aggregate call whose inputs are not yet columns.
+ *
+ * @param filter null without a FILTER clause
+ */
+record BoundAggregate(
+    AggregateFunction function,
+    List<Expression> arguments,
+    boolean distinct,
+    @Nullable Expression filter,
+    List<SortExpression> ordering,
+    Type resultType) {
+  List<Expression> getInputs() {
+    List<Expression> inputs = new ArrayList<>(arguments);
+    ordering.forEach(key -> inputs.add(key.expression()));
+    if (filter != null) {
+      inputs.add(filter);
+    }
+    return inputs;
+  }
+
+  BoundAggregate mapInputs(UnaryOperator<Expression> mapper) {
+    return new BoundAggregate(
+        function,
+        Expressions.mapAll(arguments, mapper),
+        distinct,
+        filter == null ? null : mapper.apply(filter),
+        SortExpression.mapAll(ordering, mapper),
+        resultType);
+  }
+
+  BoundAggregate withFilter(Expression newFilter) {
+    return new BoundAggregate(function, arguments, distinct, newFilter, ordering, resultType);
+  }
+
+  /** Returns the plan's call, whose inputs are the columns that {@code definer} provides. */
+  AggregateCall createCall(Variable output, Function<Expression, Variable> definer) {
+    return new AggregateCall(
+        output,
+        function,
+        PlanNodes.mapAll(arguments, definer),
+        Expressions.getTypes(arguments),
+        distinct,
+        filter == null ? null : definer.apply(filter),
+        PlanNodes.mapAll(
+            ordering, key -> new SortKey(definer.apply(key.expression()), key.descending(), key.nullsFirst())));
+  }
+}

@@ -1,0 +1,73 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import io.wharf.sql.expression.Expression;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import java.util.function.UnaryOperator;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.function.WindowFunction;
+import static java.util.Objects.requireNonNull;
+import io.wharf.sql.plan.WindowCall.BoundKind;
+/** A window function call whose inputs are not yet columns. */
+record BoundWindowCall(Target target, Partitioning partitioning, WindowCall.Unit unit, Edge start, Edge end) {
+  /** What is computed over the frame. */
+  sealed interface Target {}
+
+  /** A ranking or navigation function. */
+  record Builtin(WindowFunction function, List<Expression> arguments) implements Target {}
+
+  /** An aggregate function. */
+  record Aggregated(BoundAggregate aggregate) implements Target {}
+
+  /** What the calls of one Window node share. */
+  record Partitioning(List<Expression> keys, List<SortExpression> ordering) {}
+
+  /**
+   * One end of the frame.
+   *
+   * @param offset as in {@link WindowCall.Bound}
+   */
+  record Edge(BoundKind kind, @Nullable Expression offset) {
+    private WindowCall.Bound createBound(Function<Expression, Variable> definer) {
+      return new WindowCall.Bound(kind, offset == null ? null : definer.apply(offset));
+    }
+  }
+
+  /** Adds one Window node for each partitioning, with {@code rewriter} applied to all inputs. */
+  static PlanNode createPlan(
+      PlanNode input, Map<BoundWindowCall, Variable> calls, UnaryOperator<Expression> rewriter, BindState state) {
+    Map<Partitioning, List<BoundWindowCall>> groups = new LinkedHashMap<>();
+    for (BoundWindowCall call : calls.keySet()) {
+      groups.computeIfAbsent(call.partitioning, _ -> new ArrayList<>()).add(call);
+    }
+    PlanNode plan = input;
+    for (Map.Entry<Partitioning, List<BoundWindowCall>> group : groups.entrySet()) {
+      Projection projection = Projection.extend(plan, state);
+      Function<Expression, Variable> definer = expression -> projection.define(rewriter.apply(expression));
+      List<Variable> keys = group.getKey().keys.stream().map(definer).distinct().toList();
+      List<SortKey> ordering = projection.defineOrdering(SortExpression.mapAll(group.getKey().ordering, rewriter));
+      List<WindowCall> planCalls =
+          PlanNodes.mapAll(group.getValue(), call -> call.createCall(requireNonNull(calls.get(call)), definer));
+      plan = new PlanNode.Window(projection.build(), keys, ordering, planCalls);
+    }
+    return plan;
+  }
+
+  private WindowCall createCall(Variable output, Function<Expression, Variable> definer) {
+    WindowCall.Frame frame = new WindowCall.Frame(unit, start.createBound(definer), end.createBound(definer));
+    return switch (target) {
+      case Builtin(WindowFunction function, List<Expression> arguments) ->
+          new WindowCall.Builtin(output, function, PlanNodes.mapAll(arguments, definer), frame);
+      case Aggregated(BoundAggregate aggregate) ->
+          new WindowCall.Aggregated(aggregate.createCall(output, definer), frame);
+    };
+  }
+}

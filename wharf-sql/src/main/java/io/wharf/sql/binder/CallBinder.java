@@ -1,0 +1,118 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.function.AggregateFunction;
+import java.util.ArrayList;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.function.FunctionCatalog;
+import java.util.List;
+import io.wharf.sql.function.ResolvedSignature;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.error.WharfException;
+import io.wharf.sql.function.WindowFunction;
+/** Binds a function call, after deciding its kind from its name. */
+final class CallBinder {
+  private CallBinder() {}
+
+  static Expression bind(Expr.FunctionCall call, Scope scope) {
+    AggregateFunction aggregate = AggregateFunction.find(call.name());
+    if (aggregate != null) {
+      return call.window() == null
+          ? AggregateBinder.bindAggregate(aggregate, call, scope)
+          : WindowBinder.bindAggregate(aggregate, call, call.window(), scope);
+    }
+    WindowFunction windowFunction = WindowFunction.find(call.name());
+    if (windowFunction != null) {
+      if (call.window() == null) {
+        throw call.withinGroup()
+            ? new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "hypothetical-set aggregates are not supported")
+            : WharfException.format(
+                SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", call.name());
+      }
+      checkNoAggregateSyntax(call);
+      return WindowBinder.bindBuiltin(windowFunction, call, call.window(), scope);
+    }
+    Expression result =
+        switch (call.name()) {
+          case "grouping" -> AggregateBinder.bindGrouping(call, scope);
+          case SeriesCall.FUNCTION_NAME -> bindSeries(call, scope);
+          default -> bindScalar(call.name(), scope.bindAll(call.arguments()), scope);
+        };
+    checkNoAggregateSyntax(call);
+    if (call.window() != null) {
+      throw WharfException.format(
+          SqlState.WRONG_OBJECT_TYPE,
+          "OVER specified, but %s is not a window function nor an aggregate function",
+          call.name());
+    }
+    return result;
+  }
+
+  /** Converts {@code arguments} to the parameter types of {@code signature}. */
+  static List<Expression> coerceArguments(
+      List<Expression> arguments, ResolvedSignature signature, BindState state) {
+    List<Expression> coerced = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      coerced.add(
+          state.coerce(arguments.get(index), signature.argumentTypes().get(index), CastContext.IMPLICIT));
+    }
+    return coerced;
+  }
+
+  private static void checkNoAggregateSyntax(Expr.FunctionCall call) {
+    if (call.star() || call.distinct() || !call.orderBy().isEmpty() || call.filter() != null) {
+      throw WharfException.format(
+          SqlState.WRONG_OBJECT_TYPE,
+          "*, DISTINCT, ORDER BY or FILTER specified, but %s is not an aggregate function",
+          call.name());
+    }
+  }
+
+  private static Expression bindScalar(String name, List<Expression> arguments, Scope scope) {
+    BindState state = scope.state();
+    int argumentCount = arguments.size();
+    if (name.equals("coalesce") && argumentCount > 0) {
+      List<Expression> operands = Coercions.coerceToCommonType("COALESCE", arguments);
+      return new Expression.Coalesce(operands, operands.getFirst().type());
+    }
+    if (name.equals("nullif") && argumentCount == 2) {
+      return bindNullIf(state.getSharedOperands().share(arguments.getFirst(), 2), arguments.getLast());
+    }
+    if (name.equals("date") && argumentCount == 1) {
+      return Coercions.coerce(arguments.getFirst(), Type.DATE, CastContext.EXPLICIT);
+    }
+    if (name.equals("pg_typeof") && argumentCount == 1) {
+      return Plans.createText(arguments.getFirst().type().kind().getSqlName());
+    }
+    if (name.equals("merge_action") && argumentCount == 0) {
+      if (scope.mergeAction() == null) {
+        throw new WharfException(
+            SqlState.SYNTAX_ERROR,
+            "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command");
+      }
+      return scope.mergeAction();
+    }
+    Expression sessionValue = SessionFunctions.findValue(name, arguments, state);
+    return sessionValue != null ? sessionValue : FunctionCatalog.resolveFunction(name, arguments);
+  }
+
+  /** The result has the type that the comparison promotes {@code value} to. */
+  private static Expression bindNullIf(Expression value, Expression other) {
+    List<Expression> operands = Coercions.coerceComparisonOperands("=", List.of(value, other));
+    Expression promoted = operands.getFirst();
+    Expression result = promoted.type().kind() == value.type().kind() ? value : promoted;
+    Expression equal = new Expression.Comparison(ComparisonOperator.EQUAL, promoted, operands.getLast());
+    return Plans.createCase(List.of(new Expression.When(equal, Plans.createNull(result.type()))), result);
+  }
+
+  private static Expression bindSeries(Expr.FunctionCall call, Scope scope) {
+    if (scope.clause() != Clause.SELECT || scope.calls() == null) {
+      throw scope.clause().createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
+    }
+    return scope.calls().addSeries(SeriesCall.bind(call, scope.withClause(Clause.SERIES)));
+  }
+}

@@ -1,0 +1,208 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.function.FunctionCatalog;
+import java.util.List;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.ast.Query;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression.Not;
+/** Binds infix operators and predicates. An operand is a row of fields; a scalar has one field. */
+final class ComparisonBinder {
+  private static final int MAX_ORDERED_FIELD_COUNT = 100;
+
+  private final Scope scope;
+  private final SharedOperands sharedOperands;
+
+  ComparisonBinder(Scope scope) {
+    this.scope = scope;
+    this.sharedOperands = scope.state().getSharedOperands();
+  }
+
+  Expression bindBinary(Expr.Binary binary) {
+    List<Expression> left = bindFields(binary.left());
+    List<Expression> right =
+        binary.left() instanceof Expr.Row && binary.right() instanceof Expr.ScalarSubquery subquery
+            ? sharedOperands.shareRow(bindRowSubquery(subquery.query(), left.size()))
+            : bindFields(binary.right());
+    return applyOperator(binary.symbol(), left, right);
+  }
+
+  Expression bindNullTest(Expr.NullTest test) {
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Expression field : bindFields(test.operand())) {
+      // An undecided parameter takes its type from a later use.
+      Expression isNull =
+          new Expression.IsNull(
+              field instanceof Expression.Parameter ? field : Coercions.resolveUnknown(field));
+      conjuncts.add(test.negated() ? new Not(isNull) : isNull);
+    }
+    return Expressions.combineConjuncts(conjuncts);
+  }
+
+  Expression bindNotDistinct(Expr.NotDistinct test) {
+    return Expressions.combineConjuncts(
+        compareFields(ComparisonOperator.NOT_DISTINCT, bindFields(test.left()), bindFields(test.right())));
+  }
+
+  Expression bindBetween(Expr.Between between) {
+    List<Expression> operand = shareFields(bindFields(between.operand()), 4);
+    List<Expression> low = bindFields(between.low());
+    List<Expression> high = bindFields(between.high());
+    if (!between.symmetric()) {
+      return testRange(operand, low, high);
+    }
+    low = shareFields(low, 2);
+    high = shareFields(high, 2);
+    return new Expression.Or(List.of(testRange(operand, low, high), testRange(operand, high, low)));
+  }
+
+  Expression bindInList(Expr.InList in) {
+    if (!(in.operand() instanceof Expr.Row)) {
+      return testMembership(scope.bind(in.operand()), scope.bindAll(in.elements()));
+    }
+    List<Expression> operand = shareFields(bindFields(in.operand()), in.elements().size());
+    return combineDisjuncts(
+        PlanNodes.mapAll(in.elements(), element -> applyOperator("=", operand, bindFields(element))));
+  }
+
+  /** ALL is the negation of ANY with the negated test, also in three-valued logic. */
+  Expression bindQuantified(Expr.QuantifiedSubquery quantified) {
+    List<Expression> operand = shareFields(bindFields(quantified.operand()), 1);
+    PlanNode plan = bindRowSubquery(quantified.query(), operand.size());
+    List<Expression> columns = List.copyOf(plan.outputs());
+    boolean notIn = quantified.all() && quantified.symbol().equals("<>");
+    Expression test = requireBoolean(applyOperator(notIn ? "=" : quantified.symbol(), operand, columns));
+    Expression any =
+        new Expression.Subquery(
+            Expression.SubqueryKind.ANY, plan, quantified.all() && !notIn ? new Not(test) : test, Type.BOOLEAN);
+    return quantified.all() ? new Not(any) : any;
+  }
+
+  Expression bindQuantified(Expr.QuantifiedArray quantified) {
+    Expression operand = scope.bind(quantified.operand());
+    List<Expression> elements = ArrayOperands.bindElements(quantified.array(), scope);
+    boolean all = quantified.all();
+    if (elements.isEmpty()) {
+      return all ? Expression.TRUE : Expression.FALSE;
+    }
+    if (quantified.symbol().equals(all ? "<>" : "=")) {
+      Expression membership = testMembership(operand, elements);
+      return all ? new Not(membership) : membership;
+    }
+    Expression shared = sharedOperands.share(operand, elements.size());
+    List<Expression> tests =
+        PlanNodes.mapAll(
+            elements,
+            element ->
+                requireBoolean(FunctionCatalog.resolveOperator(quantified.symbol(), List.of(shared, element))));
+    return all ? Expressions.combineConjuncts(tests) : combineDisjuncts(tests);
+  }
+
+  private List<Expression> bindFields(Expr operand) {
+    if (operand instanceof Expr.Row row && !row.elements().isEmpty()) {
+      return scope.bindAll(row.elements());
+    }
+    return List.of(scope.bind(operand));
+  }
+
+  private PlanNode bindRowSubquery(Query query, int fieldCount) {
+    PlanNode plan = ExpressionBinder.bindSubquery(query, scope);
+    if (plan.outputs().size() != fieldCount) {
+      throw WharfException.format(
+          SqlState.SYNTAX_ERROR,
+          "subquery has too %s columns",
+          plan.outputs().size() > fieldCount ? "many" : "few");
+    }
+    return plan;
+  }
+
+  private List<Expression> shareFields(List<Expression> fields, int useCount) {
+    return Expressions.mapAll(fields, field -> sharedOperands.share(field, useCount));
+  }
+
+  private Expression testRange(List<Expression> operand, List<Expression> low, List<Expression> high) {
+    return new Expression.And(
+        List.of(applyOperator(">=", operand, low), applyOperator("<=", operand, high)));
+  }
+
+  private static Expression testMembership(Expression operand, List<Expression> elements) {
+    if (elements.size() == 1) {
+      return FunctionCatalog.resolveComparison(ComparisonOperator.EQUAL, operand, elements.getFirst());
+    }
+    List<Expression> operands =
+        Coercions.coerceComparisonOperands("=", Plans.concatenate(List.of(operand), elements));
+    return new Expression.InList(operands.getFirst(), List.copyOf(operands.subList(1, operands.size())));
+  }
+
+  private Expression applyOperator(String symbol, List<Expression> left, List<Expression> right) {
+    if (left.size() == 1 && right.size() == 1) {
+      return FunctionCatalog.resolveOperator(symbol, List.of(left.getFirst(), right.getFirst()));
+    }
+    return switch (symbol) {
+      case "=" -> new Expression.And(compareFields(ComparisonOperator.EQUAL, left, right));
+      case "<>" -> new Expression.Or(compareFields(ComparisonOperator.NOT_EQUAL, left, right));
+      case "<", "<=" -> compareLexicographically(ComparisonOperator.LESS, symbol, left, right);
+      case ">", ">=" -> compareLexicographically(ComparisonOperator.GREATER, symbol, left, right);
+      default ->
+          throw WharfException.format(
+              SqlState.UNDEFINED_FUNCTION, "operator does not exist: record %s record", symbol);
+    };
+  }
+
+  /** The first pair of fields that is not equal decides, and gives NULL if it has a NULL. */
+  private Expression compareLexicographically(
+      ComparisonOperator strict, String symbol, List<Expression> leftRow, List<Expression> rightRow) {
+    if (leftRow.size() > MAX_ORDERED_FIELD_COUNT) {
+      throw WharfException.format(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "rows compared with %s can have at most %d fields",
+          symbol,
+          MAX_ORDERED_FIELD_COUNT);
+    }
+    List<Expression> left = shareFields(leftRow, 2);
+    List<Expression> right = shareFields(rightRow, 2);
+    List<Expression> ordered = compareFields(strict, left, right);
+    List<Expression> equal = compareFields(ComparisonOperator.EQUAL, left, right);
+    Expression result = FunctionCatalog.resolveOperator(symbol, List.of(left.getLast(), right.getLast()));
+    for (int index = left.size() - 2; index >= 0; index--) {
+      result =
+          new Expression.Or(List.of(ordered.get(index), new Expression.And(List.of(equal.get(index), result))));
+    }
+    return result;
+  }
+
+  private static List<Expression> compareFields(
+      ComparisonOperator operator, List<Expression> left, List<Expression> right) {
+    if (left.size() != right.size()) {
+      throw left.size() == 1 || right.size() == 1
+          ? new WharfException(SqlState.UNDEFINED_FUNCTION, "a row cannot be compared with a scalar")
+          : new WharfException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    List<Expression> comparisons = new ArrayList<>();
+    for (int index = 0; index < left.size(); index++) {
+      comparisons.add(FunctionCatalog.resolveComparison(operator, left.get(index), right.get(index)));
+    }
+    return comparisons;
+  }
+
+  private static Expression combineDisjuncts(List<Expression> disjuncts) {
+    return disjuncts.size() == 1 ? disjuncts.getFirst() : new Expression.Or(disjuncts);
+  }
+
+  private static Expression requireBoolean(Expression test) {
+    if (!test.type().equals(Type.BOOLEAN)) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH, "the operator of ANY or ALL must yield boolean, not %s", test.type());
+    }
+    return test;
+  }
+}

@@ -1,0 +1,248 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import io.wharf.sql.ast.Definition;
+import io.wharf.sql.expression.Expression;
+import io.wharf.schema.Field;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.plan.RowOperation;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.error.WharfException;
+/** Binds CREATE, DROP and ALTER. */
+final class DefinitionBinder {
+  private final BindState state;
+  private final Catalog catalog;
+  private final RelationResolver relations;
+
+  DefinitionBinder(BindState state) {
+    this.state = state;
+    this.catalog = state.getContext().getCatalog();
+    this.relations = state.getRelations();
+  }
+
+  static void checkDistinctNames(List<String> columnNames) {
+    Set<String> seen = new HashSet<>();
+    for (String name : columnNames) {
+      if (!seen.add(name)) {
+        throw WharfException.format(SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
+      }
+    }
+  }
+
+  BoundStatement bind(Definition definition) {
+    return switch (definition) {
+      case Definition.CreateTable create -> bindCreateTable(create);
+      case Definition.CreateTableAs create -> bindCreateTableAs(create);
+      case Definition.CreateView create -> bindCreateView(create);
+      case Definition.CreateSchema create -> bindCreateSchema(create);
+      case Definition.DropRelations drop -> bindDropRelations(drop);
+      case Definition.DropSchemas drop -> bindDropSchemas(drop);
+      case Definition.AlterTable alter -> bindAlterTable(alter);
+    };
+  }
+
+  /** Returns null if the table exists and the statement has IF NOT EXISTS. */
+  private @Nullable TableDefinitionBuilder startTable(Definition.TableHeader header) {
+    String schemaName = relations.resolveCreationSchema(header.name(), header.temporary());
+    String name = header.name().name();
+    if (header.ifNotExists() && catalog.findRelation(schemaName, name) != null) {
+      return null;
+    }
+    checkNameAvailable(schemaName, name);
+    return new TableDefinitionBuilder(state.getContext().allocateTableId(), schemaName, name);
+  }
+
+  private void checkNameAvailable(String schemaName, String name) {
+    if (catalog.findRelation(schemaName, name) != null) {
+      throw WharfException.format(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
+    }
+  }
+
+  private BoundStatement bindCreateTable(Definition.CreateTable create) {
+    TableDefinitionBuilder definition = startTable(create.header());
+    if (definition == null) {
+      return new BoundStatement.NoOperation("CREATE TABLE");
+    }
+    for (Definition.ColumnDefinition column : create.columns()) {
+      definition.addColumn(column.name(), TypeResolver.resolveType(column.type()), column.nullable());
+      if (column.defaultValue() != null) {
+        setDefault(definition, column.name(), column.defaultValue());
+      }
+    }
+    create.header().options().forEach(definition::setOption);
+    return new BoundStatement.CreateTable(definition.build());
+  }
+
+  private void setDefault(TableDefinitionBuilder definition, String columnName, Definition.@Nullable StoredExpression value) {
+    Field field = definition.resolveField(columnName);
+    if (value != null) {
+      Expression _ = TargetColumns.convertValue(ExpressionBinder.bindConstant(value.expression(), state), field, state);
+      state.getParameters().checkUnused();
+    }
+    definition.setDefault(field, value == null ? null : value.text());
+  }
+
+  private BoundStatement bindCreateTableAs(Definition.CreateTableAs create) {
+    BoundQuery query = bindDefiningQuery(create.query(), create.columnNames(), create.header().name());
+    TableDefinitionBuilder definition = startTable(create.header());
+    if (definition == null) {
+      return new BoundStatement.NoOperation("CREATE TABLE AS");
+    }
+    query.columns().forEach(column -> definition.addColumn(column.name(), column.value().type(), true));
+    create.header().options().forEach(definition::setOption);
+    TableDefinition table = definition.build();
+    if (!create.withData()) {
+      return new BoundStatement.CreateTable(table);
+    }
+    ModificationBuilder builder =
+        new ModificationBuilder(table, query.plan(), RowOperation.INSERT, NamedValue.getValues(query.columns()), state);
+    return new BoundStatement.CreateTableAs(builder.build(null, List.of()), state.getParameters().getTypes());
+  }
+
+  private BoundQuery bindDefiningQuery(Query definingQuery, List<String> columnNames, QualifiedName name) {
+    BoundQuery query = QueryBinder.bind(definingQuery, Scope.createRoot(state)).project(state);
+    if (query.columns().isEmpty()) {
+      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "relation \"%s\" would have no columns", name);
+    }
+    if (columnNames.size() > query.columns().size()) {
+      throw new WharfException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+    }
+    List<NamedValue> columns = NamedValue.rename(query.columns(), columnNames, name.name());
+    checkDistinctNames(NamedValue.getNames(columns));
+    return new BoundQuery(query.plan(), columns);
+  }
+
+  private BoundStatement bindCreateView(Definition.CreateView create) {
+    BoundQuery _ = bindDefiningQuery(create.query(), create.columnNames(), create.name());
+    state.getParameters().checkUnused();
+    String schemaName = relations.resolveCreationSchema(create.name(), false);
+    String name = create.name().name();
+    Catalog.Relation existing = catalog.findRelation(schemaName, name);
+    if (!create.orReplace()) {
+      checkNameAvailable(schemaName, name);
+    } else if (existing != null && !(existing instanceof Catalog.View)) {
+      throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", name);
+    }
+    return new BoundStatement.CreateView(
+        new ViewDefinition(schemaName, name, create.columnNames(), qualifyRelationNames(create)), existing != null);
+  }
+
+  /** Returns the view's query with schema names added, so that no search path changes its meaning. */
+  private String qualifyRelationNames(Definition.CreateView create) {
+    StringBuilder text = new StringBuilder(create.queryText());
+    List<RelationResolver.Reference> references = new ArrayList<>(relations.getReferences());
+    references.sort(Comparator.comparingInt(reference -> -reference.name().position()));
+    for (RelationResolver.Reference reference : references) {
+      if (reference.schemaName().equals(state.getContext().getTemporarySchemaName())) {
+        throw WharfException.format(
+            SqlState.FEATURE_NOT_SUPPORTED, "a view cannot use the temporary table \"%s\"", reference.name());
+      }
+      if (reference.name().schemaName() == null) {
+        text.insert(
+            reference.name().position() - create.queryPosition(), "\"" + reference.schemaName().replace("\"", "\"\"") + "\".");
+      }
+    }
+    return text.toString();
+  }
+
+  private BoundStatement bindCreateSchema(Definition.CreateSchema create) {
+    if (catalog.hasSchema(create.name())) {
+      if (create.ifNotExists()) {
+        return new BoundStatement.NoOperation("CREATE SCHEMA");
+      }
+      throw WharfException.format(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists", create.name());
+    }
+    if (create.name().startsWith("pg_")) {
+      throw WharfException.format(
+          SqlState.RESERVED_NAME, "unacceptable schema name \"%s\": the prefix \"pg_\" is reserved", create.name());
+    }
+    return new BoundStatement.CreateSchema(create.name());
+  }
+
+  private BoundStatement bindDropRelations(Definition.DropRelations drop) {
+    String kind = drop.view() ? "view" : "table";
+    Set<TableDefinition> tables = new LinkedHashSet<>();
+    Set<ViewDefinition> views = new LinkedHashSet<>();
+    for (QualifiedName name : drop.names()) {
+      RelationResolver.Match match = relations.findRelation(name, catalog);
+      if (match == null) {
+        if (drop.ifExists()) {
+          continue;
+        }
+        throw WharfException.format(SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist", kind, name);
+      }
+      RelationResolver.checkWritable(match.schemaName());
+      switch (match.relation()) {
+        case Catalog.Table(TableDefinition table) when !drop.view() -> tables.add(table);
+        case Catalog.View(ViewDefinition view) when drop.view() -> views.add(view);
+        default -> throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s", name, kind);
+      }
+    }
+    return drop.view()
+        ? new BoundStatement.DropViews(List.copyOf(views))
+        : new BoundStatement.DropTables(List.copyOf(tables));
+  }
+
+  private BoundStatement bindDropSchemas(Definition.DropSchemas drop) {
+    List<String> names = drop.names().stream().distinct().filter(name -> !drop.ifExists() || catalog.hasSchema(name)).toList();
+    names.forEach(relations::checkSchemaExists);
+    names.forEach(RelationResolver::checkWritable);
+    return new BoundStatement.DropSchemas(names, drop.cascade());
+  }
+
+  private BoundStatement bindAlterTable(Definition.AlterTable alter) {
+    if (alter.ifExists() && relations.findRelation(alter.name(), catalog) == null) {
+      return new BoundStatement.NoOperation("ALTER TABLE");
+    }
+    TableDefinition previous = relations.resolveTable(alter.name());
+    TableDefinitionBuilder definition = new TableDefinitionBuilder(previous);
+    for (Definition.Alteration alteration : alter.alterations()) {
+      switch (alteration) {
+        case Definition.AddColumn(Definition.ColumnDefinition column, boolean ifNotExists) -> {
+          if (!ifNotExists || !definition.hasColumn(column.name())) {
+            addColumnToExistingRows(definition, column);
+          }
+        }
+        case Definition.DropColumn(String columnName, boolean ifExists) -> {
+          if (!ifExists || definition.hasColumn(columnName)) {
+            definition.dropColumn(columnName);
+          }
+        }
+        case Definition.RenameTable(String newName) -> {
+          checkNameAvailable(previous.schemaName(), newName);
+          definition.rename(newName);
+        }
+        case Definition.RenameColumn(String columnName, String newName) -> definition.renameColumn(columnName, newName);
+        case Definition.DropNotNull(String columnName) -> definition.dropNotNull(columnName);
+        case Definition.SetDefault change -> setDefault(definition, change.columnName(), change.defaultValue());
+        case Definition.SetOptions(Map<String, String> options) -> options.forEach(definition::setOption);
+      }
+    }
+    TableDefinition table = definition.build();
+    if (!table.partitioning().equals(previous.partitioning())) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED, "the partitioning of table \"%s\" cannot be changed", previous.name());
+    }
+    return new BoundStatement.AlterTable(previous, table);
+  }
+
+  private static void addColumnToExistingRows(TableDefinitionBuilder definition, Definition.ColumnDefinition column) {
+    definition.addColumn(column.name(), TypeResolver.resolveType(column.type()), true);
+    if (!column.nullable() || column.defaultValue() != null) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "added column \"%s\" cannot have NOT NULL or DEFAULT, because it is NULL in existing rows",
+          column.name());
+    }
+  }
+}

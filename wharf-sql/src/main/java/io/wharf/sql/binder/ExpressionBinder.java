@@ -1,0 +1,196 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.type.Decimals;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.function.FunctionCatalog;
+import java.util.List;
+import java.util.Locale;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.ast.Query;
+import io.wharf.error.SqlState;
+import io.wharf.text.TextCodec;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+import java.time.ZoneOffset;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.SubqueryKind;
+/** Binds scalar expressions. Comparisons and calls have their own binders. */
+final class ExpressionBinder {
+  private static final int MAX_LONG_LITERAL_LENGTH = 18;
+
+  private ExpressionBinder() {}
+
+  static Expression bind(Expr expression, Scope scope) {
+    BindState state = scope.state();
+    try {
+      state.addDepth(1);
+      Expression bound = bindNode(expression, scope);
+      state.addDepth(-1);
+      state.getParameters().inferFrom(bound);
+      return bound;
+    } catch (WharfException e) {
+      throw e.withPosition(expression.position());
+    }
+  }
+
+  /** Binds an expression that refers to no column and has no subquery. */
+  static Expression bindConstant(Expr expression, BindState state) {
+    Expression bound = bind(expression, Scope.createRoot(state));
+    if (state.getSharedOperands().isUsedBy(bound)) {
+      throw Clause.CONSTANT.createMisplacedError(
+          SqlState.FEATURE_NOT_SUPPORTED, "repeated volatile operands");
+    }
+    return bound;
+  }
+
+  /** Returns the value of the operand of {@code construct}, which is needed for binding. */
+  static Value evaluateConstant(Expr expression, Type type, String construct, BindState state) {
+    Expression bound = state.coerce(bindConstant(expression, state), type, CastContext.IMPLICIT);
+    if (Expressions.containsMatch(bound, Expression.Parameter.class::isInstance)) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED, "parameters are not supported in %s", construct);
+    }
+    state.markSessionDependent();
+    Value value =
+        bound instanceof Constant constant
+            ? constant.value()
+            : state.getContext().getConstantEvaluator().evaluate(bound);
+    if (value.isNull()) {
+      throw WharfException.format(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "argument of %s must not be null", construct);
+    }
+    return value;
+  }
+
+  private static Expression bindNode(Expr expression, Scope scope) {
+    return switch (expression) {
+      case Expr.Literal literal -> bindLiteral(literal);
+      case Expr.ColumnReference column -> scope.resolveColumn(column.qualifiers(), column.name());
+      case Expr.ParameterReference parameter ->
+          scope.state().getParameters().getParameter(parameter.number() - 1);
+      case Expr.Binary binary -> new ComparisonBinder(scope).bindBinary(binary);
+      case Expr.Unary unary ->
+          FunctionCatalog.resolveOperator(unary.symbol(), List.of(scope.bind(unary.operand())));
+      case Expr.FunctionCall call -> CallBinder.bind(call, scope);
+      case Expr.Cast cast -> TypeResolver.castTo(scope.bind(cast.operand()), cast.type());
+      case Expr.Logical logical -> bindLogical(logical, scope);
+      case Expr.Not not -> new Expression.Not(scope.bindCondition(not.operand(), "NOT"));
+      case Expr.BooleanTest test -> bindBooleanTest(test, scope);
+      case Expr.NullTest test -> new ComparisonBinder(scope).bindNullTest(test);
+      case Expr.NotDistinct test -> new ComparisonBinder(scope).bindNotDistinct(test);
+      case Expr.Between between -> new ComparisonBinder(scope).bindBetween(between);
+      case Expr.InList in -> new ComparisonBinder(scope).bindInList(in);
+      case Expr.QuantifiedSubquery quantified -> new ComparisonBinder(scope).bindQuantified(quantified);
+      case Expr.QuantifiedArray quantified -> new ComparisonBinder(scope).bindQuantified(quantified);
+      case Expr.Case conditional -> bindCase(conditional, scope);
+      case Expr.ScalarSubquery subquery -> createScalar(bindSubquery(subquery.query(), scope));
+      case Expr.Exists exists ->
+          new Expression.Subquery(
+              SubqueryKind.EXISTS, bindSubquery(exists.query(), scope), null, Type.BOOLEAN);
+      case Expr.Default _ ->
+          throw new WharfException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+      case Expr.Row _, Expr.Star _ ->
+          throw new WharfException(
+              SqlState.FEATURE_NOT_SUPPORTED, "row values are supported only in comparisons");
+      case Expr.ArrayConstructor _ ->
+          throw new WharfException(
+              SqlState.FEATURE_NOT_SUPPORTED, "arrays are supported only with ANY and ALL");
+    };
+  }
+
+  /** Returns a plan that outputs exactly the columns of {@code query}. */
+  static PlanNode bindSubquery(Query query, Scope scope) {
+    if (scope.clause() == Clause.CONSTANT || scope.clause() == Clause.LIMIT) {
+      throw scope.clause().createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "subqueries");
+    }
+    return QueryBinder.bind(query, scope).project(scope.state()).plan();
+  }
+
+  static Expression createScalar(PlanNode subquery) {
+    List<Variable> outputs = subquery.outputs();
+    if (outputs.size() != 1) {
+      throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    return new Expression.Subquery(SubqueryKind.SCALAR, subquery, null, outputs.getFirst().type());
+  }
+
+  private static Expression bindLiteral(Expr.Literal literal) {
+    return switch (literal.kind()) {
+      case NULL -> Plans.createNull(Type.UNKNOWN);
+      case BOOLEAN -> literal.text().equals("true") ? Expression.TRUE : Expression.FALSE;
+      case STRING -> new Constant(Type.UNKNOWN, Value.of(literal.text()));
+      case NUMBER -> bindNumber(literal.text());
+    };
+  }
+
+  /** A whole number is the narrowest of integer, bigint and numeric that holds it. */
+  private static Expression bindNumber(String text) {
+    boolean whole = text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0;
+    if (whole
+        && (text.length() <= MAX_LONG_LITERAL_LENGTH || new BigInteger(text).bitLength() < Long.SIZE)) {
+      long value = Long.parseLong(text);
+      return new Constant(value == (int) value ? Type.INTEGER : Type.BIGINT, Value.of(value));
+    }
+    BigDecimal value = TextCodec.parseNumeric(text);
+    if (!whole && Math.max(value.scale(), 0) + Math.max(value.precision() - value.scale(), 0) > Type.MAX_DECIMAL_PRECISION
+        && text.toLowerCase(Locale.ROOT).contains("e")) {
+      return new Constant(Type.DOUBLE, new TextCodec(ZoneOffset.UTC).parse(Type.DOUBLE, text));
+    }
+    Type type = Decimals.inferType(value);
+    return new Constant(type, Decimals.toValue(type, value));
+  }
+
+  private static Expression bindLogical(Expr.Logical logical, Scope scope) {
+    String keyword = logical.conjunction() ? "AND" : "OR";
+    List<Expression> operands =
+        PlanNodes.mapAll(logical.operands(), operand -> scope.bindCondition(operand, keyword));
+    return logical.conjunction() ? new Expression.And(operands) : new Expression.Or(operands);
+  }
+
+  private static Expression bindBooleanTest(Expr.BooleanTest test, Scope scope) {
+    String construct = "IS " + test.expected().text().toUpperCase(Locale.ROOT);
+    Expression operand = scope.bindCondition(test.operand(), construct);
+    return test.expected().kind() == Expr.LiteralKind.NULL
+        ? new Expression.IsNull(operand)
+        : new Expression.Comparison(
+            ComparisonOperator.NOT_DISTINCT, operand, bindLiteral(test.expected()));
+  }
+
+  private static Expression bindCase(Expr.Case conditional, Scope scope) {
+    BindState state = scope.state();
+    Expression operand = null;
+    if (conditional.operand() != null) {
+      Expression bound = state.resolveUnknown(scope.bind(conditional.operand()));
+      operand = state.getSharedOperands().share(bound, conditional.branches().size());
+    }
+    List<Expression> conditions = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    for (Expr.When branch : conditional.branches()) {
+      conditions.add(
+          operand == null
+              ? scope.bindCondition(branch.condition(), "CASE/WHEN")
+              : FunctionCatalog.resolveComparison(
+                  ComparisonOperator.EQUAL, operand, scope.bind(branch.condition())));
+      results.add(scope.bind(branch.result()));
+    }
+    // PostgreSQL gives the ELSE branch the most weight in choosing the type.
+    results.addFirst(scope.bind(conditional.otherwise()));
+    results = Coercions.coerceToCommonType("CASE", results);
+    List<Expression.When> branches = new ArrayList<>();
+    for (int index = 0; index < conditions.size(); index++) {
+      branches.add(new Expression.When(conditions.get(index), results.get(index + 1)));
+    }
+    return Plans.createCase(branches, results.getFirst());
+  }
+}

@@ -1,0 +1,200 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.ast.DataChange;
+import java.util.EnumSet;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.schema.Field;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.RowOperation;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import java.util.stream.Stream;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.DataChange.MatchKind;
+import io.wharf.sql.expression.Expression.When;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+/**
+ * Lowers MERGE to a join of the target (left) with the source (right), a projection that selects
+ * each row's WHEN clause, and one CASE for each column.
+ *
+ * <p>Invariant: every matched row reaches the markers, with the operation NONE if no clause acts on
+ * it, so that a target row with several source rows is detected whichever clauses apply.
+ */
+final class MergeBinder {
+  private static final int NO_CLAUSE = -1;
+
+  private record BoundClause(MatchKind kind, Expression condition, RowOperation operation, List<Expression> row) {}
+
+  private final DataChange.Merge merge;
+  private final TableDefinition table;
+  private final Scope outer;
+  private final BindState state;
+  private final TargetScan target;
+  private final Namespace targetNames;
+  private final FromBinder.Source source;
+
+  MergeBinder(DataChange.Merge merge, TableDefinition table, Scope outer) {
+    checkClausesReachable(merge.clauses());
+    this.merge = merge;
+    this.table = table;
+    this.outer = outer;
+    this.state = outer.state();
+    this.target = TargetScan.create(table, state);
+    this.targetNames = ModificationBuilder.createNamespace(table, merge.target(), target.row());
+    this.source = new FromBinder(outer).bindAll(List.of(merge.source()));
+  }
+
+  private static void checkClausesReachable(List<DataChange.MergeClause> clauses) {
+    Set<MatchKind> exhausted = EnumSet.noneOf(MatchKind.class);
+    for (DataChange.MergeClause clause : clauses) {
+      if (exhausted.contains(clause.kind())) {
+        throw new WharfException(
+            SqlState.SYNTAX_ERROR, "unreachable WHEN clause specified after unconditional WHEN clause");
+      }
+      if (clause.condition() == null) {
+        exhausted.add(clause.kind());
+      }
+    }
+  }
+
+  LogicalStatement.Modification bind() {
+    Scope joinScope = outer.createChild(getVisibleNames(MatchKind.MATCHED), Clause.JOIN);
+    Expression condition = joinScope.bindCondition(merge.condition(), "JOIN/ON");
+    List<BoundClause> clauses = PlanNodes.mapAll(merge.clauses(), this::bindClause);
+    boolean keepsTarget = hasAction(clauses, MatchKind.NOT_MATCHED_BY_SOURCE);
+    boolean keepsSource = hasAction(clauses, MatchKind.NOT_MATCHED_BY_TARGET);
+
+    Projection sourceColumns = Projection.extend(source.plan(), state);
+    Expression sourceAbsent =
+        keepsTarget ? new Expression.IsNull(sourceColumns.append("source_present", Expression.TRUE)) : Expression.FALSE;
+    Expression targetAbsent = keepsSource ? new Expression.IsNull(target.fileId()) : Expression.FALSE;
+    PlanNode join =
+        Plans.createJoin(getJoinKind(keepsTarget, keepsSource), target.scan(), sourceColumns.build(), condition, state);
+
+    List<When> unmatchedCases = new ArrayList<>();
+    if (keepsSource) {
+      unmatchedCases.add(new When(targetAbsent, selectClause(clauses, MatchKind.NOT_MATCHED_BY_TARGET)));
+    }
+    if (keepsTarget) {
+      unmatchedCases.add(new When(sourceAbsent, selectClause(clauses, MatchKind.NOT_MATCHED_BY_SOURCE)));
+    }
+    Projection selection = Projection.extend(join, state);
+    Variable clauseIndex =
+        selection.append("clause", Plans.createCase(unmatchedCases, selectClause(clauses, MatchKind.MATCHED)));
+    PlanNode plan = selection.build();
+    if (!unmatchedCases.isEmpty()) {
+      Expression matched =
+          Expressions.combineConjuncts(PlanNodes.mapAll(unmatchedCases, absent -> new Expression.Not(absent.condition())));
+      Expression hasClause = Plans.compareWith(clauseIndex, ComparisonOperator.NOT_EQUAL, NO_CLAUSE);
+      plan = new PlanNode.Filter(plan, new Expression.Or(List.of(matched, hasClause)));
+    }
+    return applyClauses(plan, clauseIndex, clauses);
+  }
+
+  private static JoinKind getJoinKind(boolean keepsTarget, boolean keepsSource) {
+    if (keepsTarget) {
+      return keepsSource ? JoinKind.FULL : JoinKind.LEFT;
+    }
+    return keepsSource ? JoinKind.RIGHT : JoinKind.INNER;
+  }
+
+  private Namespace getVisibleNames(MatchKind kind) {
+    return switch (kind) {
+      case MATCHED -> source.namespace().combineWith(targetNames);
+      case NOT_MATCHED_BY_SOURCE -> targetNames;
+      case NOT_MATCHED_BY_TARGET -> source.namespace();
+    };
+  }
+
+  private BoundClause bindClause(DataChange.MergeClause clause) {
+    MatchKind kind = clause.kind();
+    Scope scope = outer.createChild(getVisibleNames(kind), Clause.MERGE_WHEN);
+    Expression condition = scope.bindCondition(clause.condition(), "WHEN");
+    TargetColumns columns = new TargetColumns(table, state);
+    return switch (clause.action()) {
+      case DataChange.NoAction() -> new BoundClause(kind, condition, RowOperation.NONE, target.row());
+      case DataChange.DeleteAction() -> new BoundClause(kind, condition, RowOperation.DELETE, target.row());
+      case DataChange.UpdateAction(List<DataChange.SetClause> assignments) ->
+          new BoundClause(
+              kind,
+              condition,
+              RowOperation.UPDATE,
+              columns.bindAssignments(assignments, target.row(), scope.withClause(Clause.UPDATE)));
+      case DataChange.InsertAction(List<String> columnNames, List<Expr> values) -> {
+        List<Field> fields = columns.resolveInsertFields(columnNames, values.size());
+        List<Expression> bound = columns.bindValues(values, fields, scope.withClause(Clause.VALUES));
+        yield new BoundClause(kind, condition, RowOperation.INSERT, columns.completeRow(fields, bound));
+      }
+    };
+  }
+
+  private static boolean hasAction(List<BoundClause> clauses, MatchKind kind) {
+    return clauses.stream().anyMatch(clause -> clause.kind == kind && clause.operation != RowOperation.NONE);
+  }
+
+  /** Returns the index of the first clause of {@code kind} that applies, unless it does nothing. */
+  private static Expression selectClause(List<BoundClause> clauses, MatchKind kind) {
+    List<When> branches = new ArrayList<>();
+    for (int index = 0; index < clauses.size(); index++) {
+      BoundClause clause = clauses.get(index);
+      if (clause.kind == kind) {
+        Expression result = Plans.createInteger(clause.operation == RowOperation.NONE ? NO_CLAUSE : index);
+        if (clause.condition.equals(Expression.TRUE)) {
+          return Plans.createCase(branches, result);
+        }
+        branches.add(new When(clause.condition, result));
+      }
+    }
+    return Plans.createCase(branches, Plans.createInteger(NO_CLAUSE));
+  }
+
+  /** Returns the value that {@code valueOf} gives for a row's clause, or else {@code otherwise}. */
+  private static Expression switchOnClause(
+      Variable clauseIndex, List<BoundClause> clauses, Function<BoundClause, Expression> valueOf, Expression otherwise) {
+    List<When> branches = new ArrayList<>();
+    for (int index = 0; index < clauses.size(); index++) {
+      Expression value = valueOf.apply(clauses.get(index));
+      if (!value.equals(otherwise)) {
+        branches.add(new When(Plans.compareWith(clauseIndex, ComparisonOperator.EQUAL, index), value));
+      }
+    }
+    return Plans.createCase(branches, otherwise);
+  }
+
+  private LogicalStatement.Modification applyClauses(PlanNode input, Variable clauseIndex, List<BoundClause> clauses) {
+    Set<RowOperation> operations = EnumSet.of(RowOperation.NONE);
+    clauses.forEach(clause -> operations.add(clause.operation));
+    Expression operationCode =
+        switchOnClause(
+            clauseIndex,
+            clauses,
+            clause -> Plans.createInteger(clause.operation.getCode()),
+            Plans.createInteger(RowOperation.NONE.getCode()));
+    List<Expression> row =
+        IntStream.range(0, target.row().size())
+            .mapToObj(index -> switchOnClause(clauseIndex, clauses, clause -> clause.row.get(index), target.row().get(index)))
+            .toList();
+    ModificationBuilder builder = new ModificationBuilder(table, input, operations, operationCode, row, state);
+
+    Expression actionName =
+        Plans.createCase(
+            Stream.of(RowOperation.INSERT, RowOperation.UPDATE)
+                .map(operation -> new When(builder.testOperation(operation), Plans.createText(operation.name())))
+                .toList(),
+            Plans.createText(RowOperation.DELETE.name()));
+    Namespace names = source.namespace().combineWith(builder.createResultNamespace(merge.target()));
+    Scope scope = outer.createChild(names, Clause.RETURNING).withMergeAction(actionName);
+    return builder.build(target, SelectBinder.bindItems(merge.returning(), scope));
+  }
+}

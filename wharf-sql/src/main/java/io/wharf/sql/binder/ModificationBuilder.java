@@ -1,0 +1,143 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.schema.Field;
+import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.function.FunctionCatalog;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import io.wharf.schema.PartitionField;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.RowOperation;
+import java.util.Set;
+import io.wharf.schema.TableDefinition;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
+import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.LogicalStatement.RowColumns;
+/** Adds the projections that all DML statements end with. */
+final class ModificationBuilder {
+  private final TableDefinition table;
+  private final Set<RowOperation> operations;
+  private final BindState state;
+  private final Variable operation;
+  private final List<Variable> row = new ArrayList<>();
+  private final PlanNode plan;
+
+  /**
+   * Starts with the rows of {@code input}.
+   *
+   * @param operations those that {@code operationCode} can yield
+   * @param values the row to write, or for a deletion the old row; of the types of the fields
+   */
+  ModificationBuilder(
+      TableDefinition table,
+      PlanNode input,
+      Set<RowOperation> operations,
+      Expression operationCode,
+      List<Expression> values,
+      BindState state) {
+    this.table = table;
+    this.operations = operations;
+    this.state = state;
+    Projection projection = Projection.extend(input, state);
+    this.operation = projection.append("operation", operationCode);
+    for (Field field : table.fields()) {
+      row.add(projection.append(field.name(), values.get(row.size())));
+    }
+    this.plan = projection.build();
+  }
+
+  /** Starts a statement that applies {@code only} to every row of {@code input}. */
+  ModificationBuilder(
+      TableDefinition table, PlanNode input, RowOperation only, List<Expression> values, BindState state) {
+    this(table, input, Set.of(only), Plans.createInteger(only.getCode()), values, state);
+  }
+
+  /** Returns the namespace in which the target table of a statement has the values {@code row}. */
+  static Namespace createNamespace(TableDefinition table, FromItem.Named target, List<? extends Expression> row) {
+    List<NamedValue> columns = NamedValue.zip(PlanNodes.mapAll(table.fields(), Field::name), row);
+    return Namespace.of(table.schemaName(), table.name(), columns, target.alias());
+  }
+
+  /** Returns the target table as RETURNING sees it. */
+  Namespace createResultNamespace(FromItem.Named target) {
+    return createNamespace(table, target, row);
+  }
+
+  /** Returns the predicate that a row's operation is {@code expected}. */
+  Expression testOperation(RowOperation expected) {
+    return Plans.compareWith(operation, ComparisonOperator.EQUAL, expected.getCode());
+  }
+
+  /**
+   * Returns the statement.
+   *
+   * @param target null if the statement only inserts
+   */
+  Modification build(@Nullable TargetScan target, List<NamedValue> returning) {
+    Projection projection = new Projection(plan, state);
+    Variable operationColumn = projection.define(operation);
+    MarkerColumns markers =
+        target == null
+            ? null
+            : new MarkerColumns(
+                target.scan().scanId(), projection.define(target.fileId()), projection.define(target.position()));
+    boolean updates = operations.contains(RowOperation.UPDATE);
+    RowColumns newRows = null;
+    if (updates || operations.contains(RowOperation.INSERT)) {
+      newRows =
+          new RowColumns(
+              PlanNodes.mapAll(row, value -> projection.append(value.name(), value)),
+              PlanNodes.mapAll(table.partitioning(), field -> projection.append("partition", applyTransform(field))),
+              updates && target != null ? projection.define(target.rowId()) : null);
+    }
+    List<Variable> returned =
+        PlanNodes.mapAll(returning, column -> projection.append(column.name(), skipUnchangedRows(column.value())));
+    return new Modification(
+        projection.build(),
+        table,
+        operationColumn,
+        markers,
+        newRows,
+        returned,
+        NamedValue.getNames(returning),
+        state.getNextVariableId());
+  }
+
+  /** A RETURNING expression must not fail on a row that is not returned. */
+  private Expression skipUnchangedRows(Expression value) {
+    if (value instanceof Variable || !operations.contains(RowOperation.NONE)) {
+      return value;
+    }
+    Expression resolved = state.resolveUnknown(value);
+    return Plans.createCase(
+        List.of(new Expression.When(testOperation(RowOperation.NONE), Plans.createNull(resolved.type()))), resolved);
+  }
+
+  /** A time transform gives the first date of the period, in UTC. */
+  private Expression applyTransform(PartitionField partition) {
+    Expression value = row.get(table.fields().indexOf(table.getField(partition.fieldId())));
+    if (partition.transform() == PartitionField.Transform.IDENTITY) {
+      return value;
+    }
+    if (value.type().kind() == TypeKind.TIMESTAMPTZ) {
+      value = FunctionCatalog.resolveFunction("timezone", List.of(Plans.createText("UTC"), value));
+    }
+    if (partition.transform() != PartitionField.Transform.DAY) {
+      Expression unit = Plans.createText(partition.transform().name().toLowerCase(Locale.ROOT));
+      value =
+          FunctionCatalog.resolveFunction(
+              "date_trunc", List.of(unit, Coercions.coerce(value, Type.TIMESTAMP, CastContext.IMPLICIT)));
+    }
+    return Coercions.coerce(value, Type.DATE, CastContext.ASSIGNMENT);
+  }
+}

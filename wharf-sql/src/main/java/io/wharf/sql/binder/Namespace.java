@@ -1,0 +1,79 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.ast.FromItem;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import java.util.stream.Stream;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+/**
+ * The names that FROM entries make visible.
+ *
+ * @param tables what a qualifier can refer to
+ * @param columns what an unqualified name can refer to, in the order of {@code *}
+ */
+record Namespace(List<Table> tables, List<NamedValue> columns) {
+  static final Namespace EMPTY = new Namespace(List.of(), List.of());
+
+  /**
+   * A FROM entry with a name.
+   *
+   * @param schemaName null unless the entry is a table or view without an alias
+   */
+  record Table(@Nullable String schemaName, String name, List<NamedValue> columns) {}
+
+  /** Returns the namespace of one entry, which is known only by {@code alias} if it has one. */
+  static Namespace of(
+      @Nullable String schemaName, String name, List<NamedValue> columns, FromItem.@Nullable Alias alias) {
+    Table table =
+        alias == null
+            ? new Table(schemaName, name, columns)
+            : new Table(null, alias.name(), NamedValue.rename(columns, alias.columnNames(), alias.name()));
+    return new Namespace(List.of(table), table.columns);
+  }
+
+  /** Returns the namespace of a subquery or a join, which has no name without {@code alias}. */
+  static Namespace of(List<NamedValue> columns, FromItem.@Nullable Alias alias) {
+    return alias == null ? new Namespace(List.of(), columns) : of(null, alias.name(), columns, alias);
+  }
+
+  Namespace combineWith(Namespace other) {
+    for (Table left : tables) {
+      for (Table right : other.tables) {
+        boolean differentSchemas =
+            left.schemaName != null && right.schemaName != null && !left.schemaName.equals(right.schemaName);
+        if (left.name.equals(right.name) && !differentSchemas) {
+          throw WharfException.format(
+              SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", left.name);
+        }
+      }
+    }
+    return new Namespace(
+        Plans.concatenate(tables, other.tables), Plans.concatenate(columns, other.columns));
+  }
+
+  /** Returns null if {@code qualifiers}, as in {@code [[database.]schema.]table}, name no entry. */
+  @Nullable Table findTable(List<String> qualifiers) {
+    Table match = null;
+    for (Table table : tables) {
+      if (table.name.equals(qualifiers.getLast())
+          && (qualifiers.size() == 1 || qualifiers.get(qualifiers.size() - 2).equals(table.schemaName))) {
+        if (match != null) {
+          throw WharfException.format(
+              SqlState.AMBIGUOUS_ALIAS, "table reference \"%s\" is ambiguous", table.name);
+        }
+        match = table;
+      }
+    }
+    return match;
+  }
+
+  /** Returns whether a column of this namespace depends on one of {@code variables}. */
+  boolean definesAny(Set<Variable> variables) {
+    return Stream.concat(columns.stream(), tables.stream().flatMap(table -> table.columns.stream()))
+        .anyMatch(column -> Expressions.containsMatch(column.value(), variables::contains));
+  }
+}

@@ -1,0 +1,94 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import java.util.List;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+/** Builds the plan fragments and constants that several binders need. */
+final class Plans {
+  /** The input of a SELECT without FROM. */
+  static final PlanNode ONE_ROW = new PlanNode.Values(List.of(List.of()), List.of());
+
+  private Plans() {}
+
+  static Expression createNull(Type type) {
+    return new Expression.Constant(type, Value.NULL);
+  }
+
+  static Expression createInteger(int value) {
+    return new Expression.Constant(Type.INTEGER, Value.of(value));
+  }
+
+  static Expression createText(String value) {
+    return new Expression.Constant(Type.TEXT, Value.of(value));
+  }
+
+  /** Compares an integer or bigint {@code operand} with {@code value}. */
+  static Expression compareWith(Expression operand, ComparisonOperator operator, int value) {
+    return new Expression.Comparison(
+        operator, operand, new Expression.Constant(operand.type(), Value.of(value)));
+  }
+
+  static Expression createCase(List<Expression.When> branches, Expression otherwise) {
+    return branches.isEmpty() ? otherwise : new Expression.Case(branches, otherwise, otherwise.type());
+  }
+
+  static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
+    List<T> elements = new ArrayList<>(first.size() + second.size());
+    elements.addAll(first);
+    elements.addAll(second);
+    return elements;
+  }
+
+  static PlanNode createFilter(PlanNode input, Expression predicate, BindState state) {
+    return predicate.equals(Expression.TRUE)
+        ? input
+        : new PlanNode.Filter(state.getSharedOperands().defineUsed(input, predicate), predicate);
+  }
+
+  static PlanNode createJoin(JoinKind kind, PlanNode left, PlanNode right, Expression condition) {
+    return new PlanNode.Join(
+        kind, left, right, List.of(), condition, null, concatenate(left.outputs(), right.outputs()));
+  }
+
+  /** Joins on a {@code condition} that the user wrote, which may use shared operands. */
+  static PlanNode createJoin(
+      JoinKind kind, PlanNode left, PlanNode right, Expression condition, BindState state) {
+    if (!state.getSharedOperands().isUsedBy(condition)) {
+      return createJoin(kind, left, right, condition);
+    }
+    if (kind != JoinKind.INNER) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an outer join condition cannot have a subquery or a volatile function as the operand of"
+              + " BETWEEN, CASE, NULLIF, ANY or a row comparison");
+    }
+    return createFilter(createJoin(kind, left, right, Expression.TRUE), condition, state);
+  }
+
+  static PlanNode removeDuplicates(PlanNode input) {
+    return new PlanNode.Aggregate(input, input.outputs(), List.of(), PlanNode.Step.SINGLE);
+  }
+
+  /** Keeps the first row, by {@code ordering}, of each group of rows with equal {@code keys}. */
+  static PlanNode keepFirstRows(
+      PlanNode input, List<Variable> keys, List<SortKey> ordering, BindState state) {
+    Variable rowNumber = state.allocateVariable("row_number", Type.BIGINT);
+    WindowCall call =
+        new WindowCall.Builtin(
+            rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
+    return new PlanNode.Filter(
+        new PlanNode.Window(input, keys, ordering, List.of(call)),
+        compareWith(rowNumber, ComparisonOperator.EQUAL, 1));
+  }
+}

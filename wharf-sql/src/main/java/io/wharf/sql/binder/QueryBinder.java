@@ -1,0 +1,143 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.ast.Query;
+import java.util.Set;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+/** Binds a query: its WITH clause, its body, and the ordering and limit of its result. */
+final class QueryBinder {
+  /** The depth that one query adds, for the several plan nodes that it becomes. */
+  private static final int QUERY_DEPTH = 5;
+
+  private QueryBinder() {}
+
+  static BoundQuery bind(Query query, Scope outer) {
+    BindState state = outer.state();
+    state.addDepth(QUERY_DEPTH);
+    Scope scope = bindWithClause(query.with(), outer);
+    BoundQuery result =
+        switch (query.body()) {
+          case Query.Select select -> new SelectBinder(select, scope).bind(query);
+          case Query.ValuesList values -> orderAndLimit(bindValues(values, scope), query, scope);
+          case Query.SetOperation operation ->
+              orderAndLimit(SetOperationBinder.bind(operation, scope), query, scope);
+        };
+    state.addDepth(-QUERY_DEPTH);
+    return result;
+  }
+
+  /** Returns the scope in which the queries of {@code with} are visible. */
+  static Scope bindWithClause(List<Query.CommonTable> with, Scope outer) {
+    if (with.isEmpty()) {
+      return outer;
+    }
+    BindState state = outer.state();
+    Map<String, Scope.CommonTable> tables = new HashMap<>();
+    Scope scope = outer.createWithChild(tables);
+    for (Query.CommonTable table : with) {
+      if (table.recursive()) {
+        tables.put(table.name(), new Scope.PendingTable());
+      }
+    }
+    for (Query.CommonTable table : with) {
+      int previousCount = state.getRelationCount();
+      BoundQuery query = bind(table.query(), scope).project(state);
+      List<String> names = NamedValue.getNames(NamedValue.rename(query.columns(), table.columnNames(), table.name()));
+      Scope.CommonTable defined =
+          new Scope.DefinedTable(state.allocateCteId(), query.plan(), names, state.getRelationCount() - previousCount);
+      if (tables.put(table.name(), defined) instanceof Scope.DefinedTable) {
+        throw WharfException.format(
+                SqlState.DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", table.name())
+            .withPosition(table.position());
+      }
+    }
+    return scope;
+  }
+
+  private static BoundQuery bindValues(Query.ValuesList values, Scope outer) {
+    BindState state = outer.state();
+    Scope scope = outer.createChild(Namespace.EMPTY, Clause.VALUES);
+    List<List<Expression>> rows = PlanNodes.mapAll(values.rows(), scope::bindAll);
+    SelectBinder.checkColumnCount(rows.getFirst().size());
+    List<Variable> outputs = new ArrayList<>();
+    for (int index = 0; index < rows.getFirst().size(); index++) {
+      Type type = unifyColumn("VALUES", rows, index, state);
+      outputs.add(state.allocateVariable("column" + (index + 1), type));
+    }
+    return new BoundQuery(
+        createValues(rows, outputs, state), NamedValue.zip(PlanNodes.mapAll(outputs, Variable::name), outputs));
+  }
+
+  /** Converts column {@code index} of all {@code rows} to its common type, which it returns. */
+  static Type unifyColumn(String construct, List<List<Expression>> rows, int index, BindState state) {
+    Type type = Coercions.getCommonType(construct, PlanNodes.mapAll(rows, row -> row.get(index)));
+    for (List<Expression> row : rows) {
+      row.set(index, LiteralConversions.fold(state.coerce(row.get(index), type, CastContext.IMPLICIT)));
+    }
+    return type;
+  }
+
+  /** Returns the plan of {@code rows}. A Values node cannot hold a row with a subquery. */
+  static PlanNode createValues(List<List<Expression>> rows, List<Variable> outputs, BindState state) {
+    if (rows.stream().flatMap(List::stream).noneMatch(state.getSharedOperands()::needsInput)) {
+      return new PlanNode.Values(rows, outputs);
+    }
+    state.addRelations(rows.size());
+    List<String> names = PlanNodes.mapAll(outputs, Variable::name);
+    return new PlanNode.UnionAll(
+        PlanNodes.mapAll(rows, row -> new BoundQuery(Plans.ONE_ROW, NamedValue.zip(names, row)).project(state).plan()),
+        outputs);
+  }
+
+  /** Applies the trailing clauses of {@code query} to a body whose columns are variables. */
+  private static BoundQuery orderAndLimit(BoundQuery body, Query query, Scope outer) {
+    Scope scope = outer.createChild(Namespace.of(body.columns(), null), Clause.VALUES);
+    List<SortExpression> ordering =
+        SortExpression.bindAll(query.orderBy(), key -> OutputReferences.bindSortKey(key, body.columns(), scope, "ORDER BY"));
+    PlanNode plan = body.plan();
+    if (!ordering.isEmpty()) {
+      Projection projection = Projection.extend(plan, scope.state());
+      List<SortKey> keys = projection.defineOrdering(ordering);
+      plan = new PlanNode.Sort(projection.build(), keys);
+    }
+    return new BoundQuery(applyLimit(plan, query, scope), body.columns());
+  }
+
+  static PlanNode applyLimit(PlanNode input, Query query, Scope scope) {
+    return query.limit() == null && query.offset() == null
+        ? input
+        : new PlanNode.Limit(
+            input, bindRowCount(query.limit(), "LIMIT", scope), bindRowCount(query.offset(), "OFFSET", scope));
+  }
+
+  private static Expression bindRowCount(@Nullable Expr count, String construct, Scope scope) {
+    if (count == null) {
+      return Plans.createNull(Type.BIGINT);
+    }
+    Expression bound = scope.withClause(Clause.LIMIT).bindArgument(count, Type.BIGINT, construct);
+    Set<Variable> variables = Expressions.collectVariables(bound);
+    if (!variables.isEmpty()) {
+      throw WharfException.format(
+              scope.namespace().definesAny(variables) ? SqlState.INVALID_COLUMN_REFERENCE : SqlState.FEATURE_NOT_SUPPORTED,
+              "argument of %s must not contain variables",
+              construct)
+          .withPosition(count.position());
+    }
+    return LiteralConversions.fold(bound);
+  }
+}

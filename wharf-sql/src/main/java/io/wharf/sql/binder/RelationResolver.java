@@ -1,0 +1,160 @@
+package io.wharf.sql.binder;
+
+import java.util.HashSet;
+import java.util.function.Supplier;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.ast.QualifiedName;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.schema.TableDefinition;
+import io.wharf.error.WharfException;
+/** Finds relations by the search path, and decides the schema of new ones. */
+final class RelationResolver {
+  static final String CATALOG_SCHEMA = "pg_catalog";
+  private static final String TEMPORARY_ALIAS = "pg_temp";
+  private static final Set<String> SYSTEM_SCHEMAS =
+      Set.of(CATALOG_SCHEMA, "information_schema", "system");
+
+  /** A relation, with the schema in which it was found. */
+  record Match(String schemaName, Catalog.Relation relation) {}
+
+  /** A name as written, with the schema in which it was found. */
+  record Reference(QualifiedName name, String schemaName) {}
+
+  private final BindContext context;
+  private final Set<Reference> references = new HashSet<>();
+  private int viewDepth;
+
+  RelationResolver(BindContext context) {
+    this.context = context;
+  }
+
+  /** Returns null if {@code catalog} has no such relation. */
+  @Nullable Match findRelation(QualifiedName name, Catalog catalog) {
+    for (String schemaName : getCandidateSchemas(name)) {
+      Catalog.Relation relation = catalog.findRelation(schemaName, name.name());
+      if (relation != null) {
+        if (viewDepth == 0) {
+ references.add(new Reference(name, schemaName));
+}
+        return new Match(schemaName, relation);
+      }
+    }
+    return null;
+  }
+
+  Match resolveRelation(QualifiedName name, Catalog catalog) {
+    Match match = findRelation(name, catalog);
+    if (match == null) {
+      throw WharfException.format(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name)
+          .withPosition(name.position());
+    }
+    return match;
+  }
+
+  /** Returns the stored table that a statement changes or maintains. */
+  TableDefinition resolveTable(QualifiedName name) {
+    Match match = resolveRelation(name, context.getCatalog());
+    checkWritable(match.schemaName());
+    if (match.relation() instanceof Catalog.Table(TableDefinition table)) {
+      return table;
+    }
+    throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table", name)
+        .withPosition(name.position());
+  }
+
+  /** Returns the names resolved so far in the statement's own text. */
+  Set<Reference> getReferences() {
+    return references;
+  }
+
+  /** Binds the query of a view, whose names are not in the statement's text. */
+  BoundQuery bindWithoutRecording(Supplier<BoundQuery> binder) {
+    viewDepth++;
+    BoundQuery query = binder.get();
+    viewDepth--;
+    return query;
+  }
+
+  /** Returns the schemas of the search path that exist. */
+  List<String> getExistingSchemas() {
+    return getSearchPath().stream().filter(context.getCatalog()::hasSchema).toList();
+  }
+
+  String resolveCreationSchema(QualifiedName name, boolean temporary) {
+    String temporarySchema = context.getTemporarySchemaName();
+    if (name.schemaName() == null && temporary) {
+      return temporarySchema;
+    }
+    List<String> candidates =
+        name.schemaName() == null ? getExistingSchemas() : getCandidateSchemas(name);
+    if (candidates.isEmpty()) {
+      throw new WharfException(
+          SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
+    }
+    String schemaName = candidates.getFirst();
+    if (!schemaName.equals(temporarySchema)) {
+      checkSchemaExists(schemaName);
+      checkWritable(schemaName);
+      if (temporary) {
+        throw new WharfException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot create temporary relation in non-temporary schema");
+      }
+    }
+    return schemaName;
+  }
+
+  void checkSchemaExists(String schemaName) {
+    if (!context.getCatalog().hasSchema(schemaName)) {
+      throw WharfException.format(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist", schemaName);
+    }
+  }
+
+  static void checkWritable(String schemaName) {
+    if (SYSTEM_SCHEMAS.contains(schemaName)) {
+      throw WharfException.format(
+          SqlState.INSUFFICIENT_PRIVILEGE, "system schema \"%s\" is read-only", schemaName);
+    }
+  }
+
+  void checkDatabase(String databaseName) {
+    if (!databaseName.equals(context.getDatabaseName())) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cross-database references are not implemented: \"%s\"",
+          databaseName);
+    }
+  }
+
+  private List<String> getCandidateSchemas(QualifiedName name) {
+    if (name.databaseName() != null) {
+      checkDatabase(name.databaseName());
+    }
+    if (name.schemaName() != null) {
+      return List.of(expandSchemaName(name.schemaName()));
+    }
+    List<String> schemas = getSearchPath();
+    for (String implicitSchema : List.of(CATALOG_SCHEMA, context.getTemporarySchemaName())) {
+      if (!schemas.contains(implicitSchema)) {
+        schemas.addFirst(implicitSchema);
+      }
+    }
+    return schemas;
+  }
+
+  private List<String> getSearchPath() {
+    return PlanNodes.mapAll(
+        context.getSearchPath(),
+        entry -> entry.equals("$user") ? context.getUserName() : expandSchemaName(entry));
+  }
+
+  private String expandSchemaName(String schemaName) {
+    return schemaName.equals(TEMPORARY_ALIAS) ? context.getTemporarySchemaName() : schemaName;
+  }
+}

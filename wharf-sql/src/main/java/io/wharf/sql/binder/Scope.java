@@ -1,0 +1,168 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+/**
+ * What an expression or a query can refer to: one query level, and through {@code parent} the
+ * enclosing ones.
+ *
+ * @param parent null at the top of a statement or a view
+ * @param calls null outside a SELECT
+ * @param commonTables those of one WITH clause, by name
+ * @param mergeAction the value of {@code merge_action()}; null outside the RETURNING of a MERGE
+ */
+record Scope(
+    BindState state,
+    @Nullable Scope parent,
+    Namespace namespace,
+    Clause clause,
+    @Nullable SelectCalls calls,
+    Map<String, CommonTable> commonTables,
+    @Nullable Expression mergeAction) {
+  /** An entry of a WITH clause. */
+  sealed interface CommonTable {}
+
+  /**
+   * A WITH query that can be referred to.
+   *
+   * @param relationCount the number of FROM entries that each reference expands to
+   */
+  record DefinedTable(int cteId, PlanNode plan, List<String> columnNames, int relationCount)
+      implements CommonTable {}
+
+  /** An entry of WITH RECURSIVE that is not bound yet, so that a reference to it is recursive. */
+  record PendingTable() implements CommonTable {}
+
+  static Scope createRoot(BindState state) {
+    return new Scope(state, null, Namespace.EMPTY, Clause.CONSTANT, null, Map.of(), null);
+  }
+
+  Scope createChild(Namespace names, Clause childClause) {
+    return new Scope(state, this, names, childClause, null, Map.of(), mergeAction);
+  }
+
+  Scope createSelectChild(Namespace names, SelectCalls selectCalls) {
+    return new Scope(state, this, names, Clause.SELECT, selectCalls, Map.of(), mergeAction);
+  }
+
+  Scope createWithChild(Map<String, CommonTable> tables) {
+    return new Scope(state, this, Namespace.EMPTY, Clause.FROM, null, tables, mergeAction);
+  }
+
+  Scope withClause(Clause newClause) {
+    return new Scope(state, parent, namespace, newClause, calls, commonTables, mergeAction);
+  }
+
+  Scope withMergeAction(Expression action) {
+    return new Scope(state, parent, namespace, clause, calls, commonTables, action);
+  }
+
+  Expression bind(Expr expression) {
+    return ExpressionBinder.bind(expression, this);
+  }
+
+  List<Expression> bindAll(List<Expr> expressions) {
+    return PlanNodes.mapAll(expressions, this::bind);
+  }
+
+  /** Binds the argument of {@code construct}, such as WHERE, which must convert to {@code type}. */
+  Expression bindArgument(Expr argument, Type type, String construct) {
+    Expression bound = bind(argument);
+    try {
+      if (!Coercions.canCoerce(bound.type(), type, CastContext.ASSIGNMENT)) {
+        throw WharfException.format(
+            SqlState.DATATYPE_MISMATCH,
+            "argument of %s must be type %s, not type %s",
+            construct,
+            type,
+            bound.type().kind().getSqlName());
+      }
+      return state.coerce(bound, type, CastContext.ASSIGNMENT);
+    } catch (WharfException e) {
+      throw e.withPosition(argument.position());
+    }
+  }
+
+  /** Binds the predicate of {@code construct}. A null {@code condition} is true. */
+  Expression bindCondition(@Nullable Expr condition, String construct) {
+    return condition == null ? Expression.TRUE : bindArgument(condition, Type.BOOLEAN, construct);
+  }
+
+  Expression resolveColumn(List<String> qualifiers, String name) {
+    if (!qualifiers.isEmpty()) {
+      Expression value = NamedValue.find(resolveTable(qualifiers).columns(), name);
+      if (value == null) {
+        throw WharfException.format(
+            SqlState.UNDEFINED_COLUMN, "column %s.%s does not exist", qualifiers.getLast(), name);
+      }
+      return value;
+    }
+    for (Scope level = this; level != null; level = level.parent) {
+      Expression value = NamedValue.find(level.namespace.columns(), name);
+      if (value != null) {
+        return value;
+      }
+    }
+    if (namespace.findTable(List.of(name)) != null) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED, "table \"%s\" cannot be used as a value", name);
+    }
+    throw WharfException.format(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist", name);
+  }
+
+  Namespace.Table resolveTable(List<String> qualifiers) {
+    if (qualifiers.size() > 2) {
+      state.getRelations().checkDatabase(String.join(".", qualifiers.subList(0, qualifiers.size() - 2)));
+    }
+    for (Scope level = this; level != null; level = level.parent) {
+      Namespace.Table table = level.namespace.findTable(qualifiers);
+      if (table != null) {
+        return table;
+      }
+    }
+    throw WharfException.format(
+        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"", qualifiers.getLast());
+  }
+
+  /** Returns null if no enclosing WITH clause defines {@code name}. */
+  @Nullable CommonTable findCommonTable(String name) {
+    for (Scope level = this; level != null; level = level.parent) {
+      CommonTable table = level.commonTables.get(name);
+      if (table != null) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the innermost level that defines a column in {@code expressions}, else this one. */
+  Scope findDefiningLevel(List<Expression> expressions) {
+    Set<Variable> variables = new HashSet<>();
+    for (Expression expression : expressions) {
+      if (state.getSharedOperands().needsInput(expression)) {
+        return this;
+      }
+      variables.addAll(Expressions.collectVariables(expression));
+    }
+    for (Scope level = this; level != null && !variables.isEmpty(); level = level.parent) {
+      if (level.namespace.definesAny(variables)) {
+        return level;
+      }
+    }
+    return this;
+  }
+}

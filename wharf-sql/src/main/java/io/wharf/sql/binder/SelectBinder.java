@@ -1,0 +1,166 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.function.Function;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.SelectItem;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.error.SqlState;
+import io.wharf.type.TypeKind;
+import java.util.function.UnaryOperator;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+/** Binds one SELECT with the ORDER BY and LIMIT that follow it. */
+final class SelectBinder {
+  private final Query.Select select;
+  private final BindState state;
+  private final SelectCalls calls;
+  private final PlanNode source;
+  private final Scope scope;
+
+  SelectBinder(Query.Select select, Scope outer) {
+    this.select = select;
+    this.state = outer.state();
+    this.calls = new SelectCalls(state, select.windows());
+    FromBinder.Source from = new FromBinder(outer).bindAll(select.from());
+    this.source = from.plan();
+    this.scope = outer.createSelectChild(from.namespace(), calls);
+  }
+
+  /** Binds a select list or a RETURNING clause, expanding {@code *}. */
+  static List<NamedValue> bindItems(List<SelectItem> items, Scope scope) {
+    List<NamedValue> columns = new ArrayList<>();
+    for (SelectItem item : items) {
+      if (item.expression() instanceof Expr.Star star) {
+        columns.addAll(expandStar(star, scope));
+      } else {
+        Expression value = scope.bind(item.expression());
+        columns.add(new NamedValue(ColumnNames.deriveName(item), value));
+      }
+      checkColumnCount(columns.size());
+    }
+    return columns;
+  }
+
+  static void checkColumnCount(int columnCount) {
+    if (columnCount > Parser.MAX_COLUMN_COUNT) {
+      throw WharfException.format(
+          SqlState.TOO_MANY_COLUMNS, "a table or a query can have at most %d columns", Parser.MAX_COLUMN_COUNT);
+    }
+  }
+
+  private static List<NamedValue> expandStar(Expr.Star star, Scope scope) {
+    if (!star.qualifiers().isEmpty()) {
+      return scope.resolveTable(star.qualifiers()).columns();
+    }
+    if (scope.namespace().equals(Namespace.EMPTY)) {
+      throw new WharfException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
+          .withPosition(star.position());
+    }
+    return scope.namespace().columns();
+  }
+
+  /** Binds the clauses in PostgreSQL's order, which decides the error that is reported first. */
+  BoundQuery bind(Query query) {
+    List<NamedValue> outputs = bindItems(select.items(), scope);
+    Expression where = scope.withClause(Clause.WHERE).bindCondition(select.where(), "WHERE");
+    Expression having = scope.withClause(Clause.HAVING).bindCondition(select.having(), "HAVING");
+    checkColumnCount(Math.max(query.orderBy().size(), select.distinctOn().size()));
+    List<SortExpression> ordering =
+        SortExpression.bindAll(query.orderBy(), key -> OutputReferences.bindSortKey(key, outputs, scope, "ORDER BY"));
+    List<List<Expression>> groupingSets = bindGroupingSets(outputs);
+    List<Expression> distinctOn =
+        PlanNodes.mapAll(select.distinctOn(), key -> OutputReferences.bindSortKey(key, outputs, scope, "DISTINCT ON"));
+    checkDistinctOrdering(NamedValue.getValues(outputs), distinctOn, ordering);
+
+    PlanNode plan = Plans.createFilter(source, where, state);
+    UnaryOperator<Expression> rewriter = UnaryOperator.identity();
+    if (select.groupBy() != null
+        || select.having() != null
+        || !calls.getAggregates().isEmpty()
+        || !calls.getGroupings().isEmpty()) {
+      Aggregation aggregation = new Aggregation(plan, groupingSets, calls, state);
+      rewriter = aggregation::rewrite;
+      plan = aggregation.filterGroups(having);
+    }
+    plan = BoundWindowCall.createPlan(plan, calls.getWindowCalls(), rewriter, state);
+    for (Map.Entry<SeriesCall, Variable> series : calls.getSeries().entrySet()) {
+      plan = series.getKey().mapArguments(rewriter).createPlan(plan, series.getValue(), state);
+    }
+    List<Expression> values = Expressions.mapAll(NamedValue.getValues(outputs), rewriter);
+    BoundQuery result = new BoundQuery(plan, NamedValue.zip(NamedValue.getNames(outputs), values));
+    if (select.distinct() || !distinctOn.isEmpty() || !ordering.isEmpty()) {
+      result =
+          deduplicateAndSort(
+              result, Expressions.mapAll(distinctOn, rewriter), SortExpression.mapAll(ordering, rewriter));
+    }
+    return new BoundQuery(QueryBinder.applyLimit(result.plan(), query, scope), result.columns());
+  }
+
+  /** Without GROUP BY there is one empty set. An unknown output that is a key becomes text. */
+  private List<List<Expression>> bindGroupingSets(List<NamedValue> outputs) {
+    if (select.groupBy() == null) {
+      return List.of(List.of());
+    }
+    Scope keyScope = scope.withClause(Clause.GROUP_BY);
+    Map<Expr, Expression> boundKeys = new IdentityHashMap<>();
+    Function<Expr, Expression> keyBinder =
+        key -> {
+          int index = OutputReferences.findGroupingOutputIndex(key, outputs, scope);
+          if (index < 0) {
+            return state.resolveUnknown(keyScope.bind(key));
+          }
+          Expression value = state.resolveUnknown(outputs.get(index).value());
+          calls.checkGroupingKey(value);
+          outputs.set(index, new NamedValue(outputs.get(index).name(), value));
+          return value;
+        };
+    return PlanNodes.mapAll(
+        select.groupBy(), set -> PlanNodes.mapAll(set, key -> boundKeys.computeIfAbsent(key, keyBinder)));
+  }
+
+  private void checkDistinctOrdering(
+      List<Expression> outputs, List<Expression> distinctOn, List<SortExpression> ordering) {
+    List<Expression> sortKeys = PlanNodes.mapAll(ordering, SortExpression::expression);
+    if (select.distinct() && !outputs.containsAll(sortKeys)) {
+      throw new WharfException(
+          SqlState.INVALID_COLUMN_REFERENCE, "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    List<Expression> unmatched = new ArrayList<>(distinctOn);
+    for (Expression key : sortKeys) {
+      if (!unmatched.isEmpty() && !distinctOn.contains(key)) {
+        throw new WharfException(
+            SqlState.INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+      unmatched.removeIf(key::equals);
+    }
+  }
+
+  private BoundQuery deduplicateAndSort(BoundQuery input, List<Expression> distinctOn, List<SortExpression> ordering) {
+    Projection projection = new Projection(input.plan(), state);
+    List<NamedValue> columns = new ArrayList<>();
+    for (NamedValue column : input.columns()) {
+      boolean keepsUnknown = column.value().type().kind() == TypeKind.UNKNOWN && !select.distinct();
+      columns.add(keepsUnknown ? column : new NamedValue(column.name(), projection.append(column.name(), column.value())));
+    }
+    List<Variable> distinctKeys = projection.defineAll(distinctOn).stream().distinct().toList();
+    List<SortKey> sortKeys = projection.defineOrdering(ordering);
+    PlanNode plan = projection.build();
+    if (select.distinct()) {
+      plan = Plans.removeDuplicates(plan);
+    } else if (!distinctKeys.isEmpty()) {
+      List<SortKey> tieBreakers = sortKeys.stream().filter(key -> !distinctKeys.contains(key.variable())).toList();
+      plan = Plans.keepFirstRows(plan, distinctKeys, tieBreakers, state);
+    }
+    return new BoundQuery(sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys), columns);
+  }
+}

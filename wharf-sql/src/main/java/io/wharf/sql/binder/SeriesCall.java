@@ -1,0 +1,85 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.type.Decimals;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.function.UnaryOperator;
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+/** A bound call of {@code generate_series}. */
+record SeriesCall(Expression start, Expression stop, Expression step) {
+  static final String FUNCTION_NAME = "generate_series";
+
+  static SeriesCall bind(Expr.FunctionCall call, Scope scope) {
+    List<Expression> arguments = scope.bindAll(call.arguments());
+    Type type = findValueType(arguments);
+    if (type == null) {
+      throw WharfException.format(
+              SqlState.UNDEFINED_FUNCTION,
+              "function %s(%s) does not exist",
+              FUNCTION_NAME,
+              String.join(", ", PlanNodes.mapAll(arguments, argument -> argument.type().kind().getSqlName())))
+          .withPosition(call.position());
+    }
+    BindState state = scope.state();
+    Type stepType = type.isInteger() || type.kind() == TypeKind.DECIMAL ? type : Type.INTERVAL;
+    Expression step = arguments.size() == 3 ? arguments.getLast() : Plans.createInteger(1);
+    return new SeriesCall(
+        state.coerce(arguments.get(0), type, CastContext.IMPLICIT),
+        state.coerce(arguments.get(1), type, CastContext.IMPLICIT),
+        state.coerce(step, stepType, CastContext.IMPLICIT));
+  }
+
+  /** Returns null if no overload accepts {@code arguments}. */
+  private static @Nullable Type findValueType(List<Expression> arguments) {
+    if (arguments.size() != 2 && arguments.size() != 3) {
+      return null;
+    }
+    for (Type type : List.of(Type.INTEGER, Type.BIGINT)) {
+      if (convertAll(arguments, type)) {
+        return type;
+      }
+    }
+    if (convertAll(arguments, Decimals.DEFAULT_TYPE)) {
+      return Coercions.getCommonType(FUNCTION_NAME, arguments);
+    }
+    List<Expression> bounds = arguments.subList(0, 2);
+    if (!convertAll(bounds, Type.TIMESTAMPTZ)
+        || arguments.size() == 2
+        || !convertAll(arguments.subList(2, 3), Type.INTERVAL)) {
+      return null;
+    }
+    List<Type> types = Expressions.getTypes(bounds);
+    return types.contains(Type.TIMESTAMP) && !types.contains(Type.TIMESTAMPTZ)
+        ? Type.TIMESTAMP
+        : Type.TIMESTAMPTZ;
+  }
+
+  private static boolean convertAll(List<Expression> arguments, Type type) {
+    return arguments.stream()
+        .allMatch(argument -> Coercions.canCoerce(argument.type(), type, CastContext.IMPLICIT));
+  }
+
+  SeriesCall mapArguments(UnaryOperator<Expression> mapper) {
+    return new SeriesCall(mapper.apply(start), mapper.apply(stop), mapper.apply(step));
+  }
+
+  /** Repeats each row of {@code input} for each element of the series, which is {@code value}. */
+  PlanNode createPlan(PlanNode input, Variable value, BindState state) {
+    Projection projection = Projection.extend(input, state);
+    Variable startColumn = projection.append("start", start);
+    Variable stopColumn = projection.append("stop", stop);
+    Variable stepColumn = projection.append("step", step);
+    return new PlanNode.Series(projection.build(), startColumn, stopColumn, stepColumn, value, false);
+  }
+}

@@ -1,0 +1,84 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.expression.Expression;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression.Constant;
+/** Binds the functions that describe the session to constants. */
+final class SessionFunctions {
+  private SessionFunctions() {}
+
+  /** Returns null if no session function has this name and argument count. */
+  static @Nullable Expression findValue(String name, List<Expression> arguments, BindState state) {
+    Expression value = null;
+    if (arguments.isEmpty()) {
+      value = findSessionProperty(name, state);
+    } else if (name.equals("current_setting") && arguments.size() <= 2) {
+      value = getSetting(arguments, state.getContext());
+    }
+    if (value != null) {
+      state.markSessionDependent();
+    }
+    return value;
+  }
+
+  /** Returns the elements of {@code current_schemas(include_implicit)}. */
+  static List<Expression> bindCurrentSchemas(List<Expression> arguments, BindState state) {
+    state.markSessionDependent();
+    List<String> schemas = state.getRelations().getExistingSchemas();
+    if (arguments.equals(List.of(Expression.TRUE))) {
+      List<String> implicitSchemas =
+          List.of(state.getContext().getTemporarySchemaName(), RelationResolver.CATALOG_SCHEMA);
+      schemas = Plans.concatenate(implicitSchemas, schemas);
+    } else if (!arguments.equals(List.of(Expression.FALSE))) {
+      throw createNonConstantError("current_schemas");
+    }
+    return PlanNodes.mapAll(schemas, Plans::createText);
+  }
+
+  private static @Nullable Expression findSessionProperty(String name, BindState state) {
+    BindContext context = state.getContext();
+    return switch (name) {
+      case "current_user", "current_role", "session_user", "user" -> Plans.createText(context.getUserName());
+      case "current_database", "current_catalog" -> Plans.createText(context.getDatabaseName());
+      case "version" -> Plans.createText(context.getVersionText());
+      case "pg_backend_pid" -> Plans.createInteger(context.getBackendProcessId());
+      case "pg_is_in_recovery" -> Expression.FALSE;
+      case "current_schema" -> {
+        List<String> schemas = state.getRelations().getExistingSchemas();
+        yield schemas.isEmpty() ? Plans.createNull(Type.TEXT) : Plans.createText(schemas.getFirst());
+      }
+      default -> null;
+    };
+  }
+
+  private static Expression getSetting(List<Expression> arguments, BindContext context) {
+    if (!(arguments.getFirst() instanceof Constant(_, Value.BytesValue name))
+        || !(arguments.getLast() instanceof Constant last)) {
+      throw createNonConstantError("current_setting");
+    }
+    String value = context.findSetting(name.toString().toLowerCase(Locale.ROOT));
+    if (value != null) {
+      return Plans.createText(value);
+    }
+    if (arguments.size() == 2
+        && Coercions.coerce(last, Type.BOOLEAN, CastContext.IMPLICIT).equals(Expression.TRUE)) {
+      return Plans.createNull(Type.TEXT);
+    }
+    throw WharfException.format(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name);
+  }
+
+  private static WharfException createNonConstantError(String functionName) {
+    return WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED, "the arguments of %s must be literals", functionName);
+  }
+}

@@ -1,0 +1,109 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.error.SqlState;
+import java.util.function.UnaryOperator;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.VariableAllocator;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression.Subquery;
+import io.wharf.sql.expression.Expression.SubqueryKind;
+/**
+ * Evaluates the volatile calls and subqueries of an operand once, when BETWEEN, NULLIF and the like
+ * repeat the operand. They become variables, which {@link #defineUsed} computes below the node that
+ * uses them.
+ */
+final class SharedOperands {
+  private static final int MAX_REPEATED_NODE_COUNT = 1_000_000;
+
+  private final VariableAllocator variables;
+  private final Map<Variable, Expression> definitions = new HashMap<>();
+  private long repeatedNodeCount;
+
+  SharedOperands(VariableAllocator variables) {
+    this.variables = variables;
+  }
+
+  /** Returns an equivalent of {@code operand} that may occur {@code useCount} times. */
+  Expression share(Expression operand, int useCount) {
+    if (operand instanceof Variable || operand instanceof Expression.Constant) {
+      return operand;
+    }
+    if (operand instanceof Subquery
+        || (operand instanceof Expression.Call call && call.function().isVolatile())) {
+      Variable variable = variables.allocate("operand", operand.type());
+      definitions.put(variable, operand);
+      return variable;
+    }
+    repeatedNodeCount += useCount;
+    if (repeatedNodeCount > MAX_REPEATED_NODE_COUNT) {
+      throw WharfException.format(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "repeated operands of BETWEEN, CASE and NULLIF expand to more than %d expressions",
+          MAX_REPEATED_NODE_COUNT);
+    }
+    return Expressions.mapChildren(operand, child -> share(child, useCount));
+  }
+
+  /** Returns the columns of a subquery that may produce at most one row. */
+  List<Expression> shareRow(PlanNode plan) {
+    for (Variable column : plan.outputs()) {
+      definitions.put(column, new Subquery(SubqueryKind.SCALAR, plan, null, column.type()));
+    }
+    return List.copyOf(plan.outputs());
+  }
+
+  /** Applies {@code mapper} to the definition of {@code variable}, if it is a shared operand. */
+  void mapDefinition(Variable variable, UnaryOperator<Expression> mapper) {
+    Expression definition = definitions.get(variable);
+    if (definition != null) {
+      definitions.put(variable, mapper.apply(definition));
+    }
+  }
+
+  /** Returns whether {@code expression} contains a subquery or a shared operand. */
+  boolean needsInput(Expression expression) {
+    return !(expression instanceof Expression.Constant)
+        && Expressions.containsMatch(
+            expression, node -> node instanceof Subquery || isShared(node));
+  }
+
+  boolean isUsedBy(Expression expression) {
+    return !definitions.isEmpty() && Expressions.containsMatch(expression, this::isShared);
+  }
+
+  private boolean isShared(Expression expression) {
+    return expression instanceof Variable && definitions.containsKey(expression);
+  }
+
+  /** Returns {@code input} extended by the shared operands that {@code expression} uses. */
+  PlanNode defineUsed(PlanNode input, Expression expression) {
+    if (definitions.isEmpty()) {
+      return input;
+    }
+    PlanNode plan = input;
+    for (Variable variable : Expressions.collectVariables(expression)) {
+      Expression definition = definitions.get(variable);
+      if (definition == null || plan.outputs().contains(variable)) {
+        continue;
+      }
+      if (definition instanceof Subquery row && row.plan().outputs().contains(variable)) {
+        plan = Plans.createJoin(PlanNode.JoinKind.SINGLE, plan, row.plan(), Expression.TRUE);
+      } else {
+        plan = defineUsed(plan, definition);
+        List<Assignment> assignments =
+            PlanNodes.mapAll(plan.outputs(), output -> new Assignment(output, output));
+        assignments.add(new Assignment(variable, definition));
+        plan = new PlanNode.Project(plan, assignments);
+      }
+    }
+    return plan;
+  }
+}

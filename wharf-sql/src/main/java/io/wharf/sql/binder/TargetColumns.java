@@ -1,0 +1,144 @@
+package io.wharf.sql.binder;
+
+import java.util.ArrayList;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.ast.DataChange;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.schema.Field;
+import java.util.HashSet;
+import java.util.List;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.schema.TableDefinition;
+import io.wharf.error.WharfException;
+/** Binds what a statement stores in the columns of one table. A row has one value for each field. */
+final class TargetColumns {
+  private final TableDefinition table;
+  private final BindState state;
+
+  TargetColumns(TableDefinition table, BindState state) {
+    this.table = table;
+    this.state = state;
+  }
+
+  static Field resolveField(TableDefinition table, String columnName) {
+    Field field = table.findField(columnName);
+    if (field == null) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist", columnName, table.name());
+    }
+    return field;
+  }
+
+  /** Converts {@code value} for storing it in {@code field}. */
+  static Expression convertValue(Expression value, Field field, BindState state) {
+    if (!Coercions.canCoerce(value.type(), field.type(), CastContext.ASSIGNMENT)) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is of type %s but expression is of type %s",
+          field.name(),
+          field.type().kind().getSqlName(),
+          value.type().kind().getSqlName());
+    }
+    return LiteralConversions.fold(state.coerce(value, field.type(), CastContext.ASSIGNMENT));
+  }
+
+  /** Returns the fields of a column list, which stands for all fields if it is empty. */
+  List<Field> resolveFields(List<String> columnNames) {
+    List<Field> fields = PlanNodes.mapAll(columnNames, name -> resolveField(table, name));
+    DefinitionBinder.checkDistinctNames(columnNames);
+    return fields.isEmpty() ? table.fields() : fields;
+  }
+
+  /** Returns the fields that the {@code valueCount} values of an inserted row go to. */
+  List<Field> resolveInsertFields(List<String> columnNames, int valueCount) {
+    List<Field> fields = resolveFields(columnNames);
+    if (valueCount > fields.size()) {
+      throw new WharfException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    }
+    if (valueCount < columnNames.size()) {
+      throw new WharfException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+    }
+    return fields.subList(0, valueCount);
+  }
+
+  /** Binds {@code values}, which may be DEFAULT, for the corresponding {@code fields}. */
+  List<Expression> bindValues(List<Expr> values, List<Field> fields, Scope scope) {
+    List<Expression> bound = new ArrayList<>(values.size());
+    for (Expr value : values) {
+      Field field = fields.get(bound.size());
+      try {
+        bound.add(value instanceof Expr.Default ? bindDefault(field) : convertValue(scope.bind(value), field, state));
+      } catch (WharfException e) {
+        throw e.withPosition(value.position());
+      }
+    }
+    return bound;
+  }
+
+  /** Returns the row with {@code values} in {@code fields}, and defaults in the other fields. */
+  List<Expression> completeRow(List<Field> fields, List<? extends Expression> values) {
+    return PlanNodes.mapAll(
+        table.fields(),
+        field -> {
+          int index = fields.indexOf(field);
+          return index < 0 ? bindDefault(field) : convertValue(values.get(index), field, state);
+        });
+  }
+
+  /** Returns {@code oldRow} changed by a SET list. */
+  List<Expression> bindAssignments(List<DataChange.SetClause> clauses, List<Expression> oldRow, Scope scope) {
+    List<Expression> row = new ArrayList<>(oldRow);
+    Set<Field> assigned = new HashSet<>();
+    for (DataChange.SetClause clause : clauses) {
+      List<Field> fields = PlanNodes.mapAll(clause.columnNames(), name -> resolveField(table, name));
+      List<Expression> values = bindAssignedValues(clause, fields, scope);
+      for (int index = 0; index < fields.size(); index++) {
+        Field field = fields.get(index);
+        if (!assigned.add(field)) {
+          throw WharfException.format(
+              SqlState.SYNTAX_ERROR, "multiple assignments to same column \"%s\"", field.name());
+        }
+        row.set(table.fields().indexOf(field), convertValue(values.get(index), field, state));
+      }
+    }
+    return row;
+  }
+
+  private List<Expression> bindAssignedValues(DataChange.SetClause clause, List<Field> fields, Scope scope) {
+    if (!clause.parenthesized()) {
+      return bindValues(List.of(clause.value()), fields, scope);
+    }
+    if (clause.value() instanceof Expr.Row row) {
+      checkValueCount(row.elements().size(), fields);
+      return bindValues(row.elements(), fields, scope);
+    }
+    if (clause.value() instanceof Expr.ScalarSubquery subquery) {
+      PlanNode plan = ExpressionBinder.bindSubquery(subquery.query(), scope);
+      checkValueCount(plan.outputs().size(), fields);
+      return state.getSharedOperands().shareRow(plan);
+    }
+    throw new WharfException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression");
+  }
+
+  private static void checkValueCount(int valueCount, List<Field> fields) {
+    if (valueCount != fields.size()) {
+      throw new WharfException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+    }
+  }
+
+  private Expression bindDefault(Field field) {
+    if (field.defaultExpression() == null) {
+      return Plans.createNull(field.type());
+    }
+    Expr expression = Parser.parseExpressions(field.defaultExpression()).getFirst();
+    return convertValue(ExpressionBinder.bindConstant(expression, state), field, state);
+  }
+}

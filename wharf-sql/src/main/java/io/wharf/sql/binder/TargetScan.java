@@ -1,0 +1,29 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.schema.Field;
+import java.util.List;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.Variable;
+/**
+ * The scan of the table that an UPDATE, DELETE or MERGE changes.
+ *
+ * @param row one variable for each field of the table
+ */
+record TargetScan(
+    PlanNode.Scan scan, List<Expression> row, Variable fileId, Variable position, Variable rowId) {
+  static TargetScan create(TableDefinition table, BindState state) {
+    PlanNode.Scan scan =
+        RelationBinder.createScan(
+            table, PlanNode.Scan.CURRENT_VERSION, List.of(Field.FILE_ID, Field.POSITION, Field.ROW_ID), state);
+    int fieldCount = table.fields().size();
+    List<Variable> outputs = scan.outputs();
+    return new TargetScan(
+        scan,
+        List.copyOf(outputs.subList(0, fieldCount)),
+        outputs.get(fieldCount),
+        outputs.get(fieldCount + 1),
+        outputs.get(fieldCount + 2));
+  }
+}

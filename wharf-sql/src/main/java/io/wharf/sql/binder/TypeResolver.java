@@ -1,0 +1,119 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.expression.Expression;
+import java.util.List;
+import java.util.regex.Pattern;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.sql.ast.TypeName;
+import io.wharf.error.WharfException;
+/** Maps type names to types. */
+final class TypeResolver {
+  private static final Type DEFAULT_NUMERIC = Type.decimal(Type.MAX_DECIMAL_PRECISION, 9);
+  private static final int MAX_VARCHAR_LENGTH = 10_485_760;
+  private static final int FRACTIONAL_SECOND_DIGITS = 6;
+  private static final Pattern UNSUPPORTED_TYPES =
+      Pattern.compile(
+          "jsonb?|xml|(small|big)?serial[248]?|timetz|(var)?bit|money|inet|cidr|macaddr8?|point|line"
+              + "|lseg|box|path|polygon|circle|tsvector|tsquery|record|reg[a-z]+|[a-z0-9]+range");
+
+  private TypeResolver() {}
+
+  /** Returns the type of a column. */
+  static Type resolveType(TypeName type) {
+    try {
+      if (type.array()) {
+        throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "array types are not supported");
+      }
+      return switch (type.name()) {
+        case "numeric" -> resolveNumeric(type);
+        case "varchar", "bpchar" -> resolveVarchar(type);
+        case "time" -> checkModifierCount(type, 1, Type.TIME);
+        case "timestamp" -> checkModifierCount(type, 1, Type.TIMESTAMP);
+        case "timestamptz" -> checkModifierCount(type, 1, Type.TIMESTAMPTZ);
+        case "interval" -> checkModifierCount(type, 1, Type.INTERVAL);
+        default -> checkModifierCount(type, 0, resolvePlainType(type.name()));
+      };
+    } catch (WharfException e) {
+      throw e.withPosition(type.position());
+    }
+  }
+
+  /** Returns the type of a parameter of PREPARE, which ignores modifiers. */
+  static Type resolveParameterType(TypeName type) {
+    return type.name().equals("unknown")
+        ? Type.UNKNOWN
+        : resolveType(new TypeName(type.name(), List.of(), type.array(), type.position()));
+  }
+
+  /** Converts {@code operand} as CAST does. */
+  static Expression castTo(Expression operand, TypeName typeName) {
+    Type type = resolveType(typeName);
+    if (type.kind() == TypeKind.DECIMAL && typeName.modifiers().isEmpty()) {
+      return Coercions.coerceToNumeric(operand, CastContext.EXPLICIT);
+    }
+    if (type.precision() == 0
+        && !typeName.modifiers().isEmpty()
+        && typeName.modifiers().getFirst() < FRACTIONAL_SECOND_DIGITS) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a cast to %s(%d) is not supported: use date_trunc",
+          typeName.name(),
+          typeName.modifiers().getFirst());
+    }
+    return Coercions.coerce(operand, type, CastContext.EXPLICIT);
+  }
+
+  private static Type resolvePlainType(String name) {
+    return switch (name) {
+      case "bool" -> Type.BOOLEAN;
+      case "int2" -> Type.SMALLINT;
+      case "int4" -> Type.INTEGER;
+      case "int8", "oid" -> Type.BIGINT;
+      case "float4" -> Type.REAL;
+      case "float8" -> Type.DOUBLE;
+      case "text", "name", "char" -> Type.TEXT;
+      case "bytea" -> Type.BYTEA;
+      case "date" -> Type.DATE;
+      case "uuid" -> Type.UUID;
+      default ->
+          throw UNSUPPORTED_TYPES.matcher(name).matches()
+              ? WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "type \"%s\" is not supported", name)
+              : WharfException.format(SqlState.UNDEFINED_OBJECT, "type \"%s\" does not exist", name);
+    };
+  }
+
+  private static Type resolveNumeric(TypeName type) {
+    List<Integer> modifiers = type.modifiers();
+    return modifiers.isEmpty()
+        ? DEFAULT_NUMERIC
+        : checkModifierCount(
+            type, 2, Type.decimal(modifiers.getFirst(), modifiers.size() > 1 ? modifiers.get(1) : 0));
+  }
+
+  private static Type resolveVarchar(TypeName type) {
+    if (type.modifiers().isEmpty()) {
+      return Type.VARCHAR;
+    }
+    int length = type.modifiers().getFirst();
+    if (length < 1 || length > MAX_VARCHAR_LENGTH) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "length %d for type varchar must be between 1 and %d",
+          length,
+          MAX_VARCHAR_LENGTH);
+    }
+    return checkModifierCount(type, 1, Type.varchar(length));
+  }
+
+  private static Type checkModifierCount(TypeName name, int maximumCount, Type type) {
+    if (name.modifiers().size() > maximumCount) {
+      throw WharfException.format(
+          SqlState.SYNTAX_ERROR, "type \"%s\" takes at most %d modifiers", name.name(), maximumCount);
+    }
+    return type;
+  }
+}

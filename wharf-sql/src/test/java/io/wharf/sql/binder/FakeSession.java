@@ -1,0 +1,163 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.expression.ConstantEvaluator;
+import io.wharf.sql.expression.Expression;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import io.wharf.sql.plan.LogicalStatement;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.ast.SessionCommand;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.sql.ast.Statement;
+import io.wharf.schema.TableDefinition;
+import io.wharf.text.TextCodec;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.error.WharfException;
+import java.time.ZoneOffset;
+import static java.util.Objects.requireNonNull;
+/** A session and its in-memory catalog, for tests that start from SQL text. Table ids start at 1. */
+public final class FakeSession implements BindContext, Catalog {
+  private final Set<String> schemas = new HashSet<>(Set.of("public", "pg_catalog", "system"));
+  private final Map<List<String>, Relation> relations = new HashMap<>();
+  private final Map<String, BoundStatement.Prepare> preparedStatements = new HashMap<>();
+  private List<String> searchPath = List.of("$user", "public");
+  private long lastTableId;
+
+  /** Starts with the objects that the statements of {@code definitions} create. */
+  public FakeSession(String definitions) {
+    List<ResultColumn> nodeColumns =
+        List.of(new ResultColumn("node_id", Type.TEXT), new ResultColumn("core_count", Type.INTEGER));
+    relations.put(List.of("system", "nodes"), new External("system.nodes", nodeColumns, 10));
+    execute(definitions);
+  }
+
+  /** Applies CREATE, ALTER TABLE, PREPARE and SET search_path statements. */
+  public void execute(String statements) {
+    for (Statement statement : Parser.parse(statements)) {
+      switch (Binder.bind(statement, this)) {
+        case BoundStatement.CreateTable create -> putTable(create.table());
+        case BoundStatement.AlterTable(TableDefinition previous, TableDefinition table) -> {
+          relations.remove(List.of(previous.schemaName(), previous.name()));
+          putTable(table);
+        }
+        case BoundStatement.CreateView(ViewDefinition view, _) ->
+            relations.put(List.of(view.schemaName(), view.name()), new View(view));
+        case BoundStatement.CreateSchema(String name) -> schemas.add(name);
+        case BoundStatement.Prepare prepare -> preparedStatements.put(prepare.name(), prepare);
+        case BoundStatement.Session(SessionCommand.SetVariable set) -> searchPath = set.values();
+        default -> throw new IllegalArgumentException("cannot execute " + statement);
+      }
+    }
+  }
+
+  private void putTable(TableDefinition table) {
+    relations.put(List.of(table.schemaName(), table.name()), new Table(table));
+  }
+
+  public BoundStatement bind(String sql) {
+    return Binder.bind(Parser.parse(sql).getFirst(), this);
+  }
+
+  /** Binds a query, a DML statement, CREATE TABLE AS or COPY FROM. */
+  public LogicalStatement bindLogical(String sql) {
+    return switch (bind(sql)) {
+      case BoundStatement.Select select -> select.query();
+      case BoundStatement.Modify modify -> modify.modification();
+      case BoundStatement.CreateTableAs create -> create.modification();
+      case BoundStatement.CopyFrom copy -> copy.modification();
+      default -> throw new IllegalArgumentException("statement has no plan: " + sql);
+    };
+  }
+
+  /** Returns a table of the schema public. */
+  public TableDefinition getTable(String name) {
+    return ((Table) requireNonNull(findRelation("public", name))).definition();
+  }
+
+  @Override
+  public boolean hasSchema(String schemaName) {
+    return schemas.contains(schemaName);
+  }
+
+  @Override
+  public @Nullable Relation findRelation(String schemaName, String name) {
+    return relations.get(List.of(schemaName, name));
+  }
+
+  @Override
+  public Catalog getVersion(long sequence) {
+    return this;
+  }
+
+  @Override
+  public long getSequenceAt(long epochMicroseconds) {
+    return epochMicroseconds;
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return this;
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return searchPath;
+  }
+
+  @Override
+  public String getTemporarySchemaName() {
+    return "pg_temp_1";
+  }
+
+  @Override
+  public String getUserName() {
+    return "wharf";
+  }
+
+  @Override
+  public String getDatabaseName() {
+    return "wharf";
+  }
+
+  @Override
+  public String getVersionText() {
+    return "PostgreSQL 17 (Wharf)";
+  }
+
+  @Override
+  public int getBackendProcessId() {
+    return 1;
+  }
+
+  @Override
+  public @Nullable String findSetting(String name) {
+    return name.equals("timezone") ? "UTC" : null;
+  }
+
+  @Override
+  public BoundStatement.@Nullable Prepare findPreparedStatement(String name) {
+    return preparedStatements.get(name);
+  }
+
+  @Override
+  public long allocateTableId() {
+    return ++lastTableId;
+  }
+
+  /** Returns an evaluator for casts of text constants only. */
+  @Override
+  public ConstantEvaluator getConstantEvaluator() {
+    return expression -> {
+      if (expression instanceof Expression.Cast(Expression.Constant(_, Value value), Type type, _)) {
+        return value instanceof Value.BytesValue ? new TextCodec(ZoneOffset.UTC).parse(type, value.toString()) : value;
+      }
+      throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cannot evaluate " + expression);
+    };
+  }
+}

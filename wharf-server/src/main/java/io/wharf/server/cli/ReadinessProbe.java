@@ -1,0 +1,62 @@
+package io.wharf.server.cli;
+
+import java.util.HashSet;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import io.wharf.rpc.NodeAddress;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.net.Socket;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+/** Checks, as a client, that every coordinator accepts SQL and reaches every worker. */
+final class ReadinessProbe {
+  private static final int TIMEOUT_SECONDS = 10;
+
+  private final List<LocalNode> nodes;
+  private final Properties properties = new Properties();
+
+  ReadinessProbe(List<LocalNode> nodes, Optional<String> password) {
+    this.nodes = nodes;
+    properties.setProperty("user", "wharf");
+    properties.setProperty("loginTimeout", Integer.toString(TIMEOUT_SECONDS));
+    properties.setProperty("socketTimeout", Integer.toString(TIMEOUT_SECONDS));
+    password.ifPresent(value -> properties.setProperty("password", value));
+  }
+
+  /** Returns why the cluster is not ready, or nothing if it is. */
+  Optional<String> findProblem() {
+    // A coordinator may still list a restarted worker as reachable, so its port is checked too.
+    return nodes.stream().flatMap(node -> checkPeerPort(node).stream()).findFirst()
+        .or(() -> nodes.stream().flatMap(node -> node.clientAddress().flatMap(this::checkCoordinator).stream()).findFirst());
+  }
+
+  private static Optional<String> checkPeerPort(LocalNode node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(node.peerAddress().host(), node.peerAddress().port()), TIMEOUT_SECONDS * 1000);
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(node.getName() + " does not listen on " + node.peerAddress());
+    }
+  }
+
+  private Optional<String> checkCoordinator(NodeAddress address) {
+    Set<String> reachableAddresses = new HashSet<>();
+    try (Connection connection = DriverManager.getConnection("jdbc:postgresql://" + address + "/wharf", properties);
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT * FROM system.nodes")) {
+      while (rows.next()) {
+        if (rows.getBoolean("reachable")) { reachableAddresses.add(rows.getString("address")); }
+      }
+    } catch (SQLException e) {
+      return Optional.of("the coordinator on " + address + " does not accept SQL: " + e.getMessage());
+    }
+    return nodes.stream().filter(node -> node.clientAddress().isEmpty() && !reachableAddresses.contains(node.peerAddress().toString())).findFirst()
+        .map(worker -> "the coordinator on " + address + " does not reach " + worker.getName());
+  }
+}

@@ -1,0 +1,157 @@
+package io.wharf.server.protocol;
+
+import java.util.ArrayList;
+import io.wharf.coordinator.session.ClientSession;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.error.SqlState;
+import java.util.concurrent.TimeUnit;
+import io.wharf.error.WharfException;
+import io.netty.channel.Channel;
+import io.wharf.server.protocol.SessionRegistry.CancelKey;
+/** The life cycle of one connection: start-up, authentication, a session, and its end. */
+final class ClientConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+  private static final int PROTOCOL_VERSION = 3 << 16;
+  private static final int STARTUP_TIMEOUT_SECONDS = 60;
+
+  private final Channel channel;
+  private final FrameDecoder decoder;
+  private final InboundQueue queue;
+  private final MessageWriter writer;
+  private final @Nullable ScramAuthenticator authenticator; // Null if clients are trusted.
+  private final SessionRegistry registry;
+  private final SessionFactory sessionFactory;
+  private final Future<?> startupTimeout;
+
+  ClientConnection(Channel channel, FrameDecoder decoder, InboundQueue queue, @Nullable ScramAuthenticator authenticator, SessionRegistry registry, SessionFactory sessionFactory) {
+    this.channel = channel;
+    this.decoder = decoder;
+    this.queue = queue;
+    this.authenticator = authenticator;
+    this.registry = registry;
+    this.sessionFactory = sessionFactory;
+    writer = new MessageWriter(channel);
+    startupTimeout = channel.eventLoop().schedule(() -> channel.close(), STARTUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Serves the client until the connection ends. */
+  void run() {
+    try {
+      FrontendMessage message = queue.take();
+      int code = message.readInt();
+      if (code == FrameDecoder.CANCEL_REQUEST_CODE) {
+        registry.cancel(new CancelKey(message.readInt(), message.readInt()));
+      } else {
+        admitClient(readStartupParameters(code, message));
+      }
+    } catch (RuntimeException e) {
+      reportFatalError(WharfException.from(e));
+    } finally {
+      startupTimeout.cancel(false);
+      writer.close();
+    }
+  }
+
+  private Map<String, String> readStartupParameters(int version, FrontendMessage message) {
+    if (version >>> 16 != PROTOCOL_VERSION >>> 16) {
+      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "unsupported frontend protocol %d.%d: the server supports 3.0", version >>> 16, version & 0xFFFF);
+    }
+    Map<String, String> parameters = new LinkedHashMap<>();
+    List<String> extensionNames = new ArrayList<>();
+    for (String name = message.readString(); !name.isEmpty(); name = message.readString()) {
+      String value = message.readString();
+      if (name.startsWith("_pq_.")) {
+        extensionNames.add(name);
+      } else {
+        parameters.put(name, value);
+      }
+    }
+    message.requireEnd();
+    if (version != PROTOCOL_VERSION || !extensionNames.isEmpty()) {
+      writer.write('v', body -> {
+        NetworkOrder.appendInt(body, PROTOCOL_VERSION);
+        NetworkOrder.appendInt(body, extensionNames.size());
+        extensionNames.forEach(name -> MessageWriter.appendString(body, name));
+      });
+    }
+    return parameters;
+  }
+
+  private void admitClient(Map<String, String> parameters) {
+    String user = parameters.getOrDefault("user", "");
+    if (user.isEmpty()) {
+      throw new WharfException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
+    }
+    if (authenticator != null) {
+      authenticator.authenticate(user, queue::take, writer);
+      decoder.markAuthenticated();
+    }
+    startupTimeout.cancel(false);
+    registry.acquirePermit();
+    try {
+      writer.writeAuthentication(0, "");
+      runSession(user, parameters);
+    } finally {
+      registry.releasePermit();
+    }
+  }
+
+  private void runSession(String user, Map<String, String> parameters) {
+    SessionChannel sessionChannel = new SessionChannel(queue, writer);
+    try (ClientSession session = sessionFactory.openSession(user, parameters, sessionChannel);
+        QueryProcessor processor = new QueryProcessor(session, sessionChannel, writer)) {
+      CancelKey key = registry.register(session.getProcessId(), () -> {
+        session.cancel();
+        sessionChannel.abortCopyIn();
+      });
+      Thread watcher = Thread.ofVirtual().name("disconnect-watcher").start(() -> cancelAfterDisconnect(key));
+      try {
+        writer.write('K', body -> {
+          NetworkOrder.appendInt(body, key.processId());
+          NetworkOrder.appendInt(body, key.secret());
+        });
+        processor.sendReadyForQuery();
+        for (FrontendMessage message = queue.take(); message.getType() != 'X' && channel.isOpen(); message = queue.take()) {
+          processor.process(message);
+        }
+      } finally {
+        registry.unregister(key);
+        watcher.interrupt();
+      }
+    }
+  }
+
+  /** Cancels repeatedly, because one cancellation is lost if it precedes the start of the statement. */
+  private void cancelAfterDisconnect(CancelKey key) {
+    try {
+      channel.closeFuture().await();
+      while (true) {
+        registry.cancel(key);
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt(); // The session has ended.
+    }
+  }
+
+  private void reportFatalError(WharfException error) {
+    if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOG.error("session of {} failed", channel.remoteAddress(), error);
+    } else if (error.getSqlState() == SqlState.INVALID_PASSWORD) {
+      LOG.warn("password authentication failed for {}", channel.remoteAddress());
+    }
+    try {
+      writer.writeError("FATAL", error);
+      writer.flush();
+    } catch (WharfException e) {
+      LOG.debug("could not report {}", error, e);
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package io.wharf.server.protocol;
+
+import java.util.Arrays;
+import io.wharf.coordinator.session.ClientSession;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.error.SqlState;
+import io.wharf.coordinator.session.StatementResult;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.error.WharfException;
+import static java.util.Objects.requireNonNull;
+import io.wharf.coordinator.session.ClientSession.Prepared;
+import io.wharf.coordinator.session.ClientSession.TransactionStatus;
+import io.wharf.sql.ast.Statement;
+import io.wharf.sql.expression.Expression.Constant;
+/**
+ * The simple and extended query protocols of one session.
+ *
+ * <p>Invariant: each Query and each Sync gets exactly one ReadyForQuery, after its implicit transaction has committed or failed.
+ */
+final class QueryProcessor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
+  private static final String UNNAMED = "";
+
+  private final ClientSession session;
+  private final SessionChannel channel;
+  private final MessageWriter writer;
+  private final Map<String, ParsedStatement> statements;
+  private final Map<String, Portal> portals = new HashMap<>();
+  private Map<String, String> reportedSettings = Map.of();
+  private RowCodec codec;
+  private boolean skippingUntilSync;
+
+  QueryProcessor(ClientSession session, SessionChannel channel, MessageWriter writer) {
+    this.session = session;
+    this.channel = channel;
+    this.writer = writer;
+    statements = channel.getStatements();
+    codec = new RowCodec(session.getTimeZone());
+  }
+
+  /** Handles any message but Terminate. Throws only if the connection cannot continue. */
+  void process(FrontendMessage message) {
+    char type = message.getType();
+    if (skippingUntilSync && type != 'S') { return; }
+    boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
+    try {
+      dispatch(message);
+    } catch (RuntimeException | StackOverflowError e) {
+      reportError(WharfException.from(e));
+      skippingUntilSync = true;
+    }
+    if (endsCycle) {
+      skippingUntilSync = false;
+      sendReadyForQuery();
+    } else if (skippingUntilSync) {
+      writer.flush(); // A later Flush is skipped, and the client may be waiting.
+    }
+  }
+
+  private void dispatch(FrontendMessage message) {
+    switch (message.getType()) {
+      case 'Q' -> runSimpleQuery(message);
+      case 'P' -> parseStatement(message);
+      case 'B' -> bindPortal(message);
+      case 'D' -> describeTarget(message);
+      case 'E' -> executePortal(message);
+      case 'C' -> closeTarget(message);
+      case 'H' -> writer.flush();
+      case 'S' -> commitImplicitTransaction();
+      case 'd', 'c', 'f' -> {} // The remainder of a COPY that has failed.
+      case 'F' -> throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "the function call protocol is not supported");
+      default -> throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "unexpected message type \"%c\"", message.getType());
+    }
+  }
+
+  private void runSimpleQuery(FrontendMessage message) {
+    String text = message.readString();
+    message.requireEnd();
+    statements.remove(UNNAMED);
+    closePortal(UNNAMED);
+    List<Statement> parsed = Parser.parse(text);
+    if (parsed.isEmpty()) {
+      commitImplicitTransaction();
+      writer.write('I');
+    }
+    for (int i = 0; i < parsed.size(); i++) {
+      TransactionStatus previousStatus = session.getTransactionStatus();
+      String commandTag = runStatement(parsed.get(i), text);
+      closePortalsIfTransactionEnded(previousStatus);
+      if (i == parsed.size() - 1) { commitImplicitTransaction(); }
+      writer.write('C', body -> MessageWriter.appendString(body, commandTag));
+    }
+  }
+
+  private String runStatement(Statement statement, String text) {
+    StatementResult result = session.execute(statement, text);
+    try (ResultCursor cursor = new ResultCursor(result, Formats.TEXT)) {
+      List<ResultColumn> columns = result.getColumns();
+      if (columns != null) { describeRows(columns, Formats.TEXT); }
+      return requireNonNull(cursor.sendRows(Long.MAX_VALUE, getCodec(), writer));
+    }
+  }
+
+  private void parseStatement(FrontendMessage message) {
+    String name = message.readString();
+    String text = message.readString();
+    int[] declaredOids = new int[message.readUnsignedShort()];
+    Arrays.setAll(declaredOids, _ -> message.readInt());
+    message.requireEnd();
+    if (name.equals(UNNAMED)) {
+      statements.remove(UNNAMED);
+    } else if (statements.containsKey(name)) {
+      throw WharfException.format(SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists", name);
+    }
+    List<Statement> parsed = Parser.parse(text);
+    if (parsed.size() > 1) {
+      throw new WharfException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    statements.put(name, parsed.isEmpty() ? new ParsedStatement(null, new int[0]) : prepareStatement(parsed.getFirst(), text, declaredOids));
+    writer.write('1');
+  }
+
+  private ParsedStatement prepareStatement(Statement statement, String text, int[] declaredOids) {
+    List<Type> declaredTypes = Arrays.stream(declaredOids).mapToObj(TypeOids::getType).toList();
+    Prepared prepared = session.prepare(statement, text, declaredTypes);
+    int[] oids = new int[prepared.parameterTypes().size()];
+    Arrays.setAll(oids, i -> i < declaredOids.length && declaredTypes.get(i).kind() != TypeKind.UNKNOWN
+        ? declaredOids[i] : TypeOids.getOid(prepared.parameterTypes().get(i).kind()));
+    return new ParsedStatement(prepared, oids);
+  }
+
+  private void bindPortal(FrontendMessage message) {
+    String name = message.readString();
+    ParsedStatement statement = getStatement(message.readString());
+    List<Constant> parameters = getCodec().readParameters(message, statement.getParameterTypes());
+    Formats resultFormats = Formats.read(message);
+    message.requireEnd();
+    List<ResultColumn> columns = statement.getResultColumns();
+    if (columns != null) { resultFormats.requireCount(columns.size(), "result columns"); }
+    if (name.equals(UNNAMED)) {
+      closePortal(UNNAMED);
+    } else if (portals.containsKey(name)) {
+      throw WharfException.format(SqlState.DUPLICATE_CURSOR, "portal \"%s\" already exists", name);
+    }
+    portals.put(name, new Portal(statement, parameters, resultFormats));
+    writer.write('2');
+  }
+
+  private void describeTarget(FrontendMessage message) {
+    if (readIsStatement(message)) {
+      ParsedStatement statement = getStatement(message.readString());
+      writer.write('t', body -> {
+        NetworkOrder.appendShort(body, statement.parameterOids().length);
+        for (int oid : statement.parameterOids()) { NetworkOrder.appendInt(body, oid); }
+      });
+      describeRows(statement.getResultColumns(), Formats.TEXT);
+    } else {
+      Portal portal = getPortal(message.readString());
+      describeRows(portal.getStatement().getResultColumns(), portal.getResultFormats());
+    }
+  }
+
+  /** Writes RowDescription, or NoData if {@code columns} is null. */
+  private void describeRows(@Nullable List<ResultColumn> columns, Formats formats) {
+    if (columns == null) {
+      writer.write('n');
+    } else {
+      writer.write('T', body -> RowCodec.encodeDescription(columns, formats, body));
+    }
+  }
+
+  private void executePortal(FrontendMessage message) {
+    Portal portal = getPortal(message.readString());
+    int rowLimit = message.readInt();
+    message.requireEnd();
+    TransactionStatus previousStatus = session.getTransactionStatus();
+    try {
+      portal.execute(session, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, getCodec(), writer);
+    } catch (RuntimeException | StackOverflowError e) {
+      portal.close();
+      throw e;
+    }
+    closePortalsIfTransactionEnded(previousStatus);
+  }
+
+  private void closeTarget(FrontendMessage message) {
+    if (readIsStatement(message)) {
+      statements.remove(message.readString());
+    } else {
+      closePortal(message.readString());
+    }
+    writer.write('3');
+  }
+
+  /** Reads whether Describe or Close names a statement, as opposed to a portal. */
+  private static boolean readIsStatement(FrontendMessage message) {
+    char kind = message.readByte();
+    if (kind != 'S' && kind != 'P') {
+      throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "invalid subtype %d of message \"%c\"", (int) kind, message.getType());
+    }
+    return kind == 'S';
+  }
+
+  /** Does nothing after an error, which has rolled the implicit transaction back. */
+  private void commitImplicitTransaction() {
+    if (session.getTransactionStatus() == TransactionStatus.IDLE) { closePortals(); }
+    session.commitImplicitTransaction();
+  }
+
+  private void reportError(WharfException error) {
+    if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOG.error("statement of session {} failed", session.getProcessId(), error);
+    }
+    channel.abortCopyIn();
+    if (session.getTransactionStatus() == TransactionStatus.IDLE) { closePortals(); }
+    session.abortStatement();
+    writer.writeError("ERROR", error);
+  }
+
+  void sendReadyForQuery() {
+    Map<String, String> settings = session.getReportedSettings();
+    if (!settings.equals(reportedSettings)) {
+      settings.forEach((name, value) -> {
+        if (!value.equals(reportedSettings.get(name))) {
+          writer.write('S', body -> {
+            MessageWriter.appendString(body, name);
+            MessageWriter.appendString(body, value);
+          });
+        }
+      });
+    }
+    reportedSettings = settings;
+    char status = switch (session.getTransactionStatus()) {
+      case IDLE -> 'I';
+      case IN_TRANSACTION -> 'T';
+      case FAILED -> 'E';
+    };
+    writer.write('Z', body -> body.appendByte(status));
+    writer.flush();
+  }
+
+  private RowCodec getCodec() {
+    if (!codec.getTimeZone().equals(session.getTimeZone())) { codec = new RowCodec(session.getTimeZone()); }
+    return codec;
+  }
+
+  private ParsedStatement getStatement(String name) {
+    ParsedStatement statement = statements.get(name);
+    if (statement == null) {
+      throw WharfException.format(SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist", name);
+    }
+    return statement;
+  }
+
+  private Portal getPortal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) { throw WharfException.format(SqlState.INVALID_CURSOR_NAME, "portal \"%s\" does not exist", name); }
+    return portal;
+  }
+
+  private void closePortal(String name) {
+    Portal portal = portals.remove(name);
+    if (portal != null) { portal.close(); }
+  }
+
+  private void closePortalsIfTransactionEnded(TransactionStatus previousStatus) {
+    if (previousStatus != TransactionStatus.IDLE && session.getTransactionStatus() == TransactionStatus.IDLE) { closePortals(); }
+  }
+
+  private void closePortals() {
+    portals.values().forEach(Portal::close);
+    portals.clear();
+  }
+
+  @Override
+  public void close() {
+    channel.abortCopyIn();
+    closePortals();
+  }
+}

@@ -1,0 +1,76 @@
+package io.wharf.server.protocol;
+
+import io.wharf.coordinator.session.ClientChannel;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.InputStream;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+/** A connection as its session sees it: notices, the COPY sub-protocols and the named prepared statements. */
+final class SessionChannel implements ClientChannel {
+  private final InboundQueue queue;
+  private final MessageWriter writer;
+  private final Map<String, ParsedStatement> statements = new ConcurrentHashMap<>();
+  private volatile @Nullable CopyInStream copyIn; // Null outside COPY FROM STDIN.
+
+  SessionChannel(InboundQueue queue, MessageWriter writer) {
+    this.queue = queue;
+    this.writer = writer;
+  }
+
+  /** Returns the prepared statements by name. The unnamed one has the empty name. */
+  Map<String, ParsedStatement> getStatements() { return statements; }
+
+  @Override
+  public void sendNotice(String message) {
+    writer.writeNotice(message);
+    writer.flush();
+  }
+
+  @Override
+  public InputStream beginCopyIn(int columnCount) {
+    CopyInStream stream = new CopyInStream(queue);
+    copyIn = stream;
+    writer.writeCopyResponse('G', columnCount);
+    writer.flush();
+    return stream;
+  }
+
+  /** Fails the reads of the current COPY FROM STDIN, if any, so that they take no later message. */
+  void abortCopyIn() {
+    CopyInStream stream = copyIn;
+    if (stream != null) {
+      copyIn = null;
+      stream.abort();
+    }
+  }
+
+  @Override
+  public OutputStream beginCopyOut(int columnCount) {
+    writer.writeCopyResponse('H', columnCount);
+    return new OutputStream() {
+      private boolean closed;
+
+      @Override
+      public void write(int value) { write(new byte[] {(byte) value}, 0, 1); }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        writer.write('d', body -> body.append(bytes, offset, offset + length));
+      }
+
+      @Override
+      public void close() {
+        if (!closed) {
+          closed = true;
+          writer.write('c');
+        }
+      }
+    };
+  }
+
+  @Override
+  public boolean deallocate(@Nullable String name) {
+    return name == null ? statements.keySet().removeIf(key -> !key.isEmpty()) : statements.remove(name) != null;
+  }
+}

@@ -1,0 +1,56 @@
+package io.wharf.storage;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import io.wharf.error.SqlState;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+
+class ExternalFilesTest {
+  private final ExternalFiles files = new ExternalFiles(S3Options.DEFAULT);
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createFiles() throws IOException {
+    Files.createDirectories(directory.resolve("day=1"));
+    for (String name : List.of("b.parquet", "a.parquet", "export [1].csv", "day=1/c.parquet")) {
+      Files.writeString(directory.resolve(name), name);
+    }
+  }
+
+  private List<String> readMatches(String pattern) throws IOException {
+    List<String> contents = new ArrayList<>();
+    for (ExternalFiles.ExternalFile file : files.expand(directory + "/" + pattern)) {
+      byte[] content = new byte[(int) file.size()];
+      files.open(file).read(0, content.length, content);
+      contents.add(new String(content, UTF_8));
+    }
+    return contents;
+  }
+
+  @Test
+  void expandsGlobsInNameOrder() throws IOException {
+    assertThat(readMatches("*.parquet")).containsExactly("a.parquet", "b.parquet");
+    assertThat(readMatches("day=?/*")).containsExactly("day=1/c.parquet");
+    assertThat(readMatches("**/*.parquet")).containsExactly("a.parquet", "b.parquet", "day=1/c.parquet");
+  }
+
+  @Test
+  void prefersAFileWhoseNameLooksLikeAGlob() throws IOException {
+    assertThat(readMatches("export [1].csv")).containsExactly("export [1].csv");
+  }
+
+  @Test
+  void namesAPatternThatIsInvalidOrMatchesNothing() {
+    assertFailsWith(SqlState.UNDEFINED_FILE, () -> readMatches("missing/*.parquet")).hasMessageContaining("missing/*.parquet");
+    assertFailsWith(SqlState.UNDEFINED_FILE, () -> readMatches("day=1"));
+    assertFailsWith(SqlState.INVALID_PARAMETER_VALUE, () -> readMatches("[a"));
+  }
+}

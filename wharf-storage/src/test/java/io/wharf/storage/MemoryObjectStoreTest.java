@@ -1,0 +1,6 @@
+package io.wharf.storage;
+
+class MemoryObjectStoreTest extends ObjectStoreContract {
+  @Override
+  ObjectStore openEmptyStore() { return new MemoryObjectStore(); }
+}

@@ -1,0 +1,104 @@
+package io.wharf.storage;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import java.net.URI;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.wharf.storage.ExternalFiles.ExternalFile;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Runs against a MinIO process. */
+class S3ObjectStoreTest extends ObjectStoreContract {
+  private static final String BUCKET = "warehouse";
+  private static final String ACCESS_KEY = "testaccess";
+  private static final String SECRET_KEY = "testsecret123";
+
+  private static Process server;
+  private static S3Options options;
+  private final String location = "s3://" + BUCKET + "/" + UUID.randomUUID();
+
+  static S3Options createOptions(int port) {
+    return new S3Options(URI.create("http://127.0.0.1:" + port), "us-east-1", true, StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)));
+  }
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) throws Exception {
+    int port;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    options = createOptions(port);
+    String tools = System.getenv().getOrDefault("WHARF_TOOLS", System.getProperty("wharf.root") + "/.tools");
+    ProcessBuilder command = new ProcessBuilder(tools + "/bin/minio", "server", "--address", "127.0.0.1:" + port, "--certs-dir", directory.resolve("certificates").toString(), directory.resolve("data").toString())
+            .redirectErrorStream(true).redirectOutput(directory.resolve("minio.log").toFile());
+    command.environment().putAll(Map.of("MINIO_ROOT_USER", ACCESS_KEY, "MINIO_ROOT_PASSWORD", SECRET_KEY, "MINIO_UPDATE", "off", "MINIO_BROWSER", "off", "MINIO_CALLHOME_ENABLE", "off"));
+    server = command.start();
+    createBucket();
+  }
+
+  private static void createBucket() throws InterruptedException {
+    try (S3Client client = S3Client.builder().endpointOverride(options.endpoint()).region(Region.of(options.region())).credentialsProvider(options.credentials()).forcePathStyle(true).build()) {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          client.createBucket(request -> request.bucket(BUCKET));
+          return;
+        } catch (SdkException e) {
+          if (attempt == 100 || server.waitFor(100, TimeUnit.MILLISECONDS)) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  @AfterAll
+  static void stopServer() throws InterruptedException {
+    if (server != null) {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Override
+  ObjectStore openEmptyStore() throws IOException {
+    return ObjectStores.open(URI.create(location), options);
+  }
+
+  @Test
+  void aMissingBucketFailsInsteadOfLookingEmpty() throws IOException {
+    try (ObjectStore missing = ObjectStores.open(URI.create("s3://missing"), options)) {
+      assertThatThrownBy(() -> missing.get("log/1")).isInstanceOf(IOException.class).hasMessageContaining("s3://missing/log/1");
+    }
+  }
+
+  @Test
+  void expandsAGlobToReadableObjects() throws IOException {
+    for (String name : List.of("in/a.parquet", "in/b.csv", "in/nested/c.parquet")) {
+      putText(name, name);
+    }
+    try (ExternalFiles files = new ExternalFiles(options)) {
+      List<ExternalFile> matches = files.expand(location + "/in/*.parquet");
+      byte[] content = new byte[2];
+      files.open(matches.getFirst()).read(3, 2, content);
+
+      assertThat(matches).containsExactly(new ExternalFile(location + "/in/a.parquet", 12));
+      assertThat(content).asString(UTF_8).isEqualTo("a.");
+      assertThat(files.expand(location + "/**/*.parquet")).hasSize(2);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.wharf.storage;
+
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.Collections;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import io.wharf.error.SqlState;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+
+/** Responses that MinIO does not give, from a scripted server. */
+class S3ResponsesTest {
+  private final Queue<Integer> statusCodes = new ConcurrentLinkedQueue<>();
+  private HttpServer server;
+  private ObjectStore store;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(Objects.requireNonNullElse(statusCodes.poll(), 200), -1);
+          }
+        });
+    server.start();
+    store = new S3ObjectStore("bucket", "", S3ObjectStoreTest.createOptions(server.getAddress().getPort()));
+  }
+
+  @AfterEach
+  void stopServer() {
+    store.close();
+    server.stop(0);
+  }
+
+  @Test
+  void retriesAConflictUntilThereIsAWinner() throws IOException {
+    statusCodes.addAll(List.of(409, 409, 200, 409, 412));
+
+    assertThat(store.putIfAbsent("log/1", new byte[1])).isTrue();
+    assertThat(store.putIfAbsent("log/2", new byte[1])).isFalse();
+  }
+
+  @Test
+  void reportsEndlessConflictsAsAnUnknownOutcome() {
+    statusCodes.addAll(Collections.nCopies(100, 409));
+
+    assertThatThrownBy(() -> store.putIfAbsent("log/1", new byte[1])).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void theStartUpCheckRefusesAServerThatIgnoresConditions() {
+    assertFailsWith(SqlState.CONFIG_FILE_ERROR, () -> ObjectStores.verifyPutIfAbsent(store));
+  }
+}

@@ -1,0 +1,147 @@
+package io.wharf.storage.parquet;
+
+import java.util.Arrays;
+import io.wharf.vector.Batch;
+import java.util.Collections;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.schema.Field;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.wharf.vector.LongColumn;
+import java.util.stream.LongStream;
+import io.wharf.type.Ordering;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.Ranges;
+import java.util.SplittableRandom;
+import io.wharf.error.SqlState;
+import org.junit.jupiter.api.Test;
+import io.wharf.type.Type;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.wharf.type.Value;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+import static io.wharf.storage.parquet.ParquetAssertions.load;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ParquetRoundTripTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 31, 32, 33, 65, 257, 258, 1000, 8192, 8193, 20_000})
+  void readsBackEveryTypeWithCoveringStatistics(int rowCount) {
+    for (int seed = 0; seed < (rowCount <= 1000 ? 12 : 2); seed++) {
+      SplittableRandom random = new SplittableRandom(100L * rowCount + seed);
+      RandomTable table = RandomTable.create(random, RandomTable.TYPES, rowCount);
+      ParquetWriter.WrittenFile file = table.write(random);
+
+      ParquetAssertions.assertTable(load(file), table);
+      assertThat(file.byteSize()).isEqualTo(load(file).getSize());
+      ParquetFooter footer = ParquetFooter.read(load(file));
+      for (int i = 0; i < table.fields().size(); i++) {
+        Field field = table.fields().get(i);
+        assertThat(file.statistics().get(i))
+            .isEqualTo(footer.getRowGroups().getFirst().getChunk(footer.findColumn(field.id())).getStatistics());
+      }
+    }
+  }
+
+  @Test
+  void readsBackChunksWhoseDictionaryOverflows() {
+    for (int seed = 0; seed < 6; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      RandomTable table = RandomTable.create(random, List.of(Type.TEXT, Type.BYTEA, Type.BIGINT, Type.DOUBLE), 45_000);
+      ParquetAssertions.assertTable(load(table.write(random)), table);
+    }
+  }
+
+  @Test
+  void splitsRowGroupsAndKeepsOneDictionaryForEachChunk() {
+    int rowCount = ParquetWriter.ROW_GROUP_ROWS + 5000;
+    ParquetWriter writer = new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null), new Field(2, "status", Type.TEXT, false, null)));
+    Dictionary statuses = new Dictionary("newsent".getBytes(UTF_8), new int[] {0, 3, 7}, 2);
+    writer.append(new Batch(rowCount,
+            new LongColumn(LongStream.range(0, rowCount).toArray(), null),
+            new DictionaryColumn(statuses, IntStream.range(0, rowCount).map(row -> row % 3 % 2).toArray(), null)));
+    ParquetWriter.WrittenFile file = writer.finish();
+    RangeReader input = load(file);
+    ParquetFooter footer = ParquetFooter.read(input);
+
+    assertThat(file.statistics().getFirst()).isEqualTo(new ColumnStatistics(1, Value.of(0), Value.of(rowCount - 1), 0, 0));
+    assertThat(footer.getRowGroups()).extracting(RowGroup::getFirstRow).containsExactly(0L, 1L << 20);
+    ColumnReader reader = new ColumnReader();
+    for (RowGroup group : footer.getRowGroups()) {
+      reader.open(input, group.getChunk(footer.findColumn(1)));
+      LongColumn ids = (LongColumn) reader.readRange(4999, 1);
+      assertThat(ids.values()[0]).isEqualTo(group.getFirstRow() + 4999);
+      assertThat(ids.minimum()).isEqualTo(group.getFirstRow());
+      reader.open(input, group.getChunk(footer.findColumn(2)));
+      Dictionary first = ((DictionaryColumn) reader.readRange(0, 1)).dictionary();
+      int[] rows = {(int) (1 + 3 - group.getFirstRow() % 3), group.getRowCount() - 1};
+      DictionaryColumn selected = (DictionaryColumn) reader.readSelected(rows, 0, 2);
+      assertThat(selected.dictionary()).isSameAs(first);
+      assertThat(selected.getValue(0)).isEqualTo(Value.of("sent"));
+    }
+  }
+
+  @Test
+  void endsPagesEarlyForLargeValues() {
+    byte[] value = new byte[5000];
+    ParquetWriter writer = new ParquetWriter(List.of(new Field(1, "photo", Type.BYTEA, false, null)));
+    for (int row = 0; row < 2000; row++) {
+      Buffers.putInt(value, 0, row);
+      writer.append(new Batch(1, Dictionary.of(value).toColumn()));
+    }
+    RangeReader input = load(writer.finish());
+    ParquetFooter footer = ParquetFooter.read(input);
+
+    assertThat(footer.getRowGroups().getFirst().getChunk(footer.findColumn(1)).getPageIndex(input).getPageCount()).isEqualTo(3);
+    assertThat(ParquetAssertions.readColumn(input, footer, footer.findColumn(1)).getLast()).isEqualTo(new Value.BytesValue(value));
+  }
+
+  @Test
+  void sparseReadsSkipPagesWithoutSelectedRows() {
+    long[] values = new SplittableRandom(1).longs(10L * ParquetWriter.PAGE_ROWS).toArray();
+    ParquetWriter writer = new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null)));
+    writer.append(new Batch(values.length, new LongColumn(values, null)));
+    byte[] content = Ranges.concatenate(writer.finish().parts());
+    Arrays.fill(content, content.length / 4, content.length * 3 / 4, (byte) 0);
+    RangeReader input = RangeReader.of("test.parquet", content);
+    ParquetFooter footer = ParquetFooter.read(input);
+    ColumnReader reader = new ColumnReader();
+    reader.open(input, footer.getRowGroups().getFirst().getChunk(footer.findColumn(1)));
+
+    assertThat(ParquetAssertions.toValues(reader.readSelected(new int[] {5, 80_000}, 0, 2), 2))
+        .containsExactly(Value.of(values[5]), Value.of(values[80_000]));
+    assertFailsWith(SqlState.DATA_CORRUPTED, () -> reader.readSelected(new int[] {40_000}, 0, 1));
+  }
+
+  @Test
+  void truncatedBoundsOfTextAreValidText() {
+    for (Value value : RandomTable.create(new SplittableRandom(2), Collections.nCopies(30, Type.TEXT), 50).columns().stream().flatMap(List::stream).toList()) {
+      if (value instanceof Value.BytesValue(byte[] bytes)) {
+        Value minimum = Bounds.truncateMinimum(Type.TEXT, bytes, 0, bytes.length);
+        Value maximum = Bounds.truncateMaximum(Type.TEXT, bytes, 0, bytes.length);
+        assertThat(Value.of(minimum.toString())).isEqualTo(minimum);
+        assertThat(Value.of(maximum.toString())).isEqualTo(maximum);
+        assertThat(Ordering.compare(Type.TEXT, value, maximum)).isNotPositive();
+      }
+    }
+  }
+
+  @Test
+  void writesAFileWithoutRows() {
+    ParquetFooter footer = ParquetFooter.read(load(new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null))).finish()));
+
+    assertThat(footer.getRowGroups()).isEmpty();
+    assertThat(footer.findColumn("ID")).isSameAs(footer.findColumn(1)).isNotNull();
+    assertThat(footer.findColumn(2)).isNull();
+  }
+
+  @Test
+  void refusesNullInARequiredField() {
+    ParquetWriter writer = new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null)));
+
+    assertFailsWith(SqlState.NOT_NULL_VIOLATION, () -> writer.append(new Batch(1, new LongColumn(new long[1], new boolean[] {true}))));
+  }
+}

@@ -1,0 +1,110 @@
+package io.wharf.coordinator.commit;
+
+import java.util.ArrayList;
+import java.util.concurrent.BlockingQueue;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.commit.Committer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import io.wharf.error.SqlState;
+import io.wharf.table.commit.Submission;
+import java.util.concurrent.TimeUnit;
+import io.wharf.table.commit.Validator;
+import io.wharf.error.WharfException;
+import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
+import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
+
+/**
+ * The lease holder's side of a commit: each submission is prepared on its own thread, and one thread
+ * commits all that are waiting as one entry. The lease belongs to the writer of the last entry.
+ */
+final class CommitQueue implements AutoCloseable {
+  private static final int MAX_BATCH_SIZE = 256;
+  private static final long IDLE_POLL_MILLIS = 100;
+
+  private record Waiter(Submission submission, boolean takesLease, CompletableFuture<Void> done) {}
+
+  private final CommitLog log;
+  private final Validator validator;
+  private final Committer committer;
+  private final String address;
+  private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
+  private boolean closed;
+
+  CommitQueue(CommitLog log, Validator validator, String address) {
+    this.log = log;
+    this.validator = validator;
+    this.address = address;
+    committer = new Committer(validator, address);
+  }
+
+  void start() {
+    Thread.ofPlatform().daemon().name("committer").start(this::commitBatches);
+  }
+
+  boolean holdsLease() {
+    return log.getLatest().getCommitter().equals(address);
+  }
+
+  SubmitReply handleSubmit(SubmitCommit submit) {
+    Submission submission =
+        new Submission(submit.request(), submit.resubmitted(), submit.withdrawal());
+    // A sender that is ahead saw an entry of this node that is written but not yet applied here.
+    boolean takesLease =
+        submit.takesLease() || submit.leaseSequence() > log.getLatest().getSequence();
+    while (submission.getOutcome() == null && (takesLease || holdsLease())) {
+      validator.prepare(submission);
+      if (submission.getOutcome() == null) {
+        Waiter waiter = new Waiter(submission, takesLease, new CompletableFuture<>());
+        enqueue(waiter);
+        waiter.done().join();
+        takesLease = submit.takesLease();
+      }
+    }
+    return new SubmitReply(submission.getOutcome(), log.getLatest().getSequence());
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+  }
+
+  private synchronized void enqueue(Waiter waiter) {
+    if (closed) {
+      throw WharfException.format(SqlState.ADMIN_SHUTDOWN, "coordinator %s has stopped", address);
+    }
+    waiters.add(waiter);
+  }
+
+  private synchronized boolean isFinished() {
+    return closed && waiters.isEmpty();
+  }
+
+  private void commitBatches() {
+    try {
+      while (!isFinished()) {
+        Waiter first = waiters.poll(IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        if (first != null) {
+          List<Waiter> batch = new ArrayList<>(List.of(first));
+          waiters.drainTo(batch, MAX_BATCH_SIZE - 1);
+          commitBatch(batch);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void commitBatch(List<Waiter> batch) {
+    try {
+      if (holdsLease() || batch.stream().anyMatch(Waiter::takesLease)) {
+        committer.commit(batch.stream().map(Waiter::submission).toList());
+      }
+      batch.forEach(waiter -> waiter.done().complete(null));
+    } catch (RuntimeException | Error e) {
+      // The senders treat a failed call as an unknown outcome.
+      batch.forEach(waiter -> waiter.done().completeExceptionally(e));
+    }
+  }
+}

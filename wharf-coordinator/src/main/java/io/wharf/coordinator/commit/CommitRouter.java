@@ -1,0 +1,142 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.commit.CommitRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.time.Duration;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.NodeUnreachableException;
+import org.jspecify.annotations.Nullable;
+import io.wharf.rpc.RpcNode;
+import io.wharf.table.Snapshot;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
+import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
+
+/**
+ * The submitter's side of a commit: sends it to the lease holder, takes the lease if that node
+ * fails, and waits for reservations.
+ *
+ * <p>Invariant: once a submission is abandoned or has an unknown outcome, every later one is marked
+ * as resubmitted, so a failure is reported only after it is logged.
+ */
+final class CommitRouter {
+  private static final long POLL_MILLIS = 50;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_BACKOFF_MILLIS = 500;
+
+  private final CommitLog log;
+  private final RpcNode rpc;
+  private final LogFollower follower;
+  private final ReservationWaiters reservationWaiters;
+
+  /** The last lease holder that responded but could not commit, with the sequence at that time. */
+  private record Stall(String holder, long sequence) {}
+
+  private volatile Stall lastStall = new Stall("", -1);
+
+  CommitRouter(CommitLog log, RpcNode rpc, LogFollower follower, ReservationWaiters waiters) {
+    this.log = log;
+    this.rpc = rpc;
+    this.follower = follower;
+    this.reservationWaiters = waiters;
+  }
+
+  /** Returns once the commit is durable and applied to the local log. */
+  CommitOutcome.Committed commit(CommitRequest request, Duration lockTimeout) {
+    Deadline lockDeadline = null;
+    Deadline resolutionDeadline = null;
+    CommitOutcome.Refused withdrawal = null;
+    long backoffMillis = 0;
+    while (true) {
+      switch (submit(request, resolutionDeadline != null, withdrawal)) {
+        case CommitOutcome.Committed committed -> {
+          return committed;
+        }
+        case CommitOutcome.Refused refused -> throw refused.toException();
+        case CommitOutcome.Blocked blocked -> {
+          lockDeadline = lockDeadline != null ? lockDeadline : Deadline.after(lockTimeout);
+          try {
+            reservationWaiters.requireEnd(blocked.ownerId(), lockDeadline);
+          } catch (WharfException e) {
+            if (resolutionDeadline == null) {
+              throw e;
+            }
+            withdrawal = CommitOutcome.Refused.from(e);
+          }
+        }
+        case CommitOutcome.Unknown(String reason) -> {
+          if (resolutionDeadline == null) {
+            resolutionDeadline = Deadline.after(RESOLUTION_TIMEOUT);
+          } else if (resolutionDeadline.getRemainingNanos() <= 0) {
+            throw createUnknownError(request, reason);
+          }
+          Futures.awaitCompletion(new CompletableFuture<>(), backoffMillis);
+          backoffMillis = Math.min(2 * backoffMillis + 1, MAX_BACKOFF_MILLIS);
+        }
+      }
+    }
+  }
+
+  static WharfException createUnknownError(CommitRequest request, String reason) {
+    return WharfException.format(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "outcome of statement %s is unknown: %s",
+        request.summary().id(),
+        reason);
+  }
+
+  private CommitOutcome submit(
+      CommitRequest request, boolean resubmitted, CommitOutcome.@Nullable Refused withdrawal) {
+    while (true) {
+      Snapshot known = log.getLatest();
+      String holder = known.getCommitter();
+      boolean forwards =
+          follower.getPeers(known).contains(holder)
+              && follower.isResponsive(holder)
+              && !lastStall.equals(new Stall(holder, known.getSequence()));
+      String target = forwards ? holder : follower.getAddress();
+      CommitOutcome outcome;
+      try {
+        CompletableFuture<SubmitReply> call =
+            rpc.call(
+                NodeAddress.parse(target),
+                new SubmitCommit(
+                    request, known.getSequence(), resubmitted, !target.equals(holder), withdrawal));
+        SubmitReply reply = forwards ? awaitReply(call, holder) : call.join();
+        follower.awaitSequence(reply.sequence(), target);
+        outcome = reply.outcome();
+      } catch (CompletionException | WharfException e) {
+        outcome = new CommitOutcome.Unknown(String.valueOf(WharfException.from(e).getMessage()));
+      }
+      if (outcome instanceof CommitOutcome.Unknown) {
+        // The next attempt goes to the other of the two: the lease holder, or this node.
+        lastStall = new Stall(target, log.getLatest().getSequence());
+      }
+      if (outcome != null) {
+        return outcome;
+      }
+    }
+  }
+
+  /** Gives up if {@code holder} misses its heartbeats, or if it writes no entry for too long. */
+  private SubmitReply awaitReply(CompletableFuture<SubmitReply> call, String holder) {
+    long sequence = log.getLatest().getSequence();
+    Deadline deadline = Deadline.after(STALL_TIMEOUT);
+    while (!Futures.awaitCompletion(call, POLL_MILLIS)) {
+      Snapshot known = log.getLatest();
+      if (known.getSequence() > sequence && known.getCommitter().equals(holder)) {
+        sequence = known.getSequence();
+        deadline = Deadline.after(STALL_TIMEOUT);
+      }
+      if (!follower.isResponsive(holder) || deadline.getRemainingNanos() <= 0) {
+        throw new NodeUnreachableException(NodeAddress.parse(holder), "no reply to a commit");
+      }
+    }
+    return call.join();
+  }
+}

@@ -1,0 +1,302 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.gc.CollectionReport;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.CommitRecord;
+import io.wharf.table.commit.CommitRequest;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
+import io.wharf.table.Environment;
+import io.wharf.table.gc.GarbageCollector;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.storage.ObjectStore;
+import java.util.Optional;
+import java.util.OptionalLong;
+import io.wharf.rpc.PeriodicTask;
+import java.util.function.Predicate;
+import io.wharf.table.commit.PredicateEvaluator;
+import io.wharf.table.Reservation;
+import io.wharf.rpc.RpcNode;
+import io.wharf.table.ScanRead;
+import io.wharf.table.Snapshot;
+import io.wharf.error.SqlState;
+import io.wharf.table.StatementSummary;
+import java.util.stream.Stream;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.Transaction;
+import java.util.UUID;
+import io.wharf.table.commit.Validator;
+import io.wharf.error.WharfException;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.security.SecureRandom;
+
+/** A coordinator's access to the log: snapshots, commits, reservations and collection. Calls block. */
+public final class CommitService implements AutoCloseable {
+  private static final int MIN_ENTRIES_PER_CHECKPOINT = 1000;
+  private static final int FILES_PER_CHECKPOINT_ENTRY = 10;
+  private static final int CACHED_OLD_SNAPSHOTS = 8;
+  private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration COLLECTION_INTERVAL = Duration.ofHours(1);
+
+  private final CommitLog log;
+  private final LogFollower follower;
+  private final FreshnessProver prover;
+  private final Validator validator;
+  private final CommitQueue queue;
+  private final CommitRouter router;
+  private final ReservationKeeper reservations;
+  private final GarbageCollector collector;
+  private final LoadingCache<Long, Snapshot> oldSnapshots;
+  private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
+  private long checkpointSequence;
+  private Deadline nextCollection = Deadline.after(COLLECTION_INTERVAL);
+
+  private CommitService(CommitLog log, RpcNode rpc, PredicateEvaluator evaluator) {
+    this.log = log;
+    follower = new LogFollower(log, rpc);
+    prover = new FreshnessProver(log, follower);
+    validator = new Validator(log, evaluator, follower::prefetchManifest);
+    queue = new CommitQueue(log, validator, follower.getAddress());
+    ReservationWaiters waiters = new ReservationWaiters(log);
+    log.addListener(waiters::handleEntry);
+    router = new CommitRouter(log, rpc, follower, waiters);
+    reservations = new ReservationKeeper(log, rpc, follower, router, waiters);
+    collector = new GarbageCollector(log, request -> router.commit(request, Duration.ZERO));
+    oldSnapshots = Caffeine.newBuilder().maximumSize(CACHED_OLD_SNAPSHOTS).build(log::loadSnapshot);
+  }
+
+  /**
+   * Reads the log to its tail, registers with {@code rpc}, and makes {@code coordinators} the logged
+   * list.
+   *
+   * @param coordinators all coordinators, including this node
+   * @param previousListIsStopped the administrator's declaration that no coordinator of a different,
+   *     logged list is running; needed only if none of their hosts can be reached
+   */
+  public static CommitService start(
+      ObjectStore store,
+      RpcNode rpc,
+      List<NodeAddress> coordinators,
+      boolean previousListIsStopped,
+      PredicateEvaluator evaluator) {
+    if (!coordinators.contains(rpc.getAddress())) {
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "the coordinator list %s lacks this node's address %s",
+          coordinators,
+          rpc.getAddress());
+    }
+    Environment environment =
+        new Environment(
+            store, new SecureRandom(), System::currentTimeMillis, Thread::startVirtualThread);
+    CommitService service =
+        new CommitService(
+            callStore(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES)),
+            rpc,
+            evaluator);
+    service.startTasks(rpc);
+    try {
+      CoordinatorList.install(
+          coordinators.stream().map(NodeAddress::toString).distinct().sorted().toList(),
+          previousListIsStopped,
+          service.log,
+          service.follower,
+          service.router,
+          rpc);
+    } catch (WharfException e) {
+      service.close();
+      throw e;
+    }
+    return service;
+  }
+
+  /** Returns a snapshot with every commit acknowledged before this call, or throws 57P03. */
+  public Snapshot getFreshSnapshot() {
+    return prover.getFreshSnapshot();
+  }
+
+  /** Returns the newest snapshot that this node has, which may be stale. */
+  public Snapshot getLastKnownSnapshot() {
+    return log.getLatest();
+  }
+
+  /**
+   * Returns the snapshot at {@code sequence}, or throws 72000. A table's history may be shorter than
+   * the warehouse's: see {@link Snapshot#requireRetained}.
+   */
+  public Snapshot getSnapshot(long sequence) {
+    Snapshot known = log.getLatest();
+    if (sequence == known.getSequence()) {
+      return known;
+    }
+    if (sequence < known.getWarehouseFence().snapshotSequence()) {
+      oldSnapshots.invalidate(sequence);
+    }
+    return callStore(() -> oldSnapshots.get(sequence));
+  }
+
+  /** Returns the last snapshot that was committed by {@code time}, or throws 72000. */
+  public Snapshot getSnapshot(Instant time) {
+    if (time.toEpochMilli() >= log.getLatest().getTimestampMillis()) {
+      Snapshot fresh = getFreshSnapshot();
+      if (time.toEpochMilli() >= fresh.getTimestampMillis()) {
+        return fresh;
+      }
+    }
+    return callStore(() -> log.loadSnapshot(time));
+  }
+
+  /** Begins a transaction, which holds no resources. */
+  public Transaction begin(boolean pinsSnapshot) {
+    return new Transaction(validator, pinsSnapshot);
+  }
+
+  /**
+   * Commits {@code request}. An interrupt ends only a wait for a reservation.
+   *
+   * @param lockTimeout the longest wait for reservations, or zero for no limit
+   * @throws WharfException 08007 if the outcome is unknown; with any other SQLSTATE, such as 40001,
+   *     55P03 or 72000, nothing was or will be applied
+   */
+  public CommitOutcome.Committed commit(CommitRequest request, Duration lockTimeout) {
+    StatementSummary summary = request.summary();
+    if (request.changes().isEmpty() && summary.idempotencyKey() == null) {
+      return new CommitOutcome.Committed(
+          request.snapshotSequence(), summary.commandTag(), summary.rowCount());
+    }
+    if (!isListed()) {
+      throw WharfException.format(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "node %s cannot commit: it was removed from the coordinator list",
+          follower.getAddress());
+    }
+    CommitOutcome.Committed committed = router.commit(request, lockTimeout);
+    if (!isListed()) {
+      throw CommitRouter.createUnknownError(request, "this node was removed from the coordinator list");
+    }
+    return committed;
+  }
+
+  /**
+   * Logs a reservation, and waits up to {@code lockTimeout} for older ones on the same keys. Take the
+   * statement's snapshot afterward. A second call for one transaction extends its reservation.
+   *
+   * @param startSequence the lowest sequence in the names of the transaction's objects
+   */
+  public ReservationLease reserve(
+      UUID transactionId,
+      long startSequence,
+      long targetTableId,
+      List<ScanRead> reads,
+      Duration lockTimeout) {
+    return reservations.reserve(
+        new Reservation(transactionId, startSequence, targetTableId, reads), lockTimeout);
+  }
+
+  /** See {@link CommitLog#addListener}. */
+  public void addListener(Consumer<AppliedEntry> listener) {
+    log.addListener(listener);
+  }
+
+  /** Returns the logged statements that are still in memory, oldest first. */
+  public List<CommitRecord> getRecentCommits() {
+    return log.getRecentCommits();
+  }
+
+  /** Returns whether this node should run maintenance. Briefly, two nodes may both think so. */
+  public boolean isCommitter() {
+    Snapshot known = log.getLatest();
+    Predicate<String> isAlive =
+        node -> known.getCoordinators().active().contains(node) && follower.isResponsive(node);
+    return Stream.concat(Stream.of(known.getCommitter()), known.getCoordinators().active().stream())
+        .filter(isAlive)
+        .findFirst()
+        .equals(Optional.of(follower.getAddress()));
+  }
+
+  /** See {@link GarbageCollector#collect}. */
+  public CollectionReport collectGarbage(OptionalLong tableId, Duration retention, boolean dryRun) {
+    return callStore(() -> collector.collect(tableId, retention, dryRun));
+  }
+
+  @Override
+  public void close() {
+    tasks.forEach(PeriodicTask::close);
+    queue.close();
+  }
+
+  private void startTasks(RpcNode rpc) {
+    follower.registerHandlers();
+    rpc.register(CommitMessages.SubmitCommit.class, queue::handleSubmit);
+    rpc.register(CommitMessages.RenewReservations.class, reservations::handleRenewal);
+    queue.start();
+    tasks.add(
+        PeriodicTask.start(
+            "coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats));
+    tasks.add(
+        PeriodicTask.start(
+            "reservation renewal", ReservationKeeper.TICK_INTERVAL, reservations::renewAndExpire));
+    tasks.add(PeriodicTask.start("log probe", HOUSEKEEPING_INTERVAL, this::probeIfCutOff));
+    tasks.add(PeriodicTask.start("checkpoint", HOUSEKEEPING_INTERVAL, this::writeCheckpointIfDue));
+    tasks.add(PeriodicTask.start("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue));
+  }
+
+  private boolean isListed() {
+    return log.getLatest().getCoordinators().active().contains(follower.getAddress());
+  }
+
+  private void probeIfCutOff() {
+    if (!follower.getPeers(log.getLatest()).stream().allMatch(follower::isResponsive)) {
+      follower.probeStore().join();
+    }
+  }
+
+  /** The interval grows with the file count, which bounds the checkpoint bytes per entry. */
+  private void writeCheckpointIfDue() {
+    Snapshot known = log.getLatest();
+    long fileCount = known.getTables().stream().mapToLong(TableState::getFileCount).sum();
+    long dueSequence =
+        known.getSequence()
+            - Math.max(MIN_ENTRIES_PER_CHECKPOINT, fileCount / FILES_PER_CHECKPOINT_ENTRY);
+    if (checkpointSequence > dueSequence || !queue.holdsLease()) {
+      return;
+    }
+    checkpointSequence =
+        callStore(
+            () -> {
+              Long recent = log.getLogStore().listCheckpoints().higher(dueSequence);
+              if (recent != null) {
+                return recent;
+              }
+              log.getLogStore().writeCheckpoint(known);
+              return known.getSequence();
+            });
+  }
+
+  private void collectIfDue() {
+    if (nextCollection.getRemainingNanos() <= 0 && isCommitter()) {
+      nextCollection = Deadline.after(COLLECTION_INTERVAL);
+      collectGarbage(OptionalLong.empty(), GarbageCollector.DEFAULT_RETENTION, false);
+    }
+  }
+
+  private interface StoreCall<T> {
+    T call() throws IOException;
+  }
+
+  private static <T> T callStore(StoreCall<T> call) {
+    try {
+      return call.call();
+    } catch (IOException | CompletionException e) {
+      throw WharfException.from(e);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.table.Change;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.Coordinators;
+import java.time.Duration;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.RpcNode;
+import io.wharf.table.Snapshot;
+import io.wharf.error.SqlState;
+import java.util.concurrent.TimeUnit;
+import io.wharf.error.WharfException;
+import java.net.ConnectException;
+import java.net.Socket;
+
+/**
+ * Changes the logged coordinator list in two entries: a proposal, and its activation.
+ *
+ * <p>Invariant: a list becomes active only when some member of the old list has applied the
+ * proposal or is stopped. A freshness proof over the old list needs that member's report, so it
+ * cannot miss the commits that a new member acknowledges.
+ */
+final class CoordinatorList {
+  private static final int TIMEOUT_MILLIS = 3000;
+
+  private CoordinatorList() {}
+
+  static void install(
+      List<String> addresses,
+      boolean previousListIsStopped,
+      CommitLog log,
+      LogFollower follower,
+      CommitRouter router,
+      RpcNode rpc) {
+    Coordinators settled = new Coordinators(addresses, List.of());
+    for (Snapshot known = log.getLatest();
+        !known.getCoordinators().equals(settled);
+        known = log.getLatest()) {
+      Coordinators current = known.getCoordinators();
+      Change change;
+      if (!current.proposed().equals(addresses)) {
+        change = new Change.ProposeCoordinators(addresses);
+      } else {
+        long sequence = known.getSequence();
+        if (!previousListIsStopped
+            && !current.active().isEmpty()
+            && !current.active().contains(follower.getAddress())
+            && current.active().stream()
+                .noneMatch(peer -> hasApplied(rpc, peer, sequence) || isStopped(peer))) {
+          throw WharfException.format(
+              SqlState.CANNOT_CONNECT_NOW,
+              "cannot replace coordinators %s by %s: none of them answers, and they are not declared stopped",
+              current.active(),
+              addresses);
+        }
+        change = new Change.ActivateCoordinators(current);
+      }
+      router.commit(CommitRequest.of(known.getSequence(), "SET COORDINATORS", change), Duration.ZERO);
+    }
+  }
+
+  private static boolean hasApplied(RpcNode rpc, String peer, long sequence) {
+    return rpc.call(NodeAddress.parse(peer), new CommitMessages.FetchLogTail(sequence, true))
+        .handle((tail, failure) -> failure == null && tail.sequence() >= sequence)
+        .completeOnTimeout(false, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  /** A host that refuses the connection runs no coordinator, and a new one reads the log first. */
+  private static boolean isStopped(String peer) {
+    NodeAddress address = NodeAddress.parse(peer);
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
+      return false;
+    } catch (IOException e) {
+      return e instanceof ConnectException;
+    }
+  }
+}

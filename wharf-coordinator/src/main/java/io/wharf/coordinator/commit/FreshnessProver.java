@@ -1,0 +1,106 @@
+package io.wharf.coordinator.commit;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import io.wharf.table.log.CommitLog;
+import java.util.concurrent.CompletableFuture;
+import io.wharf.table.Coordinators;
+import java.util.concurrent.ExecutionException;
+import java.util.List;
+import io.wharf.table.Snapshot;
+import io.wharf.error.SqlState;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import io.wharf.error.WharfException;
+/**
+ * Proves that the local log holds every acknowledged commit (P1): either all coordinators report
+ * their highest sequence, or a probe of the store, made here or by a peer, finds the next slot
+ * absent. Each later proof is a hedge for the earlier ones.
+ */
+final class FreshnessProver {
+  private static final long PEER_HEDGE_MILLIS = 3;
+  private static final long STORE_HEDGE_MILLIS = 100;
+  private static final long PROOF_TIMEOUT_MILLIS = 10_000;
+
+  private final CommitLog log;
+  private final LogFollower follower;
+  private final SharedRounds peerReports = new SharedRounds(this::collectPeerReports);
+  private final SharedRounds peerProbes = new SharedRounds(this::probeThroughPeers);
+
+  FreshnessProver(CommitLog log, LogFollower follower) {
+    this.log = log;
+    this.follower = follower;
+  }
+
+  Snapshot getFreshSnapshot() {
+    Snapshot known = log.getLatest();
+    List<String> peers = follower.getPeers(known);
+    List<CompletableFuture<Void>> proofs = new ArrayList<>();
+    boolean isListSettled = known.getCoordinators().proposed().isEmpty();
+    if (isListSettled && peers.isEmpty()) {
+      return known;
+    }
+    boolean asksPeersFirst = isListSettled && peers.stream().allMatch(follower::isResponsive);
+    if (asksPeersFirst && awaitProof(proofs, peerReports.requestRound(), PEER_HEDGE_MILLIS)) {
+      return log.getLatest();
+    }
+    if (awaitProof(proofs, follower.probeStore(), STORE_HEDGE_MILLIS)) {
+      return log.getLatest();
+    }
+    proofs.add(peerReports.requestRound());
+    if (awaitProof(proofs, peerProbes.requestRound(), PROOF_TIMEOUT_MILLIS)) {
+      return log.getLatest();
+    }
+    throw WharfException.format(
+        SqlState.CANNOT_CONNECT_NOW,
+        "coordinator %s cannot learn the newest snapshot from the object store or from coordinators %s%s; its last known version is %d",
+        follower.getAddress(),
+        peers,
+        proofs.stream()
+            .filter(CompletableFuture::isCompletedExceptionally)
+            .map(proof -> WharfException.from(proof.exceptionNow()).getMessage())
+            .distinct()
+            .collect(Collectors.joining("; ", " (", ")")),
+        log.getLatest().getSequence());
+  }
+
+  private static boolean awaitProof(
+      List<CompletableFuture<Void>> proofs, CompletableFuture<Void> added, long timeoutMillis) {
+    proofs.add(added);
+    CompletableFuture<Void> first = proofs.size() == 1 ? added : Futures.anySuccess(proofs);
+    try {
+      first.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (ExecutionException | TimeoutException e) {
+      return false;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw WharfException.from(e);
+    }
+  }
+
+  /** The reports prove freshness only if the coordinator list is the same after catching up. */
+  private CompletableFuture<Void> collectPeerReports() {
+    Snapshot known = log.getLatest();
+    return CompletableFuture.allOf(
+            follower.getPeers(known).stream()
+                .map(peer -> follower.fetchTail(peer, false))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              Coordinators coordinators = log.getLatest().getCoordinators();
+              if (!coordinators.proposed().isEmpty()
+                  || !coordinators.equals(known.getCoordinators())) {
+                throw new WharfException(
+                    SqlState.CANNOT_CONNECT_NOW, "the coordinator list is changing");
+              }
+            });
+  }
+
+  private CompletableFuture<Void> probeThroughPeers() {
+    List<String> peers = follower.getPeers(log.getLatest());
+    return peers.isEmpty()
+        ? follower.probeStore()
+        : Futures.anySuccess(peers.stream().map(peer -> follower.fetchTail(peer, true)).toList());
+  }
+}

@@ -1,0 +1,47 @@
+package io.wharf.coordinator.commit;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import io.wharf.error.WharfException;
+/** Waits that an interrupt does not end, since a submitted commit cannot be canceled. */
+final class Futures {
+  private Futures() {}
+
+  /** Returns whether {@code future} succeeded or failed within the timeout. */
+  static boolean awaitCompletion(CompletableFuture<?> future, long timeoutMillis) {
+    return future.isDone()
+        || future
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
+            .join();
+  }
+
+  /** Returns a future that succeeds with the first of {@code futures}, or fails if all fail. */
+  static CompletableFuture<Void> anySuccess(List<CompletableFuture<Void>> futures) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    AtomicInteger remainingCount = new AtomicInteger(futures.size());
+    for (CompletableFuture<Void> future : futures) {
+      var _ =
+          future.whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  result.complete(null);
+                } else if (remainingCount.decrementAndGet() == 0) {
+                  result.completeExceptionally(failure);
+                }
+              });
+    }
+    return result;
+  }
+
+  static void awaitAnySuccess(List<CompletableFuture<Void>> futures) {
+    try {
+      anySuccess(futures).join();
+    } catch (CompletionException e) {
+      throw WharfException.from(e);
+    }
+  }
+}

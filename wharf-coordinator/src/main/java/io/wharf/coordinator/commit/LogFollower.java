@@ -1,0 +1,208 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.log.CommitLog;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.wharf.rpc.NodeAddress;
+import java.util.concurrent.locks.ReentrantLock;
+import io.wharf.rpc.RpcNode;
+import io.wharf.table.Snapshot;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.coordinator.commit.CommitMessages.FetchLogTail;
+import io.wharf.coordinator.commit.CommitMessages.LogTail;
+import io.wharf.coordinator.commit.CommitMessages.PrefetchManifest;
+import io.wharf.coordinator.commit.CommitMessages.PushLogEntry;
+
+/** Exchanges log entries with the other coordinators, and tracks which of them respond. */
+final class LogFollower {
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
+
+  private static final int MAX_MISSED_HEARTBEATS = 5;
+  private static final int MAX_ENTRIES_PER_REPLY = 64;
+  private static final long PUSH_TIMEOUT_MILLIS = 20;
+  private static final long PREFETCH_TIMEOUT_MILLIS = 2000;
+
+  private final CommitLog log;
+  private final RpcNode rpc;
+  private final String address;
+  private final SharedRounds storeProbes;
+  private final Map<String, Integer> missedHeartbeats = new ConcurrentHashMap<>();
+
+  /** Keeps several threads from decoding the same entry. */
+  private final ReentrantLock applyLock = new ReentrantLock();
+
+  private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
+
+  LogFollower(CommitLog log, RpcNode rpc) {
+    this.log = log;
+    this.rpc = rpc;
+    address = rpc.getAddress().toString();
+    storeProbes =
+        new SharedRounds(
+            () ->
+                CompletableFuture.runAsync(
+                    () -> readFromStore(Long.MAX_VALUE), log.getEnvironment().executor()));
+  }
+
+  void registerHandlers() {
+    log.addListener(this::announceEntry);
+    rpc.register(PushLogEntry.class, this::handlePush);
+    rpc.register(FetchLogTail.class, this::handleFetch);
+    rpc.register(PrefetchManifest.class, this::handlePrefetch);
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  /** Returns the other active coordinators. */
+  List<String> getPeers(Snapshot snapshot) {
+    return snapshot.getCoordinators().active().stream().filter(peer -> !peer.equals(address)).toList();
+  }
+
+  boolean isResponsive(String peer) {
+    return missedHeartbeats.getOrDefault(peer, 0) < MAX_MISSED_HEARTBEATS;
+  }
+
+  /** Counts heartbeats, not time, so that a pause of this process makes no peer look dead. */
+  void sendHeartbeats() {
+    for (String peer : getPeers(log.getLatest())) {
+      missedHeartbeats.merge(peer, 1, (missed, _) -> Math.min(missed + 1, MAX_MISSED_HEARTBEATS));
+      var _ = fetchTail(peer, false);
+    }
+  }
+
+  /** Completes once the store has shown, after this call, that the local log is at its tail. */
+  CompletableFuture<Void> probeStore() {
+    return storeProbes.requestRound();
+  }
+
+  /** Completes once the local log has everything that {@code peer} had after this call. */
+  CompletableFuture<Void> fetchTail(String peer, boolean probesStore) {
+    long afterSequence = log.getLatest().getSequence();
+    return rpc.call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null || !probesStore) {
+                missedHeartbeats.put(peer, failure == null ? 0 : MAX_MISSED_HEARTBEATS);
+              }
+            })
+        .thenCompose(
+            tail -> {
+              for (int i = 0; i < tail.entries().size(); i++) {
+                applyEntry(afterSequence + 1 + i, tail.entries().get(i));
+              }
+              if (tail.entries().size() == MAX_ENTRIES_PER_REPLY
+                  && log.getLatest().getSequence() < tail.sequence()) {
+                return fetchTail(peer, false);
+              }
+              requireSequence(tail.sequence());
+              return CompletableFuture.completedFuture(null);
+            });
+  }
+
+  /** Applies the entries up to {@code sequence}, which {@code peer} has and is probably pushing. */
+  void awaitSequence(long sequence, String peer) {
+    CompletableFuture<Void> entry = nextEntry;
+    while (log.getLatest().getSequence() < sequence) {
+      if (!Futures.awaitCompletion(entry, PUSH_TIMEOUT_MILLIS)) {
+        Futures.awaitAnySuccess(List.of(fetchTail(peer, false), probeStore()));
+        requireSequence(sequence);
+      }
+      entry = nextEntry;
+    }
+  }
+
+  void prefetchManifest(String objectName) {
+    Futures.awaitCompletion(
+        CompletableFuture.allOf(
+            getPeers(log.getLatest()).stream()
+                .filter(this::isResponsive)
+                .map(peer -> rpc.call(NodeAddress.parse(peer), new PrefetchManifest(objectName)))
+                .toArray(CompletableFuture<?>[]::new)),
+        PREFETCH_TIMEOUT_MILLIS);
+  }
+
+  private void announceEntry(AppliedEntry entry) {
+    CompletableFuture<Void> applied = nextEntry;
+    nextEntry = new CompletableFuture<>();
+    applied.complete(null);
+    Snapshot snapshot = entry.snapshot();
+    if (snapshot.getCommitter().equals(address) && entry.bytes().length > 0) {
+      for (String peer : getPeers(snapshot)) {
+        if (isResponsive(peer)) {
+          rpc.notify(NodeAddress.parse(peer), new PushLogEntry(snapshot.getSequence(), entry.bytes()));
+        }
+      }
+    }
+  }
+
+  private Acknowledgement handlePush(PushLogEntry push) {
+    // Requests are not ordered, so the previous entry may be on another thread.
+    CompletableFuture<Void> entry = nextEntry;
+    while (log.getLatest().getSequence() < push.sequence() - 1
+        && Futures.awaitCompletion(entry, PUSH_TIMEOUT_MILLIS)) {
+      entry = nextEntry;
+    }
+    applyEntry(push.sequence(), push.entry());
+    return Acknowledgement.INSTANCE;
+  }
+
+  private LogTail handleFetch(FetchLogTail fetch) {
+    if (fetch.probesStore()) {
+      probeStore().join();
+    }
+    return new LogTail(
+        log.getLatest().getSequence(),
+        log.getEntriesAfter(fetch.afterSequence(), MAX_ENTRIES_PER_REPLY));
+  }
+
+  private Acknowledgement handlePrefetch(PrefetchManifest prefetch) {
+    try {
+      log.getLogStore().loadManifest(prefetch.objectName());
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+    return Acknowledgement.INSTANCE;
+  }
+
+  private void applyEntry(long sequence, byte[] entry) {
+    if (sequence <= log.getLatest().getSequence()) {
+      return;
+    }
+    applyLock.lock();
+    try {
+      log.acceptEntry(sequence, entry);
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    } finally {
+      applyLock.unlock();
+    }
+  }
+
+  private void requireSequence(long sequence) {
+    long tailSequence = readFromStore(sequence).getSequence();
+    if (tailSequence < sequence) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "another coordinator has log entry %d, but this node's store ends at entry %d",
+          sequence,
+          tailSequence);
+    }
+  }
+
+  private Snapshot readFromStore(long sequence) {
+    try {
+      return log.readUpTo(sequence);
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.table.Change;
+import java.util.stream.Collectors;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.commit.CommitRequest;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.wharf.rpc.NodeAddress;
+import org.jspecify.annotations.Nullable;
+import io.wharf.table.Reservation;
+import io.wharf.rpc.RpcNode;
+import java.util.Set;
+import io.wharf.table.Snapshot;
+import io.wharf.error.SqlState;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+import io.wharf.coordinator.commit.CommitMessages.RenewReservations;
+
+/**
+ * Logs, renews and expires reservations. Renewals are not logged: every coordinator hears them, and
+ * releases a reservation that it has not heard of for {@link #EXPIRY_TICKS} ticks.
+ */
+final class ReservationKeeper {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReservationKeeper.class);
+  private static final int EXPIRY_TICKS = 10;
+
+  private final CommitLog log;
+  private final RpcNode rpc;
+  private final LogFollower follower;
+  private final CommitRouter router;
+  private final ReservationWaiters waiters;
+  private final Set<UUID> renewedOwnerIds = ConcurrentHashMap.newKeySet();
+  private final Map<UUID, Integer> ticksSinceRenewal = new ConcurrentHashMap<>();
+
+  ReservationKeeper(
+      CommitLog log,
+      RpcNode rpc,
+      LogFollower follower,
+      CommitRouter router,
+      ReservationWaiters waiters) {
+    this.log = log;
+    this.rpc = rpc;
+    this.follower = follower;
+    this.router = router;
+    this.waiters = waiters;
+  }
+
+  ReservationLease reserve(Reservation reservation, Duration lockTimeout) {
+    UUID ownerId = reservation.ownerId();
+    setRenewed(ownerId, true);
+    try {
+      commit("RESERVE", new Change.Reserve(reservation));
+      Deadline deadline = Deadline.after(lockTimeout);
+      // The overlap is only probable, so a timeout is no error: the commit checks rows.
+      UUID predecessorId = findPredecessor(reservation);
+      while (predecessorId != null && waiters.awaitEnd(predecessorId, deadline)) {
+        predecessorId = findPredecessor(reservation);
+      }
+      return new ReservationLease(this, ownerId);
+    } catch (WharfException e) {
+      release(ownerId);
+      throw e.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+          ? new WharfException(SqlState.IO_ERROR, "cannot log a reservation: " + e.getMessage(), e)
+          : e;
+    }
+  }
+
+  void setRenewed(UUID ownerId, boolean renewed) {
+    if (renewed) {
+      renewedOwnerIds.add(ownerId);
+    } else {
+      renewedOwnerIds.remove(ownerId);
+    }
+  }
+
+  void release(UUID ownerId) {
+    setRenewed(ownerId, false);
+    if (log.getLatest().findReservation(ownerId) != null) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              commit("RELEASE", new Change.Release(ownerId));
+            } catch (WharfException e) {
+              LOGGER.warn("cannot release reservation {}: {}", ownerId, e.getMessage());
+            }
+          });
+    }
+  }
+
+  Acknowledgement handleRenewal(RenewReservations renewal) {
+    renewal.ownerIds().forEach(ticksSinceRenewal::remove);
+    return Acknowledgement.INSTANCE;
+  }
+
+  void renewAndExpire() {
+    Snapshot known = log.getLatest();
+    RenewReservations renewal = new RenewReservations(List.copyOf(renewedOwnerIds));
+    if (!renewal.ownerIds().isEmpty()) {
+      handleRenewal(renewal);
+      follower.getPeers(known).forEach(peer -> rpc.notify(NodeAddress.parse(peer), renewal));
+    }
+    Set<UUID> liveOwnerIds =
+        known.getReservations().stream().map(Reservation::ownerId).collect(Collectors.toSet());
+    ticksSinceRenewal.keySet().retainAll(liveOwnerIds);
+    for (UUID ownerId : liveOwnerIds) {
+      if (ticksSinceRenewal.merge(ownerId, 1, Integer::sum) % EXPIRY_TICKS == 0) {
+        release(ownerId);
+      }
+    }
+  }
+
+  /** Returns the owner of the youngest older reservation on the same keys, or null if none. */
+  private @Nullable UUID findPredecessor(Reservation reservation) {
+    boolean isOlder = false;
+    for (Reservation other : log.getLatest().getReservations().reversed()) {
+      if (isOlder && reservation.shouldQueueBehind(other)) {
+        return other.ownerId();
+      }
+      isOlder |= other.ownerId().equals(reservation.ownerId());
+    }
+    return null;
+  }
+
+  private void commit(String commandTag, Change change) {
+    router.commit(CommitRequest.of(log.getLatest().getSequence(), commandTag, change), Duration.ZERO);
+  }
+}

@@ -1,0 +1,24 @@
+package io.wharf.coordinator.commit;
+
+import java.util.UUID;
+/** Keeps a transaction's reservation from expiring. Its commit or {@link #close} ends it. */
+public final class ReservationLease implements AutoCloseable {
+  private final ReservationKeeper keeper;
+  private final UUID ownerId;
+
+  ReservationLease(ReservationKeeper keeper, UUID ownerId) {
+    this.keeper = keeper;
+    this.ownerId = ownerId;
+  }
+
+  /** An idle owner's reservation is not renewed, so it expires after a few seconds. */
+  public void setIdle(boolean idle) {
+    keeper.setRenewed(ownerId, !idle);
+  }
+
+  /** Releases the reservation in the background, if it is still live. */
+  @Override
+  public void close() {
+    keeper.release(ownerId);
+  }
+}

@@ -1,0 +1,61 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.log.CommitLog;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+/** Wakes the threads that wait for a reservation when the log shows its end, and no others. */
+final class ReservationWaiters {
+  private final CommitLog log;
+  private final Map<UUID, CountDownLatch> endings = new ConcurrentHashMap<>();
+
+  ReservationWaiters(CommitLog log) {
+    this.log = log;
+  }
+
+  void handleEntry(AppliedEntry entry) {
+    if (!endings.isEmpty()) {
+      Set<UUID> ended = new HashSet<>(endings.keySet());
+      entry.snapshot().getReservations().forEach(reservation -> ended.remove(reservation.ownerId()));
+      ended.forEach(this::signalEnd);
+    }
+  }
+
+  /** Returns whether the reservation ended in time. An interrupt cancels the statement. */
+  boolean awaitEnd(UUID ownerId, Deadline deadline) {
+    CountDownLatch ending = endings.computeIfAbsent(ownerId, _ -> new CountDownLatch(1));
+    if (log.getLatest().findReservation(ownerId) == null) {
+      signalEnd(ownerId);
+    }
+    try {
+      return ending.await(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw WharfException.from(e);
+    }
+  }
+
+  /** Throws 55P03 unless the reservation ends in time. */
+  void requireEnd(UUID ownerId, Deadline deadline) {
+    if (!awaitEnd(ownerId, deadline)) {
+      throw WharfException.format(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "canceling statement due to lock timeout: its rows are reserved by statement %s",
+          ownerId);
+    }
+  }
+
+  private void signalEnd(UUID ownerId) {
+    CountDownLatch ending = endings.remove(ownerId);
+    if (ending != null) {
+      ending.countDown();
+    }
+  }
+}

@@ -1,0 +1,14 @@
+/**
+ * Connects wharf-table to threads, a clock and the other coordinators. {@link
+ * io.wharf.coordinator.commit.CommitService} is the entry point.
+ *
+ * <pre>
+ * commit -> CommitRouter -> (RPC) -> CommitQueue of the lease holder -> log entry
+ *                                                                          | push
+ * getFreshSnapshot -> FreshnessProver -> LogFollower of every coordinator <-'
+ * </pre>
+ */
+@NullMarked
+package io.wharf.coordinator.commit;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,60 @@
+package io.wharf.table;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import io.wharf.storage.ObjectStore;
+import java.util.UUID;
+import java.io.UncheckedIOException;
+import io.wharf.error.WharfException;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside this module that it depends on.
+ *
+ * @param random thread-safe
+ * @param clockMillis for commit timestamps and retention; no safety property depends on it
+ * @param executor runs blocking calls in parallel
+ */
+public record Environment(
+    ObjectStore store, RandomGenerator random, LongSupplier clockMillis, Executor executor) {
+  /** The number of calls that {@link #runInParallel} has in flight. */
+  public static final int PARALLEL_CALLS = 64;
+
+  /** A call to the object store. */
+  public interface StoreAction<T> {
+    void run(T item) throws IOException;
+  }
+
+  public UUID createId() {
+    return new UUID(random.nextLong(), random.nextLong());
+  }
+
+  /** Runs {@code action} on groups of items; a group starts after the previous one succeeded. */
+  public <T> void runInParallel(List<T> items, StoreAction<T> action) {
+    for (int start = 0; start < items.size(); start += PARALLEL_CALLS) {
+      List<CompletableFuture<Void>> calls = new ArrayList<>();
+      for (T item : items.subList(start, Math.min(items.size(), start + PARALLEL_CALLS))) {
+        calls.add(
+            CompletableFuture.runAsync(
+                () -> {
+                  try {
+                    action.run(item);
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                },
+                executor));
+      }
+      try {
+        calls.forEach(CompletableFuture::join);
+      } catch (CompletionException e) {
+        throw WharfException.from(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package io.wharf.table.commit;
+
+import io.wharf.table.log.AppliedEntry;
+import java.util.ArrayList;
+import io.wharf.table.Change;
+import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.CommitOutcome;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import io.wharf.storage.DataFile;
+import io.wharf.table.log.EntryBuilder;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+import io.wharf.table.Snapshot;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+/**
+ * Group commit: validates prepared submissions against the log's tail and against each other, and
+ * appends them as one entry. One thread calls it at a time.
+ *
+ * <p>Invariant: a statement is logged only if it has passed every statement before it, and all of
+ * its row checks were negative. Whatever this step cannot settle cheaply, it defers to {@link
+ * Validator#prepare}. After {@link #MAX_OVERRUNS} such rounds the bound is lifted, since only the
+ * commits of one round remain; so validation ends under any stream of writers.
+ */
+public final class Committer {
+  private static final int MAX_OVERRUNS = 3;
+  private static final long EVALUATION_TIMEOUT_MILLIS = 200;
+
+  /** A submission in a tentative entry, and the checks on which its place there depends. */
+  private record Candidate(Submission submission, List<RowCheck> checks) {}
+
+  private final Validator validator;
+  private final CommitLog log;
+  private final PositionLoader boundedLoader;
+  private final String address;
+
+  public Committer(Validator validator, String address) {
+    this.validator = validator;
+    this.address = address;
+    log = validator.log;
+    boundedLoader = validator.loader.createBoundedView();
+  }
+
+  /** Writes at most one entry. A submission left without an outcome must be prepared again. */
+  public void commit(List<Submission> batch) {
+    Snapshot base = log.getLatest();
+    List<Submission> submissions = new ArrayList<>();
+    for (Submission submission : batch) {
+      submission.deferred = true;
+      try {
+        validator.advanceTo(submission, base, getLoader(submission));
+        if (submission.outcome == null) {
+          submissions.add(submission);
+        }
+      } catch (DeferredException e) {
+        submission.overrunCount++;
+      }
+    }
+    // Small statements go first, so that none has to examine a large one in this step.
+    submissions.sort(Comparator.comparing(Committer::isLarge));
+
+    // Leaving statements out only removes checks, so one round of evaluation is enough.
+    EntryBuilder entry = new EntryBuilder(log.getEnvironment(), base, address);
+    List<Candidate> candidates = fillEntry(entry, base, submissions);
+    List<Submission> cleared = evaluateChecks(candidates);
+    if (cleared.size() < candidates.size()) {
+      entry = new EntryBuilder(log.getEnvironment(), base, address);
+      candidates = fillEntry(entry, base, cleared);
+    }
+    if (!candidates.isEmpty()) {
+      append(entry.build(), candidates);
+    }
+  }
+
+  private List<Candidate> fillEntry(EntryBuilder entry, Snapshot base, List<Submission> submissions) {
+    List<Candidate> candidates = new ArrayList<>();
+    Set<UUID> statementIds = new HashSet<>();
+    for (Submission submission : submissions) {
+      if (!statementIds.add(submission.summary.id())
+          || submission.findEarlierResult(entry.getSnapshot()) != null) {
+        continue;
+      }
+      if (submission.refusal != null) {
+        entry.addRefusal(submission.summary, submission.refusal);
+        candidates.add(new Candidate(submission, List.of()));
+        continue;
+      }
+      try {
+        candidates.add(addStatement(entry, submission));
+      } catch (DeferredException e) {
+        submission.overrunCount++;
+      } catch (RuntimeException e) {
+        // A failure that depends on this entry is not final until the entry is logged.
+        refuseIfInvalid(submission, base, entry.getCommits().isEmpty() ? e : null);
+      }
+    }
+    return candidates;
+  }
+
+  private Candidate addStatement(EntryBuilder entry, Submission submission) {
+    PositionLoader loader = getLoader(submission);
+    Rebase rebase = new Rebase(submission.rebase);
+    entry.getCommits().forEach(commit -> rebase.passCommit(commit, loader));
+    submission.requireAboveFence(entry.getSnapshot());
+    List<RowCheck> checks = rebase.getOpenChecks();
+    checks.addAll(submission.collectReservationChecks(rebase.getChanges(), entry.getSnapshot()));
+    if (RowCheck.estimateCost(checks) > Validator.MAX_LAST_STEP_COST) {
+      loader.requireUnbounded();
+    }
+    entry.addStatement(
+        submission.summary,
+        rebase.getChanges(),
+        change ->
+            Objects.requireNonNullElseGet(
+                submission.encodedChanges.get(change), () -> ChangeCodec.encode(change)));
+    return new Candidate(submission, checks);
+  }
+
+  private static void refuseIfInvalid(
+      Submission submission, Snapshot base, @Nullable RuntimeException failureAtBase) {
+    if (failureAtBase != null) {
+      submission.refuse(failureAtBase);
+      return;
+    }
+    try {
+      base.overlay(submission.rebase.getChanges());
+    } catch (RuntimeException e) {
+      submission.refuse(e);
+    }
+  }
+
+  /** Returns the submissions whose checks are all negative. */
+  private List<Submission> evaluateChecks(List<Candidate> candidates) {
+    List<CompletableFuture<Boolean>> matches = new ArrayList<>();
+    for (Candidate candidate : candidates) {
+      Submission submission = candidate.submission();
+      CompletableFuture<Boolean> match = validator.checker.matchesAny(candidate.checks());
+      matches.add(
+          submission.overrunCount < MAX_OVERRUNS
+              ? match.orTimeout(EVALUATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+              : match);
+    }
+    List<Submission> cleared = new ArrayList<>();
+    for (int i = 0; i < candidates.size(); i++) {
+      Submission submission = candidates.get(i).submission();
+      try {
+        if (!matches.get(i).join()) {
+          cleared.add(submission);
+        }
+      } catch (CompletionException e) {
+        if (submission.overrunCount++ >= MAX_OVERRUNS) {
+          submission.refuse(e);
+        }
+      }
+    }
+    return cleared;
+  }
+
+  private void append(AppliedEntry entry, List<Candidate> candidates) {
+    try {
+      if (log.append(entry)) {
+        for (int i = 0; i < candidates.size(); i++) {
+          candidates.get(i).submission().outcome = entry.commits().get(i).getOutcome();
+        }
+      } else {
+        log.readToTail();
+      }
+    } catch (IOException | RuntimeException e) {
+      CommitOutcome unknown = new CommitOutcome.Unknown(String.valueOf(e.getMessage()));
+      candidates.forEach(candidate -> candidate.submission().outcome = unknown);
+    }
+  }
+
+  private PositionLoader getLoader(Submission submission) {
+    return submission.overrunCount < MAX_OVERRUNS ? boundedLoader : validator.loader;
+  }
+
+  private static boolean isLarge(Submission submission) {
+    for (Change change : submission.rebase.getChanges()) {
+      if (change instanceof Change.Rewrite
+          || (change instanceof Change.WriteRows write
+              && (write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()
+                      > Validator.MAX_LAST_STEP_COST / 10
+                  || write.markers().values().stream()
+                      .anyMatch(markers -> !markers.storedVectors().isEmpty())))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,10 @@
+package io.wharf.table.commit;
+
+/** The committer's last step met work that exceeds its bound, so the statement must wait. */
+final class DeferredException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  DeferredException() {
+    super(null, null, false, false);
+  }
+}

@@ -1,0 +1,157 @@
+package io.wharf.table.commit;
+
+import java.util.ArrayList;
+import io.wharf.table.Change;
+import java.util.Collection;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.DeletionVectorReference;
+import io.wharf.storage.DeletionVectors;
+import io.wharf.table.Environment;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.wharf.table.PositionMap;
+import org.roaringbitmap.RoaringBitmap;
+import io.wharf.error.WharfException;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.file.NoSuchFileException;
+
+/**
+ * Loads and caches the stored vectors and position maps that validation needs. Thread-safe. Its
+ * bounded view throws {@link DeferredException} instead of reading the store or doing bulk work.
+ */
+final class PositionLoader {
+  private static final long CACHE_BYTES = 256 << 20;
+  private static final int MAX_BOUNDED_POSITIONS = 20_000;
+
+  private record LoadedMap(PositionMap map, int byteSize) {}
+
+  private final Environment environment;
+  private final Cache<DeletionVectorReference, RoaringBitmap> vectors;
+  private final Cache<String, LoadedMap> maps;
+  private final boolean bounded;
+
+  PositionLoader(Environment environment) {
+    this.environment = environment;
+    vectors =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHE_BYTES)
+            .weigher((DeletionVectorReference vector, RoaringBitmap _) -> 512 + vector.length())
+            .build();
+    maps =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHE_BYTES)
+            .weigher(
+                (String _, LoadedMap loaded) ->
+                    (int) Math.min(CACHE_BYTES / 2, 4096L + loaded.byteSize()))
+            .build();
+    bounded = false;
+  }
+
+  private PositionLoader(PositionLoader unbounded) {
+    environment = unbounded.environment;
+    vectors = unbounded.vectors;
+    maps = unbounded.maps;
+    bounded = true;
+  }
+
+  PositionLoader createBoundedView() {
+    return new PositionLoader(this);
+  }
+
+  /** Loads the stored vectors of {@code sets} in parallel. */
+  void prefetch(Collection<DeletedSet> sets) {
+    List<DeletionVectorReference> missing = new ArrayList<>();
+    for (DeletedSet set : sets) {
+      for (DeletionVectorReference vector : set.storedVectors()) {
+        if (vectors.getIfPresent(vector) == null) {
+          requireUnbounded();
+          missing.add(vector);
+        }
+      }
+    }
+    environment.runInParallel(missing, this::loadVector);
+  }
+
+  /** Returns all positions of {@code set}, in a bitmap that must not be modified. */
+  RoaringBitmap loadPositions(DeletedSet set) {
+    RoaringBitmap positions = set.inlinePositions();
+    for (DeletionVectorReference vector : set.storedVectors()) {
+      positions =
+          positions.isEmpty() ? loadVector(vector) : RoaringBitmap.or(positions, loadVector(vector));
+    }
+    return positions;
+  }
+
+  PositionMap loadMap(String objectName) {
+    LoadedMap loaded = maps.getIfPresent(objectName);
+    if (loaded == null) {
+      requireUnbounded();
+      try {
+        byte[] bytes = environment.store().get(objectName);
+        if (bytes == null) {
+          throw new NoSuchFileException(objectName);
+        }
+        loaded = new LoadedMap(PositionMap.deserialize(objectName, bytes), bytes.length);
+      } catch (IOException e) {
+        throw WharfException.from(e);
+      }
+      maps.put(objectName, loaded);
+    }
+    return loaded.map();
+  }
+
+  /** Returns the part of {@code positions} that lies in the inputs, by output file id. */
+  Map<Long, DeletedSet> translate(Map<Long, DeletedSet> positions, Change.Rewrite rewrite) {
+    Map<Long, DeletedSet> moved = new HashMap<>();
+    long positionCount = 0;
+    for (Long fileId : rewrite.inputFileIds()) {
+      DeletedSet set = positions.get(fileId);
+      if (set != null) {
+        moved.put(fileId, set);
+        positionCount += set.cardinality();
+      }
+    }
+    if (moved.isEmpty()) {
+      return moved;
+    }
+    if (positionCount > MAX_BOUNDED_POSITIONS) {
+      requireUnbounded();
+    }
+    prefetch(moved.values());
+    PositionMap map = loadMap(rewrite.positionMapName());
+    Map<Long, RoaringBitmap> bitmaps = new HashMap<>();
+    moved.forEach((fileId, set) -> map.translate(fileId, loadPositions(set), bitmaps));
+    Map<Long, DeletedSet> translated = new HashMap<>();
+    bitmaps.forEach(
+        (fileId, bitmap) -> {
+          bitmap.runOptimize();
+          translated.put(fileId, DeletedSet.of(bitmap));
+        });
+    return translated;
+  }
+
+  void requireUnbounded() {
+    if (bounded) {
+      throw new DeferredException();
+    }
+  }
+
+  private RoaringBitmap loadVector(DeletionVectorReference vector) {
+    RoaringBitmap positions = vectors.getIfPresent(vector);
+    if (positions == null) {
+      requireUnbounded();
+      try {
+        positions = DeletionVectors.read(environment.store(), vector);
+      } catch (IOException e) {
+        throw WharfException.from(e);
+      }
+      vectors.put(vector, positions);
+    }
+    return positions;
+  }
+}

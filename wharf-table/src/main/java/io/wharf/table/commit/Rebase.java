@@ -1,0 +1,216 @@
+package io.wharf.table.commit;
+
+import java.util.ArrayList;
+import io.wharf.table.Change;
+import java.util.Collections;
+import io.wharf.table.CommitRecord;
+import io.wharf.storage.DeletedSet;
+import io.wharf.table.DeletedSets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import io.wharf.table.ScanRead;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+/**
+ * Moves a transaction's reads and changes past later commits: it detects conflicts that bitmaps
+ * decide, collects the {@link RowCheck}s that they do not, and translates positions.
+ *
+ * <p>Invariant: all positions name files that are live after the last commit passed, or the
+ * transaction's own. An instance whose {@link #passCommit} threw must be discarded.
+ */
+final class Rebase {
+  private final UUID statementId;
+  private final List<ScanRead> reads;
+  private final List<Change> changes;
+  private final List<RowCheck> openChecks;
+  private final Set<Long> tableIds;
+
+  Rebase(UUID statementId, List<ScanRead> reads, List<Change> changes) {
+    this.statementId = statementId;
+    this.reads = new ArrayList<>(reads);
+    this.changes = new ArrayList<>(changes);
+    openChecks = new ArrayList<>();
+    tableIds = new HashSet<>();
+    reads.forEach(read -> tableIds.add(read.tableId()));
+    for (Change change : changes) {
+      if (change instanceof Change.TableChange tableChange) {
+        tableIds.add(tableChange.tableId());
+      }
+    }
+  }
+
+  Rebase(Rebase source) {
+    statementId = source.statementId;
+    reads = new ArrayList<>(source.reads);
+    changes = new ArrayList<>(source.changes);
+    openChecks = new ArrayList<>(source.openChecks);
+    tableIds = source.tableIds;
+  }
+
+  List<ScanRead> getReads() {
+    return reads;
+  }
+
+  List<Change> getChanges() {
+    return changes;
+  }
+
+  /** Returns the checks that must all be negative before the transaction may commit. */
+  List<RowCheck> getOpenChecks() {
+    return openChecks;
+  }
+
+  /** Returns the tables that the transaction reads or changes. */
+  Set<Long> getTableIds() {
+    return tableIds;
+  }
+
+  /** Throws 40001 if {@code commit} is known to conflict. */
+  void passCommit(CommitRecord commit, PositionLoader loader) {
+    UUID otherId = commit.summary().id();
+    for (Change change : commit.changes()) {
+      if (change instanceof Change.TableChange other && tableIds.contains(other.tableId())) {
+        switch (other) {
+          case Change.WriteRows write -> passWrite(commit, write, loader);
+          case Change.Rewrite rewrite -> passRewrite(otherId, rewrite, loader);
+          case Change.Fold _ -> {}
+          case Change.Truncate _ -> passTruncate(otherId, other.tableId());
+          case Change.AlterTable _, Change.DropTable _ ->
+              throw createConflict(otherId, "altered or dropped a table that it uses");
+        }
+      }
+    }
+  }
+
+  /** Answers the open checks, and throws 40001 if one matches. */
+  void resolveChecks(RowChecker checker) {
+    RowCheck match = checker.findFirstMatch(openChecks);
+    if (match != null) {
+      throw createConflict(match.otherId(), "added or removed a row that it read");
+    }
+    openChecks.clear();
+  }
+
+  private void passWrite(CommitRecord commit, Change.WriteRows write, PositionLoader loader) {
+    UUID otherId = commit.summary().id();
+    for (int i = 0; i < changes.size(); i++) {
+      switch (changes.get(i)) {
+        case Change.WriteRows own when own.tableId() == write.tableId() ->
+            requireDisjoint(otherId, own.markers(), write.markers(), loader);
+        case Change.Rewrite own when own.tableId() == write.tableId() -> {
+          Map<Long, DeletedSet> carried = loader.translate(write.markers(), own);
+          if (!carried.isEmpty()) {
+            own.carriedMarkers()
+                .forEach((fileId, markers) -> carried.merge(fileId, markers, DeletedSets::union));
+            changes.set(
+                i,
+                new Change.Rewrite(
+                    own.tableId(), own.inputFileIds(), own.outputs(), own.positionMapName(), carried));
+          }
+        }
+        default -> {}
+      }
+    }
+    for (ScanRead read : reads) {
+      if (read.tableId() == write.tableId()) {
+        requireDisjoint(otherId, read.unchangedPositions(), write.markers(), loader);
+        RowCheck.collect(
+            read,
+            otherId,
+            write,
+            read.coveredByMarkers() ? null : commit.markedFiles()::get,
+            openChecks);
+      }
+    }
+  }
+
+  private void passRewrite(UUID otherId, Change.Rewrite rewrite, PositionLoader loader) {
+    for (int i = 0; i < changes.size(); i++) {
+      switch (changes.get(i)) {
+        case Change.WriteRows own when own.tableId() == rewrite.tableId() -> {
+          Map<Long, DeletedSet> markers = movePositions(own.markers(), rewrite, loader);
+          if (markers != null) {
+            changes.set(
+                i, new Change.WriteRows(own.tableId(), own.schemaVersion(), own.addedFiles(), markers));
+          }
+        }
+        case Change.Rewrite own
+            when !Collections.disjoint(new HashSet<>(own.inputFileIds()), rewrite.inputFileIds()) ->
+            throw createConflict(otherId, "rewrote one of its input files");
+        default -> {}
+      }
+    }
+    for (int i = 0; i < reads.size(); i++) {
+      Map<Long, DeletedSet> moved = movePositions(reads.get(i).unchangedPositions(), rewrite, loader);
+      if (moved != null) {
+        reads.set(i, reads.get(i).withUnchangedPositions(moved));
+      }
+    }
+  }
+
+  /** Only a blind insert, which read nothing, can follow a TRUNCATE of its table. */
+  private void passTruncate(UUID otherId, long tableId) {
+    boolean usesRows = reads.stream().anyMatch(read -> read.tableId() == tableId);
+    for (Change change : changes) {
+      usesRows |=
+          switch (change) {
+            case Change.WriteRows own -> own.tableId() == tableId && !own.markers().isEmpty();
+            case Change.Rewrite own -> own.tableId() == tableId;
+            default -> false;
+          };
+    }
+    if (usesRows) {
+      throw createConflict(otherId, "truncated a table that it read");
+    }
+  }
+
+  /** Returns null if none of {@code positions} lies in an input of {@code rewrite}. */
+  private static @Nullable Map<Long, DeletedSet> movePositions(
+      Map<Long, DeletedSet> positions, Change.Rewrite rewrite, PositionLoader loader) {
+    if (positions.isEmpty() || rewrite.inputFileIds().stream().noneMatch(positions::containsKey)) {
+      return null;
+    }
+    Map<Long, DeletedSet> moved = new HashMap<>(positions);
+    rewrite.inputFileIds().forEach(moved::remove);
+    moved.putAll(loader.translate(positions, rewrite));
+    return moved;
+  }
+
+  private void requireDisjoint(
+      UUID otherId, Map<Long, DeletedSet> left, Map<Long, DeletedSet> right, PositionLoader loader) {
+    if (left.size() > right.size()) {
+      requireDisjoint(otherId, right, left, loader);
+      return;
+    }
+    List<DeletedSet> pairs = new ArrayList<>();
+    for (Map.Entry<Long, DeletedSet> entry : left.entrySet()) {
+      DeletedSet other = right.get(entry.getKey());
+      if (other != null) {
+        pairs.add(entry.getValue());
+        pairs.add(other);
+      }
+    }
+    loader.prefetch(pairs);
+    for (int i = 0; i < pairs.size(); i += 2) {
+      if (RoaringBitmap.intersects(
+          loader.loadPositions(pairs.get(i)), loader.loadPositions(pairs.get(i + 1)))) {
+        throw createConflict(otherId, "updated or deleted one of the same rows");
+      }
+    }
+  }
+
+  private WharfException createConflict(UUID winnerId, String cause) {
+    return WharfException.format(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: statement %s conflicts with committed statement %s, which %s",
+        statementId,
+        winnerId,
+        cause);
+  }
+}

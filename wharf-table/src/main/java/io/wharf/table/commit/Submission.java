@@ -1,0 +1,158 @@
+package io.wharf.table.commit;
+
+import java.util.ArrayList;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.storage.FileVersion;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.storage.ObjectNames;
+import io.wharf.table.ObjectReferences;
+import io.wharf.table.Reservation;
+import io.wharf.table.ScanRead;
+import java.util.Set;
+import io.wharf.table.Snapshot;
+import io.wharf.error.SqlState;
+import io.wharf.table.StatementSummary;
+import io.wharf.table.TableState;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+import io.wharf.table.format.Stored;
+
+/** One copy of a request on its way through a {@link Committer}. One thread uses it at a time. */
+public final class Submission {
+  final StatementSummary summary;
+  final long snapshotSequence;
+
+  /** Whether another copy may still commit, so that a refusal counts only once it is logged. */
+  final boolean resubmitted;
+
+  /** By table id, the lowest sequence at which the request read the table or named an object. */
+  final Map<Long, Long> startSequences = new HashMap<>();
+
+  /** The reservations that the request's rows are known to lie outside of. */
+  final Set<UUID> clearedReservations = new HashSet<>();
+
+  /** Keyed by identity: translation replaces a change, which must then be encoded again. */
+  final IdentityHashMap<Change, Stored.Change> encodedChanges = new IdentityHashMap<>();
+
+  /** Has passed every commit up to {@code sequence}, unless {@code refusal} is set. */
+  Rebase rebase;
+
+  long sequence;
+  boolean deferred;
+
+  /** How often the last step exceeded its bound. */
+  int overrunCount;
+
+  /** Null while the request may still commit. */
+  CommitOutcome.@Nullable Refused refusal;
+
+  @Nullable CommitOutcome outcome;
+
+  /**
+   * Starts a submission.
+   *
+   * @param resubmitted whether an earlier submission has an unknown outcome
+   * @param withdrawal null to commit; otherwise the refusal to log unless the request has committed
+   */
+  public Submission(
+      CommitRequest request, boolean resubmitted, CommitOutcome.@Nullable Refused withdrawal) {
+    this.resubmitted = resubmitted;
+    summary = request.summary();
+    snapshotSequence = request.snapshotSequence();
+    sequence = snapshotSequence;
+    refusal = withdrawal;
+    rebase = new Rebase(summary.id(), request.reads(), request.changes());
+    rebase.getTableIds().forEach(tableId -> startSequences.put(tableId, snapshotSequence));
+    Set<String> objectNames = new HashSet<>();
+    request.reads().forEach(read -> ObjectReferences.visitRead(read, objectNames::add));
+    request.changes().forEach(change -> ObjectReferences.visitChange(change, objectNames::add));
+    for (String objectName : objectNames) {
+      ObjectNames.ParsedName name = ObjectNames.parse(objectName);
+      if (name != null) {
+        startSequences.merge(name.tableId(), name.startSequence(), Math::min);
+      }
+    }
+  }
+
+  /** Returns null if the submission needs the committer's next step. */
+  public @Nullable CommitOutcome getOutcome() {
+    return outcome;
+  }
+
+  void refuse(RuntimeException failure) {
+    refusal = CommitOutcome.Refused.from(failure);
+    if (!resubmitted) {
+      outcome = refusal;
+    }
+  }
+
+  /** Throws 72000 if garbage collection may have deleted an object that the request depends on. */
+  void requireAboveFence(Snapshot snapshot) {
+    startSequences.forEach(
+        (tableId, startSequence) -> {
+          long fence = snapshot.getFence(tableId).statementSequence();
+          if (startSequence < fence) {
+            throw WharfException.format(
+                SqlState.SNAPSHOT_TOO_OLD,
+                "snapshot too old: statement %s started at version %d, and garbage collection has passed version %d",
+                summary.id(),
+                startSequence,
+                fence);
+          }
+        });
+  }
+
+  /** Returns the earlier result for the request's idempotency key, or null if there is none. */
+  CommitOutcome.@Nullable Committed findEarlierResult(Snapshot snapshot) {
+    return summary.idempotencyKey() == null ? null : snapshot.findResult(summary.idempotencyKey());
+  }
+
+  /** Returns the checks of {@code changes} against the reservations that are older than its own. */
+  List<RowCheck> collectReservationChecks(List<Change> changes, Snapshot snapshot) {
+    List<RowCheck> checks = new ArrayList<>();
+    for (Reservation reservation : snapshot.getReservations()) {
+      if (reservation.ownerId().equals(summary.id())) {
+        break;
+      }
+      if (clearedReservations.contains(reservation.ownerId())) {
+        continue;
+      }
+      for (ScanRead read : reservation.reads()) {
+        TableState table = snapshot.findTable(read.tableId());
+        for (Change change : changes) {
+          if (table != null
+              && change instanceof Change.TableChange own
+              && own.tableId() == read.tableId()) {
+            collectReservationCheck(reservation.ownerId(), read, table, own, checks);
+          }
+        }
+      }
+    }
+    return checks;
+  }
+
+  private static void collectReservationCheck(
+      UUID ownerId, ScanRead read, TableState table, Change.TableChange own, List<RowCheck> checks) {
+    switch (own) {
+      case Change.WriteRows write ->
+          RowCheck.collect(
+              read,
+              ownerId,
+              write,
+              fileId -> {
+                FileVersion file = table.findFile(fileId);
+                return file == null ? null : file.file();
+              },
+              checks);
+      case Change.AlterTable _, Change.DropTable _, Change.Truncate _ ->
+          checks.add(new RowCheck(ScanRead.ofWholeTable(table.getDefinition()), ownerId, List.of()));
+      case Change.Rewrite _, Change.Fold _ -> {}
+    }
+  }
+}

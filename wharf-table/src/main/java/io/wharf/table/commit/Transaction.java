@@ -1,0 +1,163 @@
+package io.wharf.table.commit;
+
+import java.util.ArrayList;
+import io.wharf.table.Change;
+import io.wharf.table.CommitRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.wharf.table.ScanRead;
+import io.wharf.table.Snapshot;
+import io.wharf.table.StatementSummary;
+import java.util.UUID;
+import io.wharf.error.WharfException;
+import static java.util.Objects.requireNonNull;
+/**
+ * The reads and uncommitted changes of one transaction. One thread uses it at a time.
+ *
+ * <p>Invariant: they are valid in the base snapshot, so each statement sees that snapshot plus the
+ * transaction's own changes, and no row twice.
+ */
+public final class Transaction {
+  /** A point to which the transaction can return. */
+  public record Savepoint(int readCount, int changeCount) {}
+
+  private final Validator validator;
+  private final UUID id;
+  private final boolean pinsSnapshot;
+  private List<ScanRead> reads = new ArrayList<>();
+  private List<Change> changes = new ArrayList<>();
+
+  /** Null before the first statement. */
+  private @Nullable Snapshot base;
+
+  /** The base with the first {@code overlaidCount} changes, or null if it must be rebuilt. */
+  private @Nullable Snapshot overlay;
+
+  private int overlaidCount;
+
+  /**
+   * Begins a transaction.
+   *
+   * @param pinsSnapshot whether all statements read the first one's snapshot (REPEATABLE READ)
+   */
+  public Transaction(Validator validator, boolean pinsSnapshot) {
+    this.validator = validator;
+    this.pinsSnapshot = pinsSnapshot;
+    id = validator.log.getEnvironment().createId();
+  }
+
+  /** Returns the statement id under which the transaction reserves and commits. */
+  public UUID getId() {
+    return id;
+  }
+
+  public boolean pinsSnapshot() {
+    return pinsSnapshot;
+  }
+
+  public boolean hasChanges() {
+    return !changes.isEmpty();
+  }
+
+  /**
+   * Returns what the next statement reads, given the newest snapshot.
+   *
+   * @throws WharfException 40001 if an earlier statement conflicts with a commit up to {@code newest}
+   */
+  public Snapshot beginStatement(Snapshot newest) {
+    if (base == null || (!pinsSnapshot && newest.getSequence() > base.getSequence())) {
+      if (base != null && !(reads.isEmpty() && changes.isEmpty())) {
+        rebase(base, newest);
+      }
+      base = newest;
+      overlay = null;
+    }
+    return updateOverlay();
+  }
+
+  /**
+   * Records what the current statement read and changed. The reads of a query are needed only if the
+   * snapshot is pinned.
+   *
+   * @throws WharfException if a change to the catalog is invalid; nothing is recorded then
+   */
+  public void record(List<ScanRead> statementReads, List<Change> statementChanges) {
+    List<Change> effective =
+        statementChanges.stream()
+            .filter(
+                change ->
+                    !(change instanceof Change.WriteRows write
+                        && write.addedFiles().isEmpty()
+                        && write.markers().isEmpty()))
+            .toList();
+    if (!effective.stream().allMatch(Change.WriteRows.class::isInstance)) {
+      overlay = updateOverlay().overlay(effective);
+      overlaidCount += effective.size();
+    }
+    reads.addAll(statementReads);
+    changes.addAll(effective);
+  }
+
+  public Savepoint createSavepoint() {
+    return new Savepoint(reads.size(), changes.size());
+  }
+
+  /** Discards the changes since {@code savepoint}. */
+  public void rollBackTo(Savepoint savepoint) {
+    changes.subList(savepoint.changeCount(), changes.size()).clear();
+    List<ScanRead> laterReads = reads.subList(savepoint.readCount(), reads.size());
+    // The client has seen their results, but their markers are gone.
+    laterReads.replaceAll(
+        read ->
+            new ScanRead(
+                read.tableId(),
+                read.schemaVersion(),
+                read.domains(),
+                read.predicate(),
+                read.objectNames(),
+                false,
+                Map.of()));
+    overlay = null;
+  }
+
+  /**
+   * Returns the request that commits the transaction.
+   *
+   * @param idempotencyKey null if the client set none
+   */
+  public CommitRequest toRequest(String commandTag, long rowCount, @Nullable String idempotencyKey) {
+    return new CommitRequest(
+        new StatementSummary(id, commandTag, rowCount, idempotencyKey),
+        (base != null ? base : validator.log.getLatest()).getSequence(),
+        List.copyOf(reads),
+        List.copyOf(changes));
+  }
+
+  private void rebase(Snapshot from, Snapshot to) {
+    Rebase rebase = new Rebase(id, reads, changes);
+    try {
+      for (CommitRecord commit : validator.log.readCommits(from.getSequence(), to.getSequence())) {
+        rebase.passCommit(commit, validator.loader);
+      }
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+    rebase.resolveChecks(validator.checker);
+    reads = rebase.getReads();
+    changes = rebase.getChanges();
+  }
+
+  private Snapshot updateOverlay() {
+    if (overlay == null) {
+      overlay = requireNonNull(base, "no statement has begun");
+      overlaidCount = 0;
+    }
+    if (overlaidCount < changes.size()) {
+      overlay = overlay.overlay(changes.subList(overlaidCount, changes.size()));
+      overlaidCount = changes.size();
+    }
+    return overlay;
+  }
+}

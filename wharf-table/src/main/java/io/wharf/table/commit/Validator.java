@@ -1,0 +1,195 @@
+package io.wharf.table.commit;
+
+import java.nio.ByteBuffer;
+import io.wharf.table.Change;
+import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.CommitRecord;
+import java.util.function.Consumer;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.Environment;
+import java.io.IOException;
+import java.util.List;
+import io.wharf.storage.ObjectNames;
+import io.wharf.table.Reservation;
+import io.wharf.table.Snapshot;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.table.format.Stored;
+
+/** The part of validation that may block or take long. Any number of threads may call it. */
+public final class Validator {
+  /** The cost in rows of the checks that a statement may bring to the committer's last step. */
+  static final long MAX_LAST_STEP_COST = 500_000;
+
+  private static final int MAX_INLINE_CHANGE_BYTES = 64 << 10;
+  private static final int MAX_CATCH_UP_ROUNDS = 4;
+  private static final int MAX_ENTRIES_BEHIND = 8;
+
+  final CommitLog log;
+  final PositionLoader loader;
+  final RowChecker checker;
+  private final Consumer<String> manifestListener;
+
+  /**
+   * Creates a validator.
+   *
+   * @param manifestListener gets the name of each change manifest before an entry refers to it
+   */
+  public Validator(CommitLog log, PredicateEvaluator evaluator, Consumer<String> manifestListener) {
+    this.log = log;
+    this.manifestListener = manifestListener;
+    loader = new PositionLoader(log.getEnvironment());
+    checker = new RowChecker(evaluator, loader, log.getEnvironment().executor());
+  }
+
+  /** Gives {@code submission} an outcome, or brings it close enough to the tail to commit. */
+  public void prepare(Submission submission) {
+    for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
+      Snapshot snapshot = advance(submission, loader);
+      if (submission.outcome != null || submission.refusal != null) {
+        return;
+      }
+      try {
+        // A cheap check waits for the last step, which would need an evaluator call anyway.
+        if (submission.deferred
+            || RowCheck.estimateCost(submission.rebase.getOpenChecks()) > MAX_LAST_STEP_COST / 2) {
+          submission.rebase.resolveChecks(checker);
+        }
+        checkReservations(submission, snapshot);
+        if (submission.outcome != null) {
+          return;
+        }
+        loadAndEncode(submission);
+      } catch (IOException e) {
+        submission.refuse(WharfException.from(e));
+      } catch (RuntimeException e) {
+        submission.refuse(e);
+      }
+      if (submission.refusal != null) {
+        // The winner may have had the same idempotency key.
+        advance(submission, loader);
+        return;
+      }
+      if (log.getLatest().getSequence() - submission.sequence <= MAX_ENTRIES_BEHIND) {
+        return;
+      }
+    }
+  }
+
+  private Snapshot advance(Submission submission, PositionLoader positionLoader) {
+    try {
+      log.readUpTo(submission.sequence);
+    } catch (IOException e) {
+      failToReadHistory(submission, WharfException.from(e));
+    }
+    Snapshot snapshot = log.getLatest();
+    if (submission.outcome == null) {
+      advanceTo(submission, snapshot, positionLoader);
+    } else if (submission.outcome instanceof CommitOutcome.Refused) {
+      CommitOutcome earlierResult = submission.findEarlierResult(snapshot);
+      submission.outcome = earlierResult != null ? earlierResult : submission.outcome;
+    }
+    return snapshot;
+  }
+
+  /**
+   * Passes the commits up to {@code snapshot}. If it throws {@link DeferredException}, {@code
+   * submission} is unchanged.
+   */
+  void advanceTo(Submission submission, Snapshot snapshot, PositionLoader positionLoader) {
+    submission.outcome = submission.findEarlierResult(snapshot);
+    if (submission.outcome != null) {
+      return;
+    }
+    if (submission.sequence > snapshot.getSequence()) {
+      failToReadHistory(
+          submission,
+          WharfException.format(
+              SqlState.INVALID_PARAMETER_VALUE, "version %d does not exist", submission.sequence));
+      return;
+    }
+    List<CommitRecord> commits;
+    try {
+      commits = log.readCommits(submission.sequence, snapshot.getSequence());
+    } catch (IOException | WharfException e) {
+      failToReadHistory(submission, WharfException.from(e));
+      return;
+    }
+    // Another copy can only have been logged after the request's snapshot.
+    for (CommitRecord commit : commits) {
+      if (commit.summary().id().equals(submission.summary.id())) {
+        submission.outcome = commit.getOutcome();
+        return;
+      }
+    }
+    if (submission.refusal == null) {
+      try {
+        submission.requireAboveFence(snapshot);
+        Rebase rebase = new Rebase(submission.rebase);
+        commits.forEach(commit -> rebase.passCommit(commit, positionLoader));
+        submission.rebase = rebase;
+      } catch (DeferredException e) {
+        throw e;
+      } catch (RuntimeException e) {
+        submission.refuse(e);
+      }
+    }
+    submission.sequence = snapshot.getSequence();
+  }
+
+  private static void failToReadHistory(Submission submission, WharfException failure) {
+    submission.outcome =
+        submission.resubmitted
+            ? new CommitOutcome.Unknown(String.valueOf(failure.getMessage()))
+            : CommitOutcome.Refused.from(failure);
+  }
+
+  private void checkReservations(Submission submission, Snapshot snapshot) {
+    List<RowCheck> checks =
+        submission.collectReservationChecks(submission.rebase.getChanges(), snapshot);
+    RowCheck match = checker.findFirstMatch(checks);
+    if (match != null) {
+      // A statement that has already lost should not wait to learn it.
+      submission.rebase.resolveChecks(checker);
+      submission.outcome = new CommitOutcome.Blocked(match.otherId(), snapshot.getSequence());
+      return;
+    }
+    for (Reservation reservation : snapshot.getReservations()) {
+      if (reservation.ownerId().equals(submission.summary.id())) {
+        break;
+      }
+      submission.clearedReservations.add(reservation.ownerId());
+    }
+  }
+
+  private void loadAndEncode(Submission submission) throws IOException {
+    submission.rebase.getReads().forEach(read -> loader.prefetch(read.unchangedPositions().values()));
+    for (Change change : submission.rebase.getChanges()) {
+      switch (change) {
+        case Change.WriteRows write -> loader.prefetch(write.markers().values());
+        case Change.Rewrite rewrite -> loader.loadMap(rewrite.positionMapName());
+        default -> {}
+      }
+      if (!submission.encodedChanges.containsKey(change)) {
+        submission.encodedChanges.put(change, encode(change, submission.snapshotSequence));
+      }
+    }
+  }
+
+  private Stored.Change encode(Change change, long startSequence) throws IOException {
+    Stored.Change stored = ChangeCodec.encode(change);
+    if (stored.getSerializedSize() <= MAX_INLINE_CHANGE_BYTES
+        || !(change instanceof Change.TableChange tableChange)) {
+      return stored;
+    }
+    Environment environment = log.getEnvironment();
+    String name =
+        ObjectNames.create(
+            tableChange.tableId(), startSequence, ObjectNames.Kind.MANIFEST, environment.random());
+    environment.store().put(name, List.of(ByteBuffer.wrap(Envelope.MANIFEST.wrap(stored))));
+    manifestListener.accept(name);
+    return Stored.Change.newBuilder().setManifestName(name).build();
+  }
+}

@@ -1,0 +1,15 @@
+package io.wharf.table.gc;
+
+import io.wharf.table.Fence;
+import java.util.List;
+import io.wharf.storage.ObjectStore;
+/**
+ * The objects that one collection deleted, or would delete in a dry run.
+ *
+ * @param fence the fence of the collected table, or of the warehouse
+ */
+public record CollectionReport(Fence fence, List<ObjectStore.ObjectInfo> objects) {
+  public long getByteCount() {
+    return objects.stream().mapToLong(ObjectStore.ObjectInfo::size).sum();
+  }
+}

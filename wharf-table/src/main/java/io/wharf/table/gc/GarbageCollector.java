@@ -1,0 +1,199 @@
+package io.wharf.table.gc;
+
+import io.wharf.table.Change;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.CommitRecord;
+import io.wharf.table.commit.CommitRequest;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.wharf.table.Environment;
+import io.wharf.table.Fence;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.wharf.table.log.LogStore;
+import java.util.Map;
+import io.wharf.storage.ObjectNames;
+import io.wharf.table.ObjectReferences;
+import io.wharf.storage.ObjectStore;
+import java.util.OptionalLong;
+import io.wharf.table.Reservation;
+import io.wharf.table.Snapshot;
+import io.wharf.table.SnapshotEditor;
+import io.wharf.error.SqlState;
+import io.wharf.table.StatementSummary;
+import io.wharf.table.TableState;
+import java.util.function.ToLongFunction;
+import io.wharf.error.WharfException;
+/**
+ * Deletes the objects that no retained snapshot and no future commit can name. Any number may run.
+ *
+ * <p>Invariant: an object is deleted only after a logged fence has passed its start sequence. From
+ * then on no commit can introduce it, so the roots found after the fence are complete.
+ */
+public final class GarbageCollector {
+  public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
+
+  /** A statement that runs longer than this without a reservation is refused. */
+  private static final Duration MAX_STATEMENT_AGE = Duration.ofDays(1);
+
+  private record Candidate(ObjectStore.ObjectInfo object, ObjectNames.ParsedName name) {}
+
+  private final CommitLog log;
+  private final LogStore logStore;
+  private final Environment environment;
+  private final Consumer<CommitRequest> committer;
+
+  /**
+   * Creates a collector.
+   *
+   * @param committer commits a request and applies it to {@code log}, or throws
+   */
+  public GarbageCollector(CommitLog log, Consumer<CommitRequest> committer) {
+    this.log = log;
+    this.committer = committer;
+    logStore = log.getLogStore();
+    environment = log.getEnvironment();
+  }
+
+  /**
+   * Expires the snapshots that were replaced more than {@code retention} ago. A retention of zero
+   * also refuses every running statement that has no reservation.
+   *
+   * @param tableId empty for the whole warehouse, including dropped tables and the log
+   */
+  public CollectionReport collect(OptionalLong tableId, Duration retention, boolean dryRun)
+      throws IOException {
+    if (retention.isNegative()) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE, "retention %s is negative", retention);
+    }
+    Snapshot before = log.readToTail();
+    Fence target = chooseFence(before, retention);
+    Fence current = getFence(before, tableId);
+    Snapshot fenced = before;
+    if (!current.raiseTo(target).equals(current)) {
+      StatementSummary summary = new StatementSummary(environment.createId(), "VACUUM", 0, null);
+      List<Change> changes =
+          List.of(new Change.RaiseFence(tableId.isPresent() ? tableId.getAsLong() : null, target));
+      if (dryRun) {
+        SnapshotEditor editor = SnapshotEditor.beginEntry(before, 0, "");
+        editor.applyStatement(summary, changes);
+        fenced = editor.build();
+      } else {
+        committer.accept(new CommitRequest(summary, before.getSequence(), List.of(), changes));
+        fenced = log.getLatest();
+      }
+    }
+    List<ObjectStore.ObjectInfo> garbage =
+        findGarbage(tableId, fenced, (dryRun ? before : fenced).getSequence());
+    if (!dryRun) {
+      expireLog(fenced.getWarehouseFence().snapshotSequence(), tableId.isEmpty());
+      environment.runInParallel(garbage, object -> environment.store().delete(object.name()));
+    }
+    return new CollectionReport(getFence(fenced, tableId), garbage);
+  }
+
+  private static Fence getFence(Snapshot snapshot, OptionalLong tableId) {
+    return tableId.isPresent()
+        ? snapshot.getFence(tableId.getAsLong())
+        : snapshot.getWarehouseFence();
+  }
+
+  private Fence chooseFence(Snapshot snapshot, Duration retention) throws IOException {
+    long sequence = snapshot.getSequence();
+    if (retention.isZero()) {
+      return new Fence(sequence + 1, sequence);
+    }
+    long nowMillis = environment.clockMillis().getAsLong();
+    long oldestRetained =
+        logStore.findSequenceAt(
+            nowMillis - retention.toMillis(),
+            snapshot.getWarehouseFence().snapshotSequence(),
+            sequence);
+    return new Fence(
+        logStore.findSequenceAt(nowMillis - MAX_STATEMENT_AGE.toMillis(), oldestRetained, sequence),
+        oldestRetained);
+  }
+
+  private List<ObjectStore.ObjectInfo> findGarbage(
+      OptionalLong tableId, Snapshot fenced, long tailSequence) throws IOException {
+    Map<String, Candidate> candidates = new LinkedHashMap<>();
+    for (ObjectStore.ObjectInfo object :
+        environment
+            .store()
+            .list(
+                tableId.isPresent()
+                    ? ObjectNames.getTablePrefix(tableId.getAsLong())
+                    : ObjectNames.DATA_PREFIX)) {
+      ObjectNames.ParsedName name = ObjectNames.parse(object.name());
+      if (name != null && name.startSequence() < fenced.getFence(name.tableId()).statementSequence()) {
+        candidates.put(object.name(), new Candidate(object, name));
+      }
+    }
+    fenced.getTables().forEach(table -> ObjectReferences.visitTable(table, candidates::remove));
+    for (Reservation reservation : fenced.getReservations()) {
+      reservation.reads().forEach(read -> ObjectReferences.visitRead(read, candidates::remove));
+    }
+    if (!candidates.isEmpty()) {
+      removeHistoricalRoots(candidates, fenced, tailSequence);
+    }
+    return candidates.values().stream().map(Candidate::object).toList();
+  }
+
+  /** Keeps what a table's oldest retained snapshot holds, and what any later entry names. */
+  private void removeHistoricalRoots(
+      Map<String, Candidate> candidates, Snapshot fenced, long tailSequence) throws IOException {
+    ToLongFunction<ObjectNames.ParsedName> getHorizon =
+        name ->
+            // Replay of any table's history needs every manifest.
+            (name.kind() == ObjectNames.Kind.MANIFEST
+                    ? fenced.getWarehouseFence()
+                    : fenced.getFence(name.tableId()))
+                .snapshotSequence();
+    Consumer<Snapshot> visitSnapshot =
+        snapshot -> {
+          for (TableState table : snapshot.getTables()) {
+            if (fenced.getFence(table.getDefinition().id()).snapshotSequence()
+                == snapshot.getSequence()) {
+              ObjectReferences.visitTable(table, candidates::remove);
+            }
+          }
+        };
+    Snapshot start =
+        log.loadSnapshot(
+            candidates.values().stream().map(Candidate::name).mapToLong(getHorizon).min().orElseThrow());
+    visitSnapshot.accept(start);
+    logStore.replay(
+        start,
+        tailSequence,
+        entry -> {
+          Consumer<String> keep =
+              objectName -> {
+                Candidate candidate = candidates.get(objectName);
+                if (candidate != null
+                    && entry.snapshot().getSequence() > getHorizon.applyAsLong(candidate.name())) {
+                  candidates.remove(objectName);
+                }
+              };
+          entry.manifestNames().forEach(keep);
+          for (CommitRecord commit : entry.commits()) {
+            commit.changes().forEach(change -> ObjectReferences.visitChange(change, keep));
+          }
+          visitSnapshot.accept(entry.snapshot());
+        });
+  }
+
+  /** The checkpoint replaces the older entries and their manifests. */
+  private void expireLog(long horizon, boolean writesStubs) throws IOException {
+    if (horizon == 0) {
+      return;
+    }
+    if (!logStore.listCheckpoints().contains(horizon)) {
+      logStore.writeCheckpoint(logStore.loadSnapshot(horizon));
+    }
+    if (writesStubs) {
+      logStore.expireEntries(horizon);
+    }
+  }
+}

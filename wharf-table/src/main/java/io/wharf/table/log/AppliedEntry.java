@@ -1,0 +1,14 @@
+package io.wharf.table.log;
+
+import io.wharf.table.CommitRecord;
+import java.util.List;
+import io.wharf.table.Snapshot;
+/**
+ * A log entry and its effect.
+ *
+ * @param snapshot the state after the entry
+ * @param manifestNames the change manifests that the entry refers to
+ * @param bytes the entry as stored
+ */
+public record AppliedEntry(
+    Snapshot snapshot, List<CommitRecord> commits, List<String> manifestNames, byte[] bytes) {}

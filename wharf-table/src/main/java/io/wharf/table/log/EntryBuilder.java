@@ -1,0 +1,87 @@
+package io.wharf.table.log;
+
+import java.util.ArrayList;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.CommitRecord;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.Environment;
+import java.util.function.Function;
+import java.util.List;
+import io.wharf.table.Snapshot;
+import io.wharf.table.SnapshotEditor;
+import io.wharf.table.StatementSummary;
+import io.wharf.table.format.ValueCodec;
+import io.wharf.table.format.Stored;
+
+/** Collects the statements of the next log entry, and the state that they lead to. */
+public final class EntryBuilder {
+  private final Stored.Entry.Builder entry;
+  private final List<CommitRecord> commits = new ArrayList<>();
+  private final List<String> manifestNames = new ArrayList<>();
+  private Snapshot snapshot;
+
+  public EntryBuilder(Environment environment, Snapshot previous, String committer) {
+    snapshot =
+        SnapshotEditor.beginEntry(previous, environment.clockMillis().getAsLong(), committer).build();
+    entry =
+        Stored.Entry.newBuilder()
+            .setWarehouseId(ValueCodec.encodeUuid(snapshot.getWarehouseId()))
+            .setSequence(snapshot.getSequence())
+            .setTimestampMillis(snapshot.getTimestampMillis())
+            .setWriterToken(ValueCodec.encodeUuid(environment.createId()))
+            .setCommitter(committer);
+  }
+
+  /** Returns the state after the statements added so far. */
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  public List<CommitRecord> getCommits() {
+    return commits;
+  }
+
+  /** Adds a statement, or throws the error of a change and adds nothing. */
+  public void addStatement(
+      StatementSummary summary, List<Change> changes, Function<Change, Stored.Change> encoder) {
+    SnapshotEditor editor = new SnapshotEditor(snapshot);
+    CommitRecord commit = editor.applyStatement(summary, changes);
+    List<Stored.Change> storedChanges = changes.stream().map(encoder).toList();
+    for (Stored.Change stored : storedChanges) {
+      if (stored.hasManifestName()) {
+        manifestNames.add(stored.getManifestName());
+      }
+    }
+    entry.addStatements(encodeSummary(summary).addAllChanges(storedChanges));
+    commits.add(commit);
+    snapshot = editor.build();
+  }
+
+  public void addRefusal(StatementSummary summary, CommitOutcome.Refused refusal) {
+    entry.addStatements(
+        encodeSummary(summary)
+            .setRefusal(
+                Stored.Statement.Refusal.newBuilder()
+                    .setSqlState(refusal.sqlState().name())
+                    .setMessage(refusal.message())));
+    commits.add(new SnapshotEditor(snapshot).applyRefusal(summary, refusal));
+  }
+
+  public AppliedEntry build() {
+    return new AppliedEntry(
+        snapshot, List.copyOf(commits), manifestNames, Envelope.ENTRY.wrap(entry.build()));
+  }
+
+  private static Stored.Statement.Builder encodeSummary(StatementSummary summary) {
+    Stored.Statement.Builder statement =
+        Stored.Statement.newBuilder()
+            .setId(ValueCodec.encodeUuid(summary.id()))
+            .setCommandTag(summary.commandTag())
+            .setRowCount(summary.rowCount());
+    if (summary.idempotencyKey() != null) {
+      statement.setIdempotencyKey(summary.idempotencyKey());
+    }
+    return statement;
+  }
+}

@@ -1,0 +1,273 @@
+package io.wharf.table.log;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import io.wharf.table.Change;
+import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.CheckpointCodec;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.CommitRecord;
+import java.util.function.Consumer;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.Environment;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import io.wharf.storage.ObjectStore;
+import java.util.function.Predicate;
+import io.wharf.table.Snapshot;
+import io.wharf.table.SnapshotEditor;
+import io.wharf.error.SqlState;
+import io.wharf.table.StatementSummary;
+import java.util.TreeSet;
+import java.util.UUID;
+import io.wharf.table.format.ValueCodec;
+import io.wharf.error.WharfException;
+import static java.util.Objects.requireNonNull;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.table.format.Stored;
+import java.nio.file.NoSuchFileException;
+import java.util.NavigableSet;
+
+/**
+ * The log's objects: entries, checkpoints and change manifests. Thread-safe.
+ *
+ * <p>Invariant: the filled slots are exactly 0 to the tail. A slot is never freed; an expired one
+ * holds a stub, and a checkpoint at or after it exists. Entry 0 never expires.
+ */
+public final class LogStore {
+  private static final String CHECKPOINT_PREFIX = "checkpoints/";
+  private static final int SEQUENCE_DIGITS = 20;
+  private static final int CACHED_MANIFESTS = 8;
+
+  private final Environment environment;
+  private final ObjectStore store;
+  private final Snapshot genesis;
+  private final Cache<String, Change> manifests =
+      Caffeine.newBuilder().maximumSize(CACHED_MANIFESTS).executor(Runnable::run).build();
+
+  /** Opens the log, and creates a warehouse with the schema "public" if there is none. */
+  LogStore(Environment environment) throws IOException {
+    this.environment = environment;
+    this.store = environment.store();
+    if (readSlot(0) == null) {
+      EntryBuilder entry =
+          new EntryBuilder(environment, Snapshot.createEmpty(environment.createId()), "");
+      entry.addStatement(
+          new StatementSummary(environment.createId(), "CREATE SCHEMA", 0, null),
+          List.of(new Change.CreateSchema("public")),
+          ChangeCodec::encode);
+      store.putIfAbsent(getSlotName(0), entry.build().bytes());
+    }
+    byte[] bytes = readObject(getSlotName(0));
+    UUID warehouseId = ValueCodec.decodeUuid(parseEntry(0, bytes).getWarehouseId());
+    genesis = requireNonNull(applyEntry(Snapshot.createEmpty(warehouseId), bytes)).snapshot();
+  }
+
+  static String getSlotName(long sequence) {
+    return "log/" + pad(sequence);
+  }
+
+  /** Returns null if the slot is absent. */
+  byte @Nullable [] readSlot(long sequence) throws IOException {
+    return store.get(getSlotName(sequence));
+  }
+
+  /** Applies the entry after {@code previous}. Returns null if {@code bytes} is a stub. */
+  @Nullable AppliedEntry applyEntry(Snapshot previous, byte[] bytes) throws IOException {
+    long sequence = previous.getSequence() + 1;
+    Stored.Entry entry = parseEntry(sequence, bytes);
+    requireWarehouse(
+        getSlotName(sequence), ValueCodec.decodeUuid(entry.getWarehouseId()), previous);
+    if (entry.getExpired()) {
+      return null;
+    }
+    SnapshotEditor editor =
+        SnapshotEditor.beginEntry(previous, entry.getTimestampMillis(), entry.getCommitter());
+    List<CommitRecord> commits = new ArrayList<>();
+    List<String> manifestNames = new ArrayList<>();
+    for (Stored.Statement statement : entry.getStatementsList()) {
+      StatementSummary summary =
+          new StatementSummary(
+              ValueCodec.decodeUuid(statement.getId()),
+              statement.getCommandTag(),
+              statement.getRowCount(),
+              statement.hasIdempotencyKey() ? statement.getIdempotencyKey() : null);
+      List<Change> changes = new ArrayList<>();
+      for (Stored.Change change : statement.getChangesList()) {
+        if (change.hasManifestName()) {
+          manifestNames.add(change.getManifestName());
+          changes.add(loadManifest(change.getManifestName()));
+        } else {
+          changes.add(ChangeCodec.decode(change));
+        }
+      }
+      commits.add(
+          statement.hasRefusal()
+              ? editor.applyRefusal(
+                  summary,
+                  new CommitOutcome.Refused(
+                      SqlState.valueOf(statement.getRefusal().getSqlState()),
+                      statement.getRefusal().getMessage()))
+              : editor.applyStatement(summary, changes));
+    }
+    return new AppliedEntry(editor.build(), commits, manifestNames, bytes);
+  }
+
+  /** Reads a change manifest. The last few stay in memory, so a follower can load one early. */
+  public Change loadManifest(String name) throws IOException {
+    Change change = manifests.getIfPresent(name);
+    if (change == null) {
+      change =
+          ChangeCodec.decode(
+              Envelope.MANIFEST.unwrap(name, readObject(name), Stored.Change.parser()));
+      manifests.put(name, change);
+    }
+    return change;
+  }
+
+  /** Applies the entries after {@code start} up to {@code endSequence}; 72000 if one expired. */
+  public Snapshot replay(Snapshot start, long endSequence, Consumer<AppliedEntry> visitor)
+      throws IOException {
+    Snapshot snapshot = start;
+    while (snapshot.getSequence() < endSequence) {
+      long sequence = snapshot.getSequence() + 1;
+      AppliedEntry entry = applyEntry(snapshot, readObject(getSlotName(sequence)));
+      if (entry == null) {
+        throw createExpiredError(sequence);
+      }
+      visitor.accept(entry);
+      snapshot = entry.snapshot();
+    }
+    return snapshot;
+  }
+
+  /** Rebuilds the snapshot at {@code sequence}, which must be committed. */
+  public Snapshot loadSnapshot(long sequence) throws IOException {
+    return replay(loadCheckpoint(sequence), sequence, _ -> {});
+  }
+
+  /** Returns the newest checkpoint at or before {@code sequence}, or else the state at entry 0. */
+  Snapshot loadCheckpoint(long sequence) throws IOException {
+    Long newest = listCheckpoints().floor(sequence);
+    if (newest == null) {
+      return genesis;
+    }
+    String name = CHECKPOINT_PREFIX + pad(newest);
+    byte[] bytes = store.get(name);
+    if (bytes == null) {
+      // A collector deleted it after the listing.
+      return loadCheckpoint(sequence);
+    }
+    Snapshot snapshot = CheckpointCodec.decode(name, bytes);
+    requireWarehouse(name, snapshot.getWarehouseId(), genesis);
+    return snapshot;
+  }
+
+  public NavigableSet<Long> listCheckpoints() throws IOException {
+    NavigableSet<Long> sequences = new TreeSet<>();
+    for (ObjectStore.ObjectInfo object : store.list(CHECKPOINT_PREFIX)) {
+      String suffix = object.name().substring(CHECKPOINT_PREFIX.length());
+      if (suffix.length() == SEQUENCE_DIGITS && suffix.chars().allMatch(Character::isDigit)) {
+        sequences.add(Long.parseLong(suffix));
+      }
+    }
+    return sequences;
+  }
+
+  public void writeCheckpoint(Snapshot snapshot) throws IOException {
+    store.put(
+        CHECKPOINT_PREFIX + pad(snapshot.getSequence()),
+        List.of(ByteBuffer.wrap(CheckpointCodec.encode(snapshot))));
+  }
+
+  /**
+   * Returns the last sequence in (start, end] that was committed by {@code timestampMillis}, or
+   * {@code start} if there is none.
+   */
+  public long findSequenceAt(long timestampMillis, long start, long end) throws IOException {
+    return findLast(
+        start, end, entry -> entry.getExpired() || entry.getTimestampMillis() <= timestampMillis);
+  }
+
+  /** Replaces entries 1 to {@code sequence}, which must have a checkpoint, by stubs. */
+  public void expireEntries(long sequence) throws IOException {
+    // An interrupted run leaves gaps only within its last group of parallel calls.
+    long lastStub = findLast(0, sequence, Stored.Entry::getExpired);
+    environment.runInParallel(
+        LongStream.rangeClosed(Math.max(1, lastStub - Environment.PARALLEL_CALLS), sequence)
+            .boxed()
+            .toList(),
+        slot -> store.put(getSlotName(slot), List.of(ByteBuffer.wrap(encodeStub(slot)))));
+    for (long checkpoint : listCheckpoints().headSet(sequence)) {
+      store.delete(CHECKPOINT_PREFIX + pad(checkpoint));
+    }
+  }
+
+  static boolean isStub(long sequence, byte[] bytes) {
+    return parseEntry(sequence, bytes).getExpired();
+  }
+
+  static WharfException createExpiredError(long sequence) {
+    return WharfException.format(
+        SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: log entry %d has expired", sequence);
+  }
+
+  private long findLast(long start, long end, Predicate<Stored.Entry> condition)
+      throws IOException {
+    while (start < end) {
+      long middle = (start + end + 1) >>> 1;
+      if (condition.test(parseEntry(middle, readObject(getSlotName(middle))))) {
+        start = middle;
+      } else {
+        end = middle - 1;
+      }
+    }
+    return start;
+  }
+
+  private byte[] encodeStub(long sequence) {
+    return Envelope.ENTRY.wrap(
+        Stored.Entry.newBuilder()
+            .setWarehouseId(ValueCodec.encodeUuid(genesis.getWarehouseId()))
+            .setSequence(sequence)
+            .setExpired(true)
+            .build());
+  }
+
+  private byte[] readObject(String name) throws IOException {
+    byte[] bytes = store.get(name);
+    if (bytes == null) {
+      throw new NoSuchFileException(name);
+    }
+    return bytes;
+  }
+
+  private static Stored.Entry parseEntry(long sequence, byte[] bytes) {
+    String name = getSlotName(sequence);
+    Stored.Entry entry = Envelope.ENTRY.unwrap(name, bytes, Stored.Entry.parser());
+    if (entry.getSequence() != sequence) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED, "object \"%s\" holds entry %d", name, entry.getSequence());
+    }
+    return entry;
+  }
+
+  private static void requireWarehouse(String objectName, UUID warehouseId, Snapshot expected) {
+    if (!warehouseId.equals(expected.getWarehouseId())) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "object \"%s\" belongs to warehouse %s, not %s",
+          objectName,
+          warehouseId,
+          expected.getWarehouseId());
+    }
+  }
+
+  private static String pad(long sequence) {
+    String digits = Long.toString(sequence);
+    return "0".repeat(SEQUENCE_DIGITS - digits.length()) + digits;
+  }
+}

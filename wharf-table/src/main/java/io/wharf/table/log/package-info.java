@@ -1,0 +1,8 @@
+/**
+ * The commit log. {@link io.wharf.table.log.LogStore} reads and writes its objects, and {@link
+ * io.wharf.table.log.CommitLog} is one node's copy of its tail.
+ */
+@NullMarked
+package io.wharf.table.log;
+
+import org.jspecify.annotations.NullMarked;

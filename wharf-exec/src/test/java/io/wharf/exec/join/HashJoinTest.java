@@ -1,0 +1,172 @@
+package io.wharf.exec.join;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.wharf.vector.Hashing;
+import java.util.IdentityHashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.wharf.exec.pipeline.OperatorTestBase;
+import io.wharf.type.Ordering;
+import io.wharf.exec.pipeline.PlanFixture;
+import io.wharf.sql.plan.PlanNode;
+import java.util.Random;
+import io.wharf.exec.pipeline.RandomRows;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import org.junit.jupiter.api.Test;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.sql.expression.Variable;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class HashJoinTest extends OperatorTestBase {
+  private static final List<Type> PAYLOAD_TYPES = List.of(Type.INTEGER, Type.TEXT, Type.DOUBLE);
+
+  private final Random random = new Random(2);
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceInMemory(JoinKind kind) {
+    for (int round = 0; round < 24; round++) {
+      int keyCount = round % 6 == 5 ? 0 : 1 + round % 2;
+      int buildRowCount = round % 8 == 7 ? round / 8 : keyCount == 0 ? 60 : round % 3 == 0 ? 300 : 4500;
+      int probeRowCount = round == 4 ? 0 : keyCount == 0 ? 100 : 2500;
+      checkRandomJoin(kind, keyCount, probeRowCount, buildRowCount, PlanFixture.AMPLE_BYTES);
+      assertThat(fixture.getSpillFileCount()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceWhenPartitionsSpillRecursively(JoinKind kind) {
+    checkRandomJoin(kind, 1, 3000, 40_000, 128 << 10);
+    assertThat(fixture.getSpillFileCount()).isGreaterThan(2);
+  }
+
+  @Test
+  void refusesOneKeyThatExceedsMemory() {
+    List<List<Value>> rows = Collections.nCopies(20_000, List.of(Value.of(1)));
+    PlanNode left = fixture.createInput(List.of(Type.INTEGER), rows, random);
+    PlanNode right = fixture.createInput(List.of(Type.INTEGER), rows, random);
+    fixture.assertFails(joinOnFirstColumn(left, right), 128 << 10, SqlState.OUT_OF_MEMORY);
+  }
+
+  @Test
+  void separatesKeysWhoseHashTagsAndSlotsCollide() {
+    Map<Long, Long> keysByTag = new HashMap<>();
+    long key = 0;
+    Long other = null;
+    while (other == null) {
+      key += 1L << 30;
+      other = keysByTag.put(Hashing.mix(key) & 0xFFFF_FFFF_0000_0003L, key);
+    }
+    List<List<Value>> both = List.of(List.of(Value.of(key)), List.of(Value.of(other)));
+    for (List<List<Value>> build : List.of(both, List.of(both.getFirst(), List.of(Value.of(-1))))) {
+      PlanNode left = fixture.createInput(List.of(Type.BIGINT), both, random);
+      PlanNode right = fixture.createInput(List.of(Type.BIGINT), build, random);
+      PlanFixture.assertSameRows(
+          fixture.execute(joinOnFirstColumn(left, right)), build.stream().filter(both::contains).toList());
+    }
+  }
+
+  private static PlanNode joinOnFirstColumn(PlanNode left, PlanNode right) {
+    PlanNode.JoinKey key = new PlanNode.JoinKey(left.outputs().getFirst(), right.outputs().getFirst(), false);
+    return new PlanNode.Join(JoinKind.INNER, left, right, List.of(key), Expression.TRUE, null, right.outputs());
+  }
+
+  private void checkRandomJoin(JoinKind kind, int keyCount, int probeRowCount, int buildRowCount, long memoryBytes) {
+    List<Type> types = RandomRows.concatenate(RandomRows.pickKeyTypes(keyCount, random), PAYLOAD_TYPES);
+    boolean spills = memoryBytes < PlanFixture.AMPLE_BYTES;
+    int cardinality = keyCount == 2 ? 60 : 5 + buildRowCount / (1 + random.nextInt(4));
+    List<List<Value>> probeRows = RandomRows.generate(types, probeRowCount, cardinality, random);
+    List<List<Value>> buildRows = RandomRows.generate(types, buildRowCount, cardinality, random);
+    if (!spills && random.nextBoolean() || spills && kind == JoinKind.SINGLE) {
+      Set<List<Value>> seen = new HashSet<>();
+      buildRows.removeIf(row -> !seen.add(RandomRows.normalize(row.subList(0, keyCount))));
+    }
+    PlanNode left = fixture.createInput(types, probeRows, random);
+    PlanNode right = fixture.createInput(types, buildRows, random);
+    boolean nullsEqual = !spills && random.nextInt(3) == 0;
+    List<PlanNode.JoinKey> keys =
+        IntStream.range(0, keyCount)
+            .mapToObj(i -> new PlanNode.JoinKey(left.outputs().get(i), right.outputs().get(i), nullsEqual))
+            .toList();
+    Expression condition =
+        random.nextBoolean()
+            ? Expression.TRUE
+            : new Expression.Comparison(ComparisonOperator.LESS, left.outputs().get(keyCount), right.outputs().get(keyCount));
+    Variable mark = kind == JoinKind.MARK ? fixture.allocate(Type.BOOLEAN) : null;
+    List<Variable> outputs =
+        switch (kind) {
+          case SEMI, ANTI -> left.outputs();
+          case MARK -> RandomRows.concatenate(left.outputs(), List.of(mark));
+          case RIGHT_SEMI, RIGHT_ANTI -> right.outputs();
+          default -> RandomRows.concatenate(left.outputs(), right.outputs());
+        };
+    PlanNode.Join join = new PlanNode.Join(kind, left, right, keys, condition, mark, outputs);
+    List<List<Value>> expected = computeReference(join, probeRows, buildRows);
+    if (kind == JoinKind.SINGLE && expected.size() > probeRows.size()) {
+      fixture.assertFails(join, memoryBytes, SqlState.CARDINALITY_VIOLATION);
+    } else {
+      PlanFixture.assertSameRows(fixture.execute(join, memoryBytes), expected);
+    }
+  }
+
+  private static List<List<Value>> computeReference(
+      PlanNode.Join join, List<List<Value>> probeRows, List<List<Value>> buildRows) {
+    JoinKind kind = join.kind();
+    int keyCount = join.keys().size();
+    List<Value> nulls = Collections.nCopies(join.left().outputs().size(), Value.NULL);
+    Map<List<Value>, List<List<Value>>> buildRowsByKey =
+        buildRows.stream().collect(Collectors.groupingBy(row -> RandomRows.normalize(row.subList(0, keyCount))));
+    Set<List<Value>> matchedBuildRows = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<List<Value>> result = new ArrayList<>();
+    for (List<Value> probe : probeRows) {
+      List<Value> key = RandomRows.normalize(probe.subList(0, keyCount));
+      List<List<Value>> matches =
+          buildRowsByKey.getOrDefault(key, List.of()).stream()
+              .filter(_ -> !key.contains(Value.NULL) || join.keys().getFirst().nullsEqual())
+              .filter(build -> join.condition().equals(Expression.TRUE) || isLess(probe.get(keyCount), build.get(keyCount)))
+              .toList();
+      matchedBuildRows.addAll(matches);
+      switch (kind) {
+        case SEMI, ANTI -> {
+          if (matches.isEmpty() == (kind == JoinKind.ANTI)) {
+            result.add(probe);
+          }
+        }
+        case MARK -> result.add(RandomRows.concatenate(probe, List.of(Value.of(!matches.isEmpty()))));
+        case RIGHT_SEMI, RIGHT_ANTI -> {}
+        default -> {
+          matches.forEach(build -> result.add(RandomRows.concatenate(probe, build)));
+          if (matches.isEmpty() && kind != JoinKind.INNER && kind != JoinKind.RIGHT) {
+            result.add(RandomRows.concatenate(probe, nulls));
+          }
+        }
+      }
+    }
+    for (List<Value> build : buildRows) {
+      boolean matched = matchedBuildRows.contains(build);
+      if (kind == (matched ? JoinKind.RIGHT_SEMI : JoinKind.RIGHT_ANTI)) {
+        result.add(build);
+      } else if (!matched && (kind == JoinKind.RIGHT || kind == JoinKind.FULL)) {
+        result.add(RandomRows.concatenate(nulls, build));
+      }
+    }
+    return result;
+  }
+
+  private static boolean isLess(Value left, Value right) {
+    return !left.isNull() && !right.isNull() && Ordering.compare(Type.INTEGER, left, right) < 0;
+  }
+}

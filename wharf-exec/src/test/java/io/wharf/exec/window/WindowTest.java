@@ -1,0 +1,239 @@
+package io.wharf.exec.window;
+
+import io.wharf.sql.function.AggregateFunction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.wharf.sql.expression.Expressions;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import io.wharf.exec.pipeline.OperatorTestBase;
+import io.wharf.exec.pipeline.PlanFixture;
+import io.wharf.sql.plan.PlanNode;
+import java.util.Random;
+import io.wharf.exec.pipeline.RandomRows;
+import io.wharf.exec.aggregate.ReferenceAggregates;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.sql.plan.SortKey;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.function.WindowFunction;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.wharf.sql.plan.WindowCall.BoundKind;
+import io.wharf.sql.plan.WindowCall.Unit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WindowTest extends OperatorTestBase {
+  private static final int PARTITION = 0;
+  private static final int KEY = 1;
+  private static final int TEXT = 2;
+  private static final int OFFSET = 3;
+  private static final int PRECEDING_KEY = 4;
+  private static final int FOLLOWING_KEY = 5;
+  private static final List<Type> TYPES =
+      List.of(Type.INTEGER, Type.INTEGER, Type.TEXT, Type.BIGINT, Type.INTEGER, Type.INTEGER);
+
+  private final Random random = new Random(4);
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceForEveryFrame(Unit unit) {
+    for (BoundKind start : BoundKind.values()) {
+      for (BoundKind end : BoundKind.values()) {
+        if (start.compareTo(end) <= 0) {
+          checkRandomWindow(unit, start, end, 400, 1 + random.nextInt(3), PlanFixture.AMPLE_BYTES);
+        }
+      }
+    }
+  }
+
+  @Test
+  void evaluatesPartitionsThatSpanBatchesOfSpilledRuns() {
+    checkRandomWindow(Unit.ROWS, BoundKind.PRECEDING, BoundKind.CURRENT_ROW, 12_000, 400, 640 << 10);
+    assertThat(fixture.getSpillFileCount()).isOne();
+  }
+
+  @Test
+  void numbersRowsWithoutBufferingThem() {
+    List<Type> types = List.of(Type.TEXT);
+    PlanNode input = fixture.createInput(types, RandomRows.generate(types, 20_000, 9, random), random);
+    WindowCall call = createBuiltin(WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
+    List<List<Value>> rows = fixture.execute(new PlanNode.Window(input, List.of(), List.of(), List.of(call)), 1024);
+    assertThat(rows.stream().mapToLong(row -> readLong(row, 1)).sorted().toArray())
+        .isEqualTo(LongStream.rangeClosed(1, 20_000).toArray());
+  }
+
+  private void checkRandomWindow(
+      Unit unit, BoundKind start, BoundKind end, int rowCount, int partitionCount, long memoryBytes) {
+    boolean descending = random.nextBoolean();
+    int offset = 1 + random.nextInt(random.nextBoolean() ? 4 : 150);
+    int step = descending ? -offset : offset;
+    List<List<Value>> rows = new ArrayList<>();
+    for (int i = 0; i < rowCount; i++) {
+      // Peers are identical rows, so their order cannot change the result.
+      int key = random.nextInt(200);
+      int partition = random.nextInt(partitionCount);
+      boolean isNull = key < 5;
+      rows.add(
+          List.of(
+              partition == 1 ? Value.NULL : Value.of(partition),
+              isNull ? Value.NULL : Value.of(key),
+              isNull || key % 7 == 0 ? Value.NULL : Value.of("t" + key * 37 % 101),
+              Value.of(offset),
+              isNull ? Value.NULL : Value.of(key - step),
+              isNull ? Value.NULL : Value.of(key + step)));
+    }
+    PlanNode input = fixture.createInput(TYPES, rows, random);
+    List<Variable> columns = input.outputs();
+    WindowCall.Frame frame =
+        new WindowCall.Frame(unit, createBound(unit, start, columns), createBound(unit, end, columns));
+    List<SortKey> ordering = List.of(new SortKey(columns.get(KEY), descending, random.nextBoolean()));
+    List<WindowCall> calls = createCalls(columns, frame);
+    Comparator<List<Value>> order = RandomRows.createComparator(SortColumn.resolve(ordering, columns));
+    List<List<Value>> expected = new ArrayList<>();
+    for (List<List<Value>> partition :
+        rows.stream().sorted(order).collect(Collectors.groupingBy(row -> row.get(PARTITION))).values()) {
+      Reference reference = new Reference(columns, partition, order);
+      for (int row = 0; row < partition.size(); row++) {
+        expected.add(reference.computeRow(calls, row));
+      }
+    }
+    PlanNode window = new PlanNode.Window(input, List.of(columns.get(PARTITION)), ordering, calls);
+    PlanFixture.assertSameRows(fixture.execute(window, memoryBytes), expected);
+  }
+
+  private static WindowCall.Bound createBound(Unit unit, BoundKind kind, List<Variable> columns) {
+    return new WindowCall.Bound(
+        kind,
+        switch (kind) {
+          case PRECEDING -> columns.get(unit == Unit.RANGE ? PRECEDING_KEY : OFFSET);
+          case FOLLOWING -> columns.get(unit == Unit.RANGE ? FOLLOWING_KEY : OFFSET);
+          default -> null;
+        });
+  }
+
+  private List<WindowCall> createCalls(List<Variable> columns, WindowCall.Frame frame) {
+    Variable key = columns.get(KEY);
+    Variable text = columns.get(TEXT);
+    Variable offset = columns.get(OFFSET);
+    List<WindowCall> calls = new ArrayList<>();
+    for (WindowFunction function : WindowFunction.values()) {
+      List<Variable> arguments =
+          switch (function) {
+            case NTILE -> List.of(offset);
+            case LAG -> List.of(text, offset, text);
+            case LEAD, FIRST_VALUE, LAST_VALUE -> List.of(text);
+            case NTH_VALUE -> List.of(text, offset);
+            default -> List.of();
+          };
+      calls.add(createBuiltin(function, arguments, frame));
+    }
+    new TreeMap<>(
+            Map.of(
+                AggregateFunction.COUNT, List.<Variable>of(),
+                AggregateFunction.AVG, List.of(key),
+                AggregateFunction.MAX, List.of(text),
+                AggregateFunction.STRING_AGG, List.of(text, text)))
+        .forEach(
+            (function, arguments) ->
+                calls.add(
+                    new WindowCall.Aggregated(
+                        ReferenceAggregates.createCall(fixture, function, arguments, false, null, List.of()), frame)));
+    return calls;
+  }
+
+  private WindowCall createBuiltin(WindowFunction function, List<Variable> arguments, WindowCall.Frame frame) {
+    Type type = function.resolve(Expressions.getTypes(arguments)).resultType();
+    return new WindowCall.Builtin(fixture.allocate(type), function, arguments, frame);
+  }
+
+  private static long readLong(List<Value> row, int column) {
+    return ((Value.LongValue) row.get(column)).value();
+  }
+
+  /** Evaluates one sorted partition by testing every row for membership in every frame. */
+  private static final class Reference {
+    private final List<Variable> columns;
+    private final List<List<Value>> rows;
+    private final Comparator<List<Value>> order;
+    private final int[] denseRanks;
+    private final int offset;
+
+    Reference(List<Variable> columns, List<List<Value>> rows, Comparator<List<Value>> order) {
+      this.columns = columns;
+      this.rows = rows;
+      this.order = order;
+      offset = (int) readLong(rows.getFirst(), OFFSET);
+      denseRanks = new int[rows.size()];
+      for (int row = 1; row < rows.size(); row++) {
+        denseRanks[row] = denseRanks[row - 1] + (rows.get(row).equals(rows.get(row - 1)) ? 0 : 1);
+      }
+    }
+
+    List<Value> computeRow(List<WindowCall> calls, int row) {
+      WindowCall.Frame frame = calls.getFirst().frame();
+      List<List<Value>> members =
+          IntStream.range(0, rows.size())
+              .filter(
+                  other ->
+                      compareToBound(frame.unit(), frame.start().kind(), row, other) >= 0
+                          && compareToBound(frame.unit(), frame.end().kind(), row, other) <= 0)
+              .mapToObj(rows::get)
+              .toList();
+      List<Value> result = new ArrayList<>(rows.get(row));
+      for (WindowCall call : calls) {
+        result.add(
+            switch (call) {
+              case WindowCall.Builtin builtin -> computeBuiltin(builtin.function(), row, members);
+              case WindowCall.Aggregated aggregated -> ReferenceAggregates.compute(aggregated.call(), columns, members);
+            });
+      }
+      return result;
+    }
+
+    private int compareToBound(Unit unit, BoundKind kind, int row, int other) {
+      int direction = kind.compareTo(BoundKind.CURRENT_ROW);
+      if (Math.abs(direction) == 2) {
+        return -direction;
+      }
+      Value boundary = rows.get(row).get(direction == 0 ? KEY : direction < 0 ? PRECEDING_KEY : FOLLOWING_KEY);
+      return switch (unit) {
+        case ROWS -> other - row - direction * offset;
+        case GROUPS -> denseRanks[other] - denseRanks[row] - direction * offset;
+        case RANGE -> order.compare(rows.get(other), List.of(Value.NULL, boundary));
+      };
+    }
+
+    private Value computeBuiltin(WindowFunction function, int row, List<List<Value>> members) {
+      return switch (function) {
+        case ROW_NUMBER -> Value.of(row + 1);
+        case RANK -> Value.of(countRowsBelow(denseRanks[row]) + 1);
+        case DENSE_RANK -> Value.of(denseRanks[row] + 1);
+        case PERCENT_RANK -> new Value.DoubleValue(rows.size() == 1 ? 0 : countRowsBelow(denseRanks[row]) / (rows.size() - 1.0));
+        case CUME_DIST -> new Value.DoubleValue(countRowsBelow(denseRanks[row] + 1) / (double) rows.size());
+        case NTILE -> Value.of(IntStream.range(0, rows.size()).map(i -> i % offset + 1).sorted().toArray()[row]);
+        case LAG -> readText(rows, row < offset ? row : row - offset);
+        case LEAD -> readText(rows, row + 1);
+        case FIRST_VALUE -> readText(members, 0);
+        case LAST_VALUE -> readText(members, members.size() - 1);
+        case NTH_VALUE -> readText(members, offset - 1);
+      };
+    }
+
+    private int countRowsBelow(int denseRank) {
+      return (int) Arrays.stream(denseRanks).filter(rank -> rank < denseRank).count();
+    }
+
+    private static Value readText(List<List<Value>> source, int row) {
+      return row >= 0 && row < source.size() ? source.get(row).get(TEXT) : Value.NULL;
+    }
+  }
+}

@@ -112,24 +112,24 @@ public final class KeySet {
             > 0;
   }
 
-  /** Returns the values or hashes in ascending order. The caller must not modify them. */
-  long[] getKeys() {
-    return keys;
+  /** Returns the {@code Hashing.reduceValue} of each value of a set with one key column. */
+  long[] getIndexKeys() {
+    return holdsValues(types) ? keys : Arrays.stream(keys).map(Hashing::unmix).toArray();
   }
 
-  /** Returns the index in {@link #getKeys} of the first key that is at least {@code low}. */
-  int findFirstAtLeast(long low) {
+  /** Returns the index of the first key that is at least {@code low}. */
+  private int findFirstAtLeast(long low) {
     int index = Arrays.binarySearch(keys, low);
     return index < 0 ? ~index : index;
   }
 
   /** Returns the number of keys in [low, high]. */
-  int countBetween(long low, long high) {
+  private int countBetween(long low, long high) {
     return (high == Long.MAX_VALUE ? keys.length : findFirstAtLeast(high + 1)) - findFirstAtLeast(low);
   }
 
   /** Returns the probe structure, which the first caller builds: most sets are only forwarded. */
-  LongLookup getLookup() {
+  private LongLookup getLookup() {
     LongLookup result = lookup;
     return result != null ? result : buildLookup();
   }

@@ -1,40 +1,127 @@
 package io.wharf.exec.scan;
 
+import java.util.ArrayList;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
+import io.wharf.exec.cache.CachedFile;
+import io.wharf.storage.parquet.ColumnChunk;
 import java.util.concurrent.CompletableFuture;
+import io.wharf.exec.cache.DataCache;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import java.time.Duration;
 import java.util.concurrent.Executor;
+import io.wharf.sql.expression.Expression;
 import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.Map;
+import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.storage.ObjectStore;
+import io.wharf.exec.cache.PackedColumn;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.RangeReader;
+import org.roaringbitmap.RoaringBitmap;
 import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.cache.TinyFile;
+import io.wharf.sql.expression.Variable;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+
 /** A node's access to table data, through its caches. Thread-safe. */
 public final class ScanService {
+  private static final Duration HOT_FIELD_RETENTION = Duration.ofMinutes(10);
+
+  private record HotField(long tableId, Field field) {}
+
+  private final DataCache cache;
+  private final Cache<HotField, Boolean> hotFields =
+      Caffeine.newBuilder().expireAfterAccess(HOT_FIELD_RETENTION).executor(Runnable::run).build();
+
   /** Creates the service, whose caches together retain at most about {@code cacheBytes}. */
-  public ScanService(ObjectStore store, long cacheBytes) {}
+  public ScanService(ObjectStore store, long cacheBytes) {
+    this.cache = new DataCache(store, cacheBytes);
+  }
 
   /**
-   * Returns the rows of {@code files} that {@code scan} selects. The call does no I/O.
+   * Returns the rows of {@code files} that {@code scan} selects. The call does no I/O. Scans use the
+   * statistics of {@code files} only to prune them, so a caller may omit those.
    *
    * @param keySets by filter id; a key filter without an entry is not applied
    */
   public TableScan openScan(
       PlanNode.Scan scan, List<FileVersion> files, Map<Integer, KeySet> keySets, TaskContext context) {
-    throw new UnsupportedOperationException();
+    return new TableScan(
+        cache, scan, files, keySets, context, true, field -> hotFields.get(new HotField(scan.tableId(), field), _ -> true));
   }
 
-  /** Returns the fields of a table that recent scans on this node kept in the cache. */
+  /** Passes {@code fields} of the live rows of {@code file} to {@code sink} in order, and caches no column. */
+  public void readFile(FileVersion file, List<Field> fields, TaskContext context, BatchSink sink) {
+    List<PlanNode.ScanColumn> columns = new ArrayList<>();
+    for (Field field : fields) {
+      columns.add(new PlanNode.ScanColumn(new Variable(columns.size(), field.name(), field.type()), field));
+    }
+    List<Variable> outputs = columns.stream().map(PlanNode.ScanColumn::variable).toList();
+    PlanNode.Scan node = new PlanNode.Scan(0, 0, "", PlanNode.Scan.CURRENT_VERSION, columns, Expression.TRUE, List.of(), false, outputs);
+    TableScan scan = new TableScan(cache, node, List.of(file), Map.of(), context, false, _ -> {});
+    BatchSource.Reader reader = scan.openReader();
+    int morselIndex = 0;
+    while (morselIndex < scan.getMorselCount() && reader.read(morselIndex, sink)) {
+      morselIndex++;
+    }
+  }
+
+  /** Returns a new bitmap of the positions of {@code deleted}. */
+  public RoaringBitmap readDeletedPositions(DeletedSet deleted) {
+    RoaringBitmap positions = new RoaringBitmap();
+    cache.getDeletedPositions(deleted, new LongAdder()).forEach(positions::or);
+    return positions;
+  }
+
+  /** Returns the fields of a table that recent scans on this node read from the cache. */
   public List<Field> getHotFields(long tableId) {
-    throw new UnsupportedOperationException();
+    return hotFields.asMap().keySet().stream().filter(hot -> hot.tableId() == tableId).map(HotField::field).toList();
   }
 
-  /** Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}. */
+  /** Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}, in one job per file. */
   public CompletableFuture<Void> warm(List<FileVersion> files, List<Field> fields, Executor executor) {
-    throw new UnsupportedOperationException();
+    return CompletableFuture.allOf(
+        files.stream()
+            .map(file -> CompletableFuture.runAsync(() -> warmFile(file, fields), executor))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   public long getCachedBytes() {
-    throw new UnsupportedOperationException();
+    return cache.getRetainedBytes();
+  }
+
+  private void warmFile(FileVersion version, List<Field> fields) {
+    DataFile file = version.file();
+    LongAdder storeBytes = new LongAdder();
+    List<RoaringBitmap> _ = cache.getDeletedPositions(version.deleted(), storeBytes);
+    if (TinyFile.isTiny(file)) {
+      TinyFile _ = cache.getTinyFile(file, storeBytes);
+      return;
+    }
+    if (!file.indexedFieldIds().isEmpty()) {
+      RangeReader _ = cache.loadIndex(file, storeBytes);
+    }
+    CachedFile cachedFile = cache.getFile(file, storeBytes);
+    RangeReader input = cache.openFile(file, cachedFile, storeBytes);
+    ScanWorkspace workspace = ScanWorkspace.acquire();
+    for (CachedFile.Segment segment : cachedFile.segments()) {
+      for (Field field : fields) {
+        ColumnChunk chunk = cachedFile.findChunk(segment, field);
+        if (chunk != null && !SegmentColumns.isConstantLong(chunk.getStatistics())) {
+          MorselScheduler.yieldIfPreempted();
+          PackedColumn _ =
+              cache.getColumn(
+                  new DataCache.ColumnKey(file.id(), segment.firstPosition(), field.id()),
+                  () -> workspace.decodeSegment(input, segment, chunk, field.type()));
+        }
+      }
+    }
+    workspace.release();
   }
 }

@@ -1,0 +1,91 @@
+package io.wharf.exec.cache;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import io.wharf.exec.pipeline.MorselScheduler;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+
+/**
+ * Values of several types under one byte limit. Thread-safe.
+ *
+ * <p>Concurrent loads of a key are shared. A load runs on its first caller's thread and outside the
+ * cache's locks, so its I/O delays no other key.
+ */
+final class ByteBoundedCache {
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
+
+  /** Identifies a value of type {@code V}. */
+  interface Key<V> {
+    Class<V> getValueClass();
+
+    long computeRetainedBytes(V value);
+  }
+
+  private final long maxBytes;
+  private final Cache<Key<?>, Object> entries;
+  private final Map<Key<?>, CompletableFuture<Object>> runningLoads = new ConcurrentHashMap<>();
+
+  ByteBoundedCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+    this.entries =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes)
+            .executor(Runnable::run)
+            .<Key<?>, Object>weigher(ByteBoundedCache::computeWeight)
+            .build();
+  }
+
+  private static <V> int computeWeight(Key<V> key, Object value) {
+    return Math.clamp(ENTRY_OVERHEAD_BYTES + key.computeRetainedBytes(key.getValueClass().cast(value)), 0, Integer.MAX_VALUE);
+  }
+
+  long getMaxBytes() {
+    return maxBytes;
+  }
+
+  long getRetainedBytes() {
+    return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  /** Returns null if {@code key} is not cached. */
+  <V> @Nullable V find(Key<V> key) {
+    return key.getValueClass().cast(entries.getIfPresent(key));
+  }
+
+  <V> V get(Key<V> key, Supplier<V> loader) {
+    V cached = find(key);
+    return cached != null ? cached : load(key, loader);
+  }
+
+  private <V> V load(Key<V> key, Supplier<V> loader) {
+    CompletableFuture<Object> ownLoad = new CompletableFuture<>();
+    CompletableFuture<Object> otherLoad = runningLoads.putIfAbsent(key, ownLoad);
+    if (otherLoad != null) {
+      try {
+        return key.getValueClass().cast(MorselScheduler.callBlocking(otherLoad::join));
+      } catch (CompletionException e) {
+        // The failure may be particular to the other task, such as its cancellation.
+        return loader.get();
+      }
+    }
+    try {
+      V value = find(key);
+      if (value == null) {
+        value = loader.get();
+        entries.put(key, value);
+      }
+      ownLoad.complete(value);
+      return value;
+    } catch (RuntimeException | Error e) {
+      ownLoad.completeExceptionally(new CompletionException(e));
+      throw e;
+    } finally {
+      runningLoads.remove(key, ownLoad);
+    }
+  }
+}

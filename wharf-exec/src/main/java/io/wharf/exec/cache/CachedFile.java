@@ -1,0 +1,77 @@
+package io.wharf.exec.cache;
+
+import java.util.ArrayList;
+import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.storage.DataFile;
+import io.wharf.schema.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.RowGroup;
+import io.wharf.error.SqlState;
+import io.wharf.type.Type;
+import io.wharf.error.WharfException;
+/**
+ * The footer of a data file and its division into segments. Immutable.
+ *
+ * @param content the whole file if it is small; else null
+ */
+public record CachedFile(ParquetFooter footer, List<Segment> segments, @Nullable RangeReader content) {
+  /** The most rows in a segment, the unit of caching and of parallel work. */
+  public static final int MAX_SEGMENT_ROWS = 1 << 17;
+
+  /**
+   * Consecutive rows of one row group.
+   *
+   * @param firstPosition the position in the file of the segment's row 0
+   * @param firstRow the row in the group of the segment's row 0
+   */
+  public record Segment(RowGroup rowGroup, int firstPosition, int firstRow, int rowCount) {}
+
+  static CachedFile read(DataFile file, RangeReader input) {
+    ParquetFooter footer = ParquetFooter.read(input);
+    if (footer.getRowCount() != file.rowCount()) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "data file \"%s\" has %d rows, but its table lists %d",
+          file.objectName(),
+          footer.getRowCount(),
+          file.rowCount());
+    }
+    List<Segment> segments = new ArrayList<>();
+    for (RowGroup group : footer.getRowGroups()) {
+      for (int row = 0; row < group.getRowCount(); row += MAX_SEGMENT_ROWS) {
+        int rowCount = Math.min(MAX_SEGMENT_ROWS, group.getRowCount() - row);
+        segments.add(new Segment(group, (int) group.getFirstRow() + row, row, rowCount));
+      }
+    }
+    return new CachedFile(footer, List.copyOf(segments), input instanceof RangeReader.LoadedObject ? input : null);
+  }
+
+  /** Returns null if the file lacks {@code field}, which then reads as NULL. */
+  public @Nullable ColumnChunk findChunk(Segment segment, Field field) {
+    ParquetColumn column = footer.findColumn(field.id());
+    if (column == null) {
+      return null;
+    }
+    requireRepresentation(column.getType(), field);
+    return segment.rowGroup().getChunk(column);
+  }
+
+  static void requireRepresentation(Type storedType, Field field) {
+    if (storedType.getPhysicalType() != field.type().getPhysicalType() || storedType.scale() != field.type().scale()) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "column \"%s\" has type %s, but a data file stores it as %s",
+          field.name(),
+          field.type(),
+          storedType);
+    }
+  }
+
+  long getRetainedBytes() {
+    return footer.getRetainedBytes() + (content == null ? 0 : content.getSize());
+  }
+}

@@ -1,0 +1,58 @@
+package io.wharf.exec.cache;
+
+import io.wharf.vector.Batch;
+import io.wharf.vector.Gatherer;
+import org.jspecify.annotations.Nullable;
+/** The arrays that one column's batches are unpacked into, allocated at first use. Not thread-safe. */
+public final class ColumnBuffers {
+  private static final int CAPACITY = Batch.MAX_ROWS + IntegerArray.PADDING;
+
+  private final Gatherer gatherer = new Gatherer();
+  private long[] longs = {};
+  private double[] doubles = {};
+  private int[] starts = {};
+  private int[] ends = {};
+  private boolean[] nulls = {};
+
+  public long[] getLongs() {
+    longs = longs.length == 0 ? new long[CAPACITY] : longs;
+    return longs;
+  }
+
+  public int[] getStarts() {
+    starts = starts.length == 0 ? new int[CAPACITY] : starts;
+    return starts;
+  }
+
+  int[] getEnds() {
+    ends = ends.length == 0 ? new int[CAPACITY] : ends;
+    return ends;
+  }
+
+  double[] getDoubles() {
+    doubles = doubles.length == 0 ? new double[CAPACITY] : doubles;
+    return doubles;
+  }
+
+  Gatherer getGatherer() {
+    return gatherer;
+  }
+
+  /** Returns the flags of the selected rows, or null if none of them is NULL. */
+  boolean @Nullable [] unpackNulls(long @Nullable [] nullWords, RowSelection selection) {
+    if (nullWords == null) {
+      return null;
+    }
+    nulls = nulls.length == 0 ? new boolean[CAPACITY] : nulls;
+    boolean[] flags = nulls;
+    int[] rows = selection.getRows();
+    int count = selection.getCount();
+    long anyNull = 0;
+    for (int i = 0; i < count; i++) {
+      long bit = (nullWords[rows[i] >>> 6] >>> rows[i]) & 1;
+      flags[i] = bit != 0;
+      anyNull |= bit;
+    }
+    return anyNull == 0 ? null : flags;
+  }
+}

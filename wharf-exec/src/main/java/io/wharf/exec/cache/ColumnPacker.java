@@ -1,0 +1,111 @@
+package io.wharf.exec.cache;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.Type;
+/** Converts decoded columns to their packed form, reusing its buffer. Not thread-safe. */
+public final class ColumnPacker {
+  private long[] scratch = {};
+
+  /** Returns a packed copy of rows [0, rowCount) of {@code column}, where {@code rowCount} is positive. */
+  public PackedColumn pack(Type type, ColumnVector column, int rowCount) {
+    long[] nullWords = packNulls(column.nulls(), rowCount);
+    return switch (column) {
+      case LongColumn longs when nullWords == null ->
+          new PackedColumn.Longs(new PackedIntegers(longs.values(), rowCount, null));
+      case LongColumn longs -> {
+        System.arraycopy(longs.values(), 0, getScratch(rowCount), 0, rowCount);
+        yield new PackedColumn.Longs(packScratch(rowCount, nullWords));
+      }
+      case DoubleColumn doubles -> {
+        encodeDoubles(doubles.values(), rowCount, getScratch(rowCount));
+        yield new PackedColumn.Doubles(packScratch(rowCount, nullWords));
+      }
+      case DictionaryColumn codes when codes.dictionary().getSize() <= rowCount -> {
+        widenCodes(codes.codes(), rowCount, getScratch(rowCount));
+        yield new PackedColumn.Codes(codes.dictionary(), packScratch(rowCount, nullWords));
+      }
+      case BytesColumn strings -> new PackedColumn.Strings(concatenateStrings(strings, rowCount), nullWords);
+      case Int128Column _ -> {
+        ColumnBuilder copy = new ColumnBuilder(type);
+        copy.appendRange(column, 0, rowCount);
+        yield new PackedColumn.Plain(copy);
+      }
+    };
+  }
+
+  private long[] getScratch(int rowCount) {
+    scratch = scratch.length < rowCount ? new long[rowCount] : scratch;
+    return scratch;
+  }
+
+  /** Gives each NULL row the preceding value, or the first value, which keeps the bounds tight. */
+  private PackedIntegers packScratch(int rowCount, long @Nullable [] nullWords) {
+    if (nullWords != null) {
+      BitSet nulls = BitSet.valueOf(nullWords);
+      int firstValueRow = Math.min(nulls.nextClearBit(0), rowCount - 1);
+      for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) {
+        scratch[row] = scratch[row == 0 ? firstValueRow : row - 1];
+      }
+    }
+    return new PackedIntegers(scratch, rowCount, nullWords);
+  }
+
+  private static void encodeDoubles(double[] values, int rowCount, long[] keys) {
+    for (int row = 0; row < rowCount; row++) {
+      keys[row] = OrderedKeys.encode(values[row]);
+    }
+  }
+
+  private static void widenCodes(int[] codes, int rowCount, long[] values) {
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = codes[row];
+    }
+  }
+
+  /** Returns null if no row is NULL. */
+  private static long @Nullable [] packNulls(boolean @Nullable [] nulls, int rowCount) {
+    if (nulls == null) {
+      return null;
+    }
+    long[] words = new long[Math.ceilDiv(rowCount, Long.SIZE)];
+    long anyNull = 0;
+    for (int word = 0; word < words.length; word++) {
+      long bits = 0;
+      int end = Math.min(rowCount, (word + 1) * Long.SIZE);
+      for (int row = word * Long.SIZE; row < end; row++) {
+        bits |= (nulls[row] ? 1L : 0L) << row;
+      }
+      words[word] = bits;
+      anyNull |= bits;
+    }
+    return anyNull == 0 ? null : words;
+  }
+
+  private static Dictionary concatenateStrings(BytesColumn column, int rowCount) {
+    int[] offsets = new int[rowCount + 1];
+    boolean contiguous = true;
+    int firstStart = column.getStart(0);
+    for (int row = 0; row < rowCount; row++) {
+      contiguous &= column.getStart(row) == firstStart + offsets[row];
+      offsets[row + 1] = Math.addExact(offsets[row], column.getEnd(row) - column.getStart(row));
+    }
+    if (contiguous) {
+      return new Dictionary(Arrays.copyOfRange(column.data(), firstStart, firstStart + offsets[rowCount]), offsets, rowCount);
+    }
+    byte[] data = new byte[offsets[rowCount]];
+    for (int row = 0; row < rowCount; row++) {
+      System.arraycopy(column.data(), column.getStart(row), data, offsets[row], offsets[row + 1] - offsets[row]);
+    }
+    return new Dictionary(data, offsets, rowCount);
+  }
+}

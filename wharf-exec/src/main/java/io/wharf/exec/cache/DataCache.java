@@ -1,0 +1,218 @@
+package io.wharf.exec.cache;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.DeletionVectorReference;
+import io.wharf.storage.DeletionVectors;
+import java.time.Duration;
+import io.wharf.storage.index.KeyIndex;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.storage.RangeReader;
+import org.roaringbitmap.RoaringBitmap;
+import io.wharf.error.SqlState;
+import java.util.function.Supplier;
+import io.wharf.error.WharfException;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+
+/**
+ * A node's cache of table data. Thread-safe. Methods that may read the store add the bytes that
+ * they read to {@code storeBytes}.
+ *
+ * <p>A column or key index of which a scan needs only a little is read in place, and is admitted
+ * once such partial reads have recurred. So one MERGE does not evict the columns of dashboards.
+ */
+public final class DataCache {
+  /** The most that one use counts for: about the page reads that loading a whole segment takes. */
+  public static final int FULL_READ_COST = 16;
+
+  private static final int ADMISSION_COST_WITH_FREE_SPACE = 4;
+  private static final int ADMISSION_COST_WHEN_FULL = 2 * FULL_READ_COST;
+  private static final int READS_PER_INDEX_PROBE = 2;
+  private static final int MAX_TRACKED_KEYS = 200_000;
+  private static final Duration COST_RETENTION = Duration.ofMinutes(10);
+
+  private final StoreReader store;
+  private final ByteBoundedCache cache;
+  private final Cache<ByteBoundedCache.Key<?>, AtomicInteger> partialReadCosts =
+      Caffeine.newBuilder().maximumSize(MAX_TRACKED_KEYS).expireAfterWrite(COST_RETENTION).executor(Runnable::run).build();
+
+  /** Identifies one column of the segment that starts at {@code firstPosition}. */
+  public record ColumnKey(long fileId, int firstPosition, int fieldId) implements ByteBoundedCache.Key<PackedColumn> {
+    @Override
+    public Class<PackedColumn> getValueClass() {
+      return PackedColumn.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(PackedColumn column) {
+      return column.getRetainedBytes();
+    }
+  }
+
+  private record FileKey(long fileId) implements ByteBoundedCache.Key<CachedFile> {
+    @Override
+    public Class<CachedFile> getValueClass() {
+      return CachedFile.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(CachedFile file) {
+      return file.getRetainedBytes();
+    }
+  }
+
+  private record TinyFileKey(long fileId) implements ByteBoundedCache.Key<TinyFile> {
+    @Override
+    public Class<TinyFile> getValueClass() {
+      return TinyFile.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(TinyFile file) {
+      return file.getRetainedBytes();
+    }
+  }
+
+  private record IndexKey(long fileId) implements ByteBoundedCache.Key<RangeReader> {
+    @Override
+    public Class<RangeReader> getValueClass() {
+      return RangeReader.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(RangeReader index) {
+      return index.getSize();
+    }
+  }
+
+  private record VectorKey(String objectName, long offset) implements ByteBoundedCache.Key<RoaringBitmap> {
+    @Override
+    public Class<RoaringBitmap> getValueClass() {
+      return RoaringBitmap.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(RoaringBitmap positions) {
+      return positions.getLongSizeInBytes();
+    }
+  }
+
+  public DataCache(ObjectStore store, long maxBytes) {
+    this.store = new StoreReader(store);
+    this.cache = new ByteBoundedCache(maxBytes);
+  }
+
+  public long getRetainedBytes() {
+    return cache.getRetainedBytes();
+  }
+
+  public CachedFile getFile(DataFile file, LongAdder storeBytes) {
+    return cache.get(
+        new FileKey(file.id()),
+        () ->
+            CachedFile.read(
+                file,
+                file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
+                    ? loadObject(file.objectName(), file.byteSize(), storeBytes)
+                    : store.open(file.objectName(), file.byteSize(), storeBytes)));
+  }
+
+  /** Returns the rows of a file that {@link TinyFile#isTiny} accepts. */
+  public TinyFile getTinyFile(DataFile file, LongAdder storeBytes) {
+    return cache.get(
+        new TinyFileKey(file.id()),
+        () -> {
+          RangeReader content = loadObject(file.objectName(), file.byteSize(), storeBytes);
+          return new TinyFile(CachedFile.read(file, content), content);
+        });
+  }
+
+  /** Returns a reader of the pages of {@code file}. */
+  public RangeReader openFile(DataFile file, CachedFile cachedFile, LongAdder storeBytes) {
+    RangeReader content = cachedFile.content();
+    return content != null ? content : store.open(file.objectName(), file.byteSize(), storeBytes);
+  }
+
+  /** Returns null if the column is not cached. */
+  public @Nullable PackedColumn findColumn(ColumnKey key) {
+    return cache.find(key);
+  }
+
+  public PackedColumn getColumn(ColumnKey key, Supplier<PackedColumn> loader) {
+    partialReadCosts.invalidate(key);
+    return cache.get(key, loader);
+  }
+
+  /** Records a read of {@code rowCount} rows, and returns whether earlier ones justify caching the column. */
+  public boolean recordPartialRead(ColumnKey key, int rowCount) {
+    return addCost(key, rowCount);
+  }
+
+  /** Returns the index of an indexed field, for {@code keyCount} probes. */
+  public KeyIndex getIndex(DataFile file, int fieldId, int keyCount, LongAdder storeBytes) {
+    IndexKey key = new IndexKey(file.id());
+    RangeReader input = cache.find(key);
+    if (input == null) {
+      input =
+          keyCount >= FULL_READ_COST || addCost(key, READS_PER_INDEX_PROBE * keyCount)
+              ? loadIndex(file, storeBytes)
+              : store.open(ObjectNames.getIndexName(file.objectName()), KeyIndex.computeByteSize(file), storeBytes);
+    }
+    return new KeyIndex(input, file, fieldId);
+  }
+
+  /** Caches the index object of a file that has one. */
+  public RangeReader loadIndex(DataFile file, LongAdder storeBytes) {
+    IndexKey key = new IndexKey(file.id());
+    partialReadCosts.invalidate(key);
+    return cache.get(
+        key, () -> loadObject(ObjectNames.getIndexName(file.objectName()), KeyIndex.computeByteSize(file), storeBytes));
+  }
+
+  /**
+   * Returns disjoint bitmaps whose union is {@code deleted}; the caller must not modify them. Scans
+   * apply each one, so a new version of a file needs no merged copy.
+   */
+  public List<RoaringBitmap> getDeletedPositions(DeletedSet deleted, LongAdder storeBytes) {
+    if (deleted.cardinality() == 0) {
+      return List.of();
+    }
+    List<RoaringBitmap> parts = new ArrayList<>(deleted.storedVectors().size() + 1);
+    parts.add(deleted.inlinePositions());
+    int cardinality = deleted.inlinePositions().getCardinality();
+    for (DeletionVectorReference vector : deleted.storedVectors()) {
+      cardinality += vector.cardinality();
+      parts.add(
+          cache.get(
+              new VectorKey(vector.objectName(), vector.offset()),
+              () -> DeletionVectors.decode(store.read(vector.objectName(), vector.offset(), vector.length(), storeBytes), vector)));
+    }
+    if (cardinality != deleted.cardinality()) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "deleted set with vectors %s has %d positions, but %d were expected",
+          deleted.storedVectors(),
+          cardinality,
+          deleted.cardinality());
+    }
+    return parts;
+  }
+
+  private boolean addCost(ByteBoundedCache.Key<?> key, int readCount) {
+    int earlierCost = partialReadCosts.get(key, _ -> new AtomicInteger()).getAndAdd(Math.min(readCount, FULL_READ_COST));
+    return earlierCost >= ADMISSION_COST_WHEN_FULL
+        || (earlierCost >= ADMISSION_COST_WITH_FREE_SPACE && cache.getRetainedBytes() < cache.getMaxBytes() / 2);
+  }
+
+  private RangeReader loadObject(String name, long size, LongAdder storeBytes) {
+    return RangeReader.of(name, store.read(name, 0, size, storeBytes));
+  }
+}

@@ -1,0 +1,345 @@
+package io.wharf.exec.cache;
+
+import java.util.Arrays;
+import static jdk.incubator.vector.VectorOperators.B2I;
+import static jdk.incubator.vector.VectorOperators.B2L;
+import static jdk.incubator.vector.VectorOperators.I2L;
+import static jdk.incubator.vector.VectorOperators.LT;
+import static jdk.incubator.vector.VectorOperators.S2I;
+import static jdk.incubator.vector.VectorOperators.S2L;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Integers stored as signed offsets from a base in 1, 2, 4 or 8 bytes, with the kernels of each
+ * width. Immutable.
+ *
+ * <p>Invariant: the array is padded by {@link #PADDING} elements, so kernels process whole vectors
+ * and need no scalar tail. Offsets are signed because AVX2 compares only signed lanes.
+ */
+abstract sealed class IntegerArray {
+  /** The elements that a kernel may read past the values, or write past its result. */
+  static final int PADDING = 64;
+
+  /** At most 512 bits, so that the lanes of any comparison fit one mask word. */
+  private static final VectorShape SHAPE =
+      VectorShape.forBitSize(Math.min(512, VectorShape.preferredShape().vectorBitSize()));
+
+  private static final VectorSpecies<Byte> BYTES = VectorSpecies.of(byte.class, SHAPE);
+  private static final VectorSpecies<Short> SHORTS = VectorSpecies.of(short.class, SHAPE);
+  private static final VectorSpecies<Integer> INTS = VectorSpecies.of(int.class, SHAPE);
+  private static final VectorSpecies<Long> LONGS = VectorSpecies.of(long.class, SHAPE);
+
+  final long base;
+
+  private IntegerArray(long base) {
+    this.base = base;
+  }
+
+  /** Packs {@code values[0, count)}, which lie in [minimum, maximum]. */
+  static IntegerArray pack(long[] values, int count, long minimum, long maximum) {
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    if (bitCount <= Byte.SIZE) {
+      return new OfBytes(values, count, minimum - Byte.MIN_VALUE);
+    }
+    if (bitCount <= Short.SIZE) {
+      return new OfShorts(values, count, minimum - Short.MIN_VALUE);
+    }
+    return bitCount <= Integer.SIZE
+        ? new OfInts(values, count, minimum - Integer.MIN_VALUE)
+        : new OfLongs(values, count);
+  }
+
+  abstract long getRetainedBytes();
+
+  /**
+   * Sets in {@code matches} the rows of words [startWord, endWord) whose value is in [low, high].
+   * The range lies within the array's bounds and does not cover both. Words that are zero in {@code
+   * mask} may be skipped.
+   */
+  abstract void matchRange(long low, long high, long[] mask, int startWord, int endWord, long[] matches);
+
+  abstract long get(int row);
+
+  abstract void gather(int[] rows, int count, long[] target);
+
+  abstract void widenRuns(int[] runEdges, int edgeCount, long[] target);
+
+  void unpackCodes(RowSelection selection, int[] target) {
+    int[] rows = selection.getRows();
+    int count = selection.getCount();
+    for (int i = 0; i < count; i++) {
+      target[i] = (int) get(rows[i]);
+    }
+  }
+
+  /** Returns the rows of {@code word} whose code has a 1 in {@code acceptedCodes}. */
+  long matchCodes(byte[] acceptedCodes, int word) {
+    long bits = 0;
+    for (int i = 0; i < Long.SIZE; i++) {
+      bits |= (long) acceptedCodes[(int) get((word << 6) + i)] << i;
+    }
+    return bits;
+  }
+
+  private static final class OfBytes extends IntegerArray {
+    private final byte[] offsets;
+
+    OfBytes(long[] values, int count, long base) {
+      super(base);
+      byte[] packed = new byte[count + PADDING];
+      for (int row = 0; row < count; row++) {
+        packed[row] = (byte) (values[row] - base);
+      }
+      Arrays.fill(packed, count, packed.length, Byte.MIN_VALUE);
+      offsets = packed;
+    }
+
+    @Override
+    long getRetainedBytes() {
+      return offsets.length;
+    }
+
+    @Override
+    void matchRange(long low, long high, long[] mask, int startWord, int endWord, long[] matches) {
+      byte bias = (byte) (Byte.MIN_VALUE - (low - base));
+      byte limit = (byte) (Byte.MIN_VALUE + (high - low) + 1);
+      for (int word = startWord; word < endWord; word++) {
+        long bits = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+          bits |= ByteVector.fromArray(BYTES, offsets, (word << 6) + lane).add(bias).compare(LT, limit).toLong() << lane;
+        }
+        matches[word] |= bits;
+      }
+    }
+
+    @Override
+    long get(int row) {
+      return base + offsets[row];
+    }
+
+    @Override
+    void gather(int[] rows, int count, long[] target) {
+      for (int i = 0; i < count; i++) {
+        target[i] = base + offsets[rows[i]];
+      }
+    }
+
+    @Override
+    void widenRuns(int[] runEdges, int edgeCount, long[] target) {
+      int index = 0;
+      for (int edge = 0; edge < edgeCount; edge += 2) {
+        int start = runEdges[edge];
+        int length = runEdges[edge + 1] - start;
+        for (int i = 0; i < length; i += LONGS.length()) {
+          ((LongVector) ByteVector.fromArray(BYTES, offsets, start + i).convertShape(B2L, LONGS, 0)).add(base).intoArray(target, index + i);
+        }
+        index += length;
+      }
+    }
+
+    @Override
+    void unpackCodes(RowSelection selection, int[] target) {
+      if (selection.edgeCount == 0) {
+        super.unpackCodes(selection, target);
+      }
+      int index = 0;
+      for (int edge = 0; edge < selection.edgeCount; edge += 2) {
+        int start = selection.runEdges[edge];
+        int length = selection.runEdges[edge + 1] - start;
+        for (int i = 0; i < length; i += INTS.length()) {
+          ((IntVector) ByteVector.fromArray(BYTES, offsets, start + i).convertShape(B2I, INTS, 0)).add((int) base).intoArray(target, index + i);
+        }
+        index += length;
+      }
+    }
+  }
+
+  private static final class OfShorts extends IntegerArray {
+    private final short[] offsets;
+
+    OfShorts(long[] values, int count, long base) {
+      super(base);
+      short[] packed = new short[count + PADDING];
+      for (int row = 0; row < count; row++) {
+        packed[row] = (short) (values[row] - base);
+      }
+      Arrays.fill(packed, count, packed.length, Short.MIN_VALUE);
+      offsets = packed;
+    }
+
+    @Override
+    long getRetainedBytes() {
+      return (long) Short.BYTES * offsets.length;
+    }
+
+    @Override
+    void matchRange(long low, long high, long[] mask, int startWord, int endWord, long[] matches) {
+      short bias = (short) (Short.MIN_VALUE - (low - base));
+      short limit = (short) (Short.MIN_VALUE + (high - low) + 1);
+      for (int word = startWord; word < endWord; word++) {
+        long bits = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
+          bits |= ShortVector.fromArray(SHORTS, offsets, (word << 6) + lane).add(bias).compare(LT, limit).toLong() << lane;
+        }
+        matches[word] |= bits;
+      }
+    }
+
+    @Override
+    long get(int row) {
+      return base + offsets[row];
+    }
+
+    @Override
+    void gather(int[] rows, int count, long[] target) {
+      for (int i = 0; i < count; i++) {
+        target[i] = base + offsets[rows[i]];
+      }
+    }
+
+    @Override
+    void widenRuns(int[] runEdges, int edgeCount, long[] target) {
+      int index = 0;
+      for (int edge = 0; edge < edgeCount; edge += 2) {
+        int start = runEdges[edge];
+        int length = runEdges[edge + 1] - start;
+        for (int i = 0; i < length; i += LONGS.length()) {
+          ((LongVector) ShortVector.fromArray(SHORTS, offsets, start + i).convertShape(S2L, LONGS, 0)).add(base).intoArray(target, index + i);
+        }
+        index += length;
+      }
+    }
+
+    @Override
+    void unpackCodes(RowSelection selection, int[] target) {
+      if (selection.edgeCount == 0) {
+        super.unpackCodes(selection, target);
+      }
+      int index = 0;
+      for (int edge = 0; edge < selection.edgeCount; edge += 2) {
+        int start = selection.runEdges[edge];
+        int length = selection.runEdges[edge + 1] - start;
+        for (int i = 0; i < length; i += INTS.length()) {
+          ((IntVector) ShortVector.fromArray(SHORTS, offsets, start + i).convertShape(S2I, INTS, 0)).add((int) base).intoArray(target, index + i);
+        }
+        index += length;
+      }
+    }
+  }
+
+  private static final class OfInts extends IntegerArray {
+    private final int[] offsets;
+
+    OfInts(long[] values, int count, long base) {
+      super(base);
+      int[] packed = new int[count + PADDING];
+      for (int row = 0; row < count; row++) {
+        packed[row] = (int) (values[row] - base);
+      }
+      Arrays.fill(packed, count, packed.length, Integer.MIN_VALUE);
+      offsets = packed;
+    }
+
+    @Override
+    long getRetainedBytes() {
+      return (long) Integer.BYTES * offsets.length;
+    }
+
+    @Override
+    void matchRange(long low, long high, long[] mask, int startWord, int endWord, long[] matches) {
+      int bias = (int) (Integer.MIN_VALUE - (low - base));
+      int limit = (int) (Integer.MIN_VALUE + (high - low) + 1);
+      for (int word = startWord; word < endWord; word++) {
+        if (mask[word] != 0) {
+          long bits = 0;
+          for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+            bits |= IntVector.fromArray(INTS, offsets, (word << 6) + lane).add(bias).compare(LT, limit).toLong() << lane;
+          }
+          matches[word] |= bits;
+        }
+      }
+    }
+
+    @Override
+    long get(int row) {
+      return base + offsets[row];
+    }
+
+    @Override
+    void gather(int[] rows, int count, long[] target) {
+      for (int i = 0; i < count; i++) {
+        target[i] = base + offsets[rows[i]];
+      }
+    }
+
+    @Override
+    void widenRuns(int[] runEdges, int edgeCount, long[] target) {
+      int index = 0;
+      for (int edge = 0; edge < edgeCount; edge += 2) {
+        int start = runEdges[edge];
+        int length = runEdges[edge + 1] - start;
+        for (int i = 0; i < length; i += LONGS.length()) {
+          ((LongVector) IntVector.fromArray(INTS, offsets, start + i).convertShape(I2L, LONGS, 0)).add(base).intoArray(target, index + i);
+        }
+        index += length;
+      }
+    }
+  }
+
+  private static final class OfLongs extends IntegerArray {
+    private final long[] values;
+
+    OfLongs(long[] source, int count) {
+      super(0);
+      values = Arrays.copyOf(source, count + PADDING);
+    }
+
+    @Override
+    long getRetainedBytes() {
+      return (long) Long.BYTES * values.length;
+    }
+
+    @Override
+    void matchRange(long low, long high, long[] mask, int startWord, int endWord, long[] matches) {
+      long bias = Long.MIN_VALUE - low;
+      long limit = Long.MIN_VALUE + (high - low) + 1;
+      for (int word = startWord; word < endWord; word++) {
+        if (mask[word] != 0) {
+          long bits = 0;
+          for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+            bits |= LongVector.fromArray(LONGS, values, (word << 6) + lane).add(bias).compare(LT, limit).toLong() << lane;
+          }
+          matches[word] |= bits;
+        }
+      }
+    }
+
+    @Override
+    long get(int row) {
+      return values[row];
+    }
+
+    @Override
+    void gather(int[] rows, int count, long[] target) {
+      for (int i = 0; i < count; i++) {
+        target[i] = values[rows[i]];
+      }
+    }
+
+    @Override
+    void widenRuns(int[] runEdges, int edgeCount, long[] target) {
+      int index = 0;
+      for (int edge = 0; edge < edgeCount; edge += 2) {
+        int length = runEdges[edge + 1] - runEdges[edge];
+        System.arraycopy(values, runEdges[edge], target, index, length);
+        index += length;
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.wharf.exec.cache;
+
+import java.util.Arrays;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.ContainerPointer;
+import org.roaringbitmap.PeekableIntIterator;
+
+/**
+ * The rows of one segment that are still selected, one bit each. Not thread-safe.
+ *
+ * <p>Invariant: only the words in [startWord, endWord) are meaningful, so the cost of every
+ * operation follows the span of the selected rows and not the size of the segment.
+ */
+public final class RowMask {
+  private static final int CONTAINER_WORDS = 1024;
+
+  final long[] words = new long[CachedFile.MAX_SEGMENT_ROWS / Long.SIZE];
+  int startWord;
+  int endWord;
+  private final long[] containerWords = new long[CONTAINER_WORDS];
+
+  /** Selects rows [0, rowCount), where {@code rowCount} is positive. */
+  public void selectAll(int rowCount) {
+    startWord = 0;
+    endWord = Math.ceilDiv(rowCount, Long.SIZE);
+    Arrays.fill(words, 0, endWord, -1L);
+    words[endWord - 1] >>>= -rowCount;
+  }
+
+  /** Selects the rows of {@code positions} in a segment that starts at {@code firstPosition}. */
+  public void selectPositions(RoaringBitmap positions, int firstPosition, int rowCount) {
+    startWord = 0;
+    endWord = 0;
+    PeekableIntIterator iterator = positions.getIntIterator();
+    iterator.advanceIfNeeded(firstPosition);
+    while (iterator.hasNext() && iterator.peekNext() - firstPosition < rowCount) {
+      int row = iterator.next() - firstPosition;
+      int word = row >>> 6;
+      if (endWord == 0) {
+        startWord = word;
+        endWord = word;
+      }
+      Arrays.fill(words, endWord, word + 1, 0);
+      endWord = word + 1;
+      words[word] |= 1L << row;
+    }
+  }
+
+  /** Removes the rows of {@code positions} from a segment that starts at {@code firstPosition}. */
+  public void removePositions(RoaringBitmap positions, int firstPosition) {
+    for (ContainerPointer pointer = positions.getContainerPointer(); pointer.getContainer() != null; pointer.advance()) {
+      int containerRow = (pointer.key() << 16) - firstPosition;
+      int wordOffset = containerRow >> 6;
+      if (wordOffset >= endWord) {
+        return;
+      }
+      if (wordOffset + CONTAINER_WORDS >= startWord) {
+        Arrays.fill(containerWords, 0);
+        pointer.getContainer().copyBitmapTo(containerWords, 0);
+        removeContainer(wordOffset, containerRow & 63);
+      }
+    }
+  }
+
+  private void removeContainer(int wordOffset, int shift) {
+    int end = Math.min(endWord, wordOffset + CONTAINER_WORDS);
+    for (int word = Math.max(startWord, wordOffset); word < end; word++) {
+      words[word] &= ~(containerWords[word - wordOffset] << shift);
+    }
+    if (shift != 0) {
+      end = Math.min(endWord, wordOffset + CONTAINER_WORDS + 1);
+      for (int word = Math.max(startWord, wordOffset + 1); word < end; word++) {
+        words[word] &= ~(containerWords[word - wordOffset - 1] >>> -shift);
+      }
+    }
+  }
+
+  /** Removes rows [startRow, endRow), which may extend beyond the segment on both sides. */
+  public void removeRange(int startRow, int endRow) {
+    int start = Math.max(startRow, startWord << 6);
+    int end = Math.min(endRow, endWord << 6);
+    if (start >= end) {
+      return;
+    }
+    int firstWord = start >>> 6;
+    int lastWord = (end - 1) >>> 6;
+    long firstBits = -1L << start;
+    long lastBits = -1L >>> -end;
+    if (firstWord == lastWord) {
+      words[firstWord] &= ~(firstBits & lastBits);
+    } else {
+      words[firstWord] &= ~firstBits;
+      Arrays.fill(words, firstWord + 1, lastWord, 0);
+      words[lastWord] &= ~lastBits;
+    }
+  }
+
+  /** Of the rows of {@code selection}, keeps those at {@code indexes[0, count)}. */
+  public void retain(RowSelection selection, int[] indexes, int count) {
+    if (count == selection.getCount()) {
+      return;
+    }
+    int[] rows = selection.getRows();
+    Arrays.fill(words, selection.startWord, selection.endWord, 0);
+    for (int i = 0; i < count; i++) {
+      int row = rows[indexes[i]];
+      words[row >>> 6] |= 1L << row;
+    }
+  }
+
+  /** Returns the number of selected rows, and narrows the word range to them. */
+  public int countRows() {
+    while (startWord < endWord && words[startWord] == 0) {
+      startWord++;
+    }
+    while (startWord < endWord && words[endWord - 1] == 0) {
+      endWord--;
+    }
+    int count = 0;
+    for (int word = startWord; word < endWord; word++) {
+      count += Long.bitCount(words[word]);
+    }
+    return count;
+  }
+}

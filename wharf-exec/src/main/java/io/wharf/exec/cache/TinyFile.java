@@ -1,0 +1,68 @@
+package io.wharf.exec.cache;
+
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.storage.parquet.ColumnReader;
+import io.wharf.vector.ColumnVector;
+import io.wharf.storage.DataFile;
+import io.wharf.schema.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.storage.RangeReader;
+import io.wharf.type.Type;
+/**
+ * All columns of a file with few rows, decoded, so that a scan needs one cache lookup and no
+ * Parquet metadata. Immutable.
+ */
+public final class TinyFile {
+  private static final int MAX_ROW_COUNT = 128;
+  private static final int COLUMN_OVERHEAD_BYTES = 100;
+
+  private final int[] fieldIds;
+  private final Type[] types;
+  private final ColumnVector[] columns;
+  private final long retainedBytes;
+
+  TinyFile(CachedFile file, RangeReader input) {
+    List<ParquetColumn> storedColumns = file.footer().getColumns();
+    fieldIds = new int[storedColumns.size()];
+    types = new Type[fieldIds.length];
+    columns = new ColumnVector[fieldIds.length];
+    ColumnReader reader = new ColumnReader();
+    long bytes = 0;
+    for (int i = 0; i < fieldIds.length; i++) {
+      types[i] = storedColumns.get(i).getType();
+      ColumnBuilder builder = new ColumnBuilder(types[i]);
+      for (CachedFile.Segment segment : file.segments()) {
+        ColumnChunk chunk = segment.rowGroup().getChunk(storedColumns.get(i));
+        fieldIds[i] = chunk.getStatistics().fieldId();
+        reader.open(input, chunk);
+        builder.appendRange(reader.readRange(0, segment.rowCount()), 0, segment.rowCount());
+      }
+      columns[i] = builder.getView();
+      bytes += COLUMN_OVERHEAD_BYTES + builder.getRetainedBytes();
+    }
+    retainedBytes = bytes;
+  }
+
+  public static boolean isTiny(DataFile file) {
+    return file.rowCount() <= MAX_ROW_COUNT && file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES;
+  }
+
+  /** Returns null if the file lacks {@code field}. */
+  public @Nullable ColumnVector findColumn(Field field) {
+    for (int i = 0; i < fieldIds.length; i++) {
+      if (fieldIds[i] == field.id()) {
+        CachedFile.requireRepresentation(types[i], field);
+        return columns[i];
+      }
+    }
+    return null;
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+}

@@ -1,0 +1,196 @@
+package io.wharf.exec.scan;
+
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
+import io.wharf.exec.cache.CachedFile;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.index.KeyIndex;
+import java.util.List;
+import io.wharf.exec.pipeline.MorselScheduler;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import io.wharf.exec.cache.RowMask;
+import io.wharf.exec.cache.RowSelection;
+import io.wharf.exec.cache.TinyFile;
+/** Reads the morsels of one scan. The rows of a file are output in the order of their positions. */
+final class MorselReader implements BatchSource.Reader {
+  /** In a morsel of several files, results with fewer rows are coalesced into shared batches. */
+  private static final int MIN_DIRECT_ROW_COUNT = 64;
+
+  private final TableScan scan;
+  private final SegmentFilter filter;
+  private @Nullable TinyFileRows tinyRows;
+  private @Nullable BatchBuilder pendingRows;
+
+  MorselReader(TableScan scan) {
+    this.scan = scan;
+    this.filter = new SegmentFilter(scan);
+  }
+
+  @Override
+  public boolean read(int morselIndex, BatchSink sink) {
+    ScanWorkspace workspace = ScanWorkspace.acquire();
+    boolean needsInput = new MorselRead(scan.getMorsel(morselIndex), workspace, sink).readFiles();
+    workspace.release();
+    return needsInput;
+  }
+
+  /** The read of one morsel. Its methods return false if the sink needs no more input. */
+  private final class MorselRead {
+    private final TableScan.Morsel morsel;
+    private final ScanWorkspace workspace;
+    private final BatchSink sink;
+
+    MorselRead(TableScan.Morsel morsel, ScanWorkspace workspace, BatchSink sink) {
+      this.morsel = morsel;
+      this.workspace = workspace;
+      this.sink = sink;
+    }
+
+    boolean readFiles() {
+      for (FileVersion version : morsel.files()) {
+        scan.context.checkCanceled();
+        if (TinyFile.isTiny(version.file())) {
+          tinyRows = tinyRows == null ? new TinyFileRows(scan) : tinyRows;
+          tinyRows.append(version, workspace.selectedRows);
+        } else if (!readFile(version)) {
+          return false;
+        }
+      }
+      return flushTinyRows() && flushPendingRows();
+    }
+
+    private boolean readFile(FileVersion version) {
+      RoaringBitmap candidates = findCandidates(version.file());
+      if (candidates != null && candidates.isEmpty()) {
+        return true;
+      }
+      List<RoaringBitmap> deletedParts = scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
+      if (candidates != null) {
+        deletedParts.forEach(candidates::andNot);
+      }
+      CachedFile file = scan.cache.getFile(version.file(), scan.storeBytes);
+      for (CachedFile.Segment segment : file.segments()) {
+        int firstPosition = segment.firstPosition();
+        if (firstPosition < morsel.startPosition() || firstPosition >= morsel.endPosition()) {
+          continue;
+        }
+        if (candidates != null) {
+          long nextCandidate = candidates.nextValue(firstPosition);
+          if (nextCandidate < 0 || nextCandidate - firstPosition >= segment.rowCount()) {
+            continue;
+          }
+        }
+        SegmentColumns columns = new SegmentColumns(scan, workspace, version, file, segment);
+        if (selectLiveRows(columns, candidates, deletedParts) && !emitMatches(columns)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /** Returns the positions that the file's key index yields, or null if it is not used. */
+    private @Nullable RoaringBitmap findCandidates(DataFile file) {
+      ScanFilter.IndexProbe probe = scan.filter.findIndexProbe(file);
+      if (probe == null) {
+        return null;
+      }
+      RoaringBitmap candidates = new RoaringBitmap();
+      KeyIndex index = scan.cache.getIndex(file, probe.fieldId(), probe.keys().length, scan.storeBytes);
+      for (long key : probe.keys()) {
+        index.addCandidates(key, candidates);
+      }
+      return candidates;
+    }
+
+    /** Fills the mask with the live rows that no bounds exclude, or returns false if statistics exclude all. */
+    private boolean selectLiveRows(SegmentColumns columns, @Nullable RoaringBitmap liveCandidates, List<RoaringBitmap> deletedParts) {
+      for (ScanFilter.Restriction restriction : scan.filter.getRestrictions()) {
+        if (!columns.mayMatch(restriction)) {
+          return false;
+        }
+      }
+      RowMask mask = workspace.mask;
+      CachedFile.Segment segment = columns.segment;
+      if (liveCandidates != null) {
+        mask.selectPositions(liveCandidates, segment.firstPosition(), segment.rowCount());
+        return true;
+      }
+      mask.selectAll(segment.rowCount());
+      for (ScanFilter.Restriction restriction : scan.filter.getRestrictions()) {
+        if (!(restriction instanceof ScanFilter.DomainRestriction bounds && columns.isCoveredBy(bounds.columnIndex(), bounds.domain()))) {
+          columns.getCursor(restriction.columnIndex()).prune(restriction, mask);
+        }
+      }
+      for (RoaringBitmap positions : deletedParts) {
+        mask.removePositions(positions, segment.firstPosition());
+      }
+      return true;
+    }
+
+    private boolean emitMatches(ScanColumns columns) {
+      MorselScheduler.yieldIfPreempted();
+      int scannedCount = workspace.mask.countRows();
+      int matchCount = filter.apply(columns, workspace, scannedCount);
+      scan.addRowCounts(scannedCount, matchCount);
+      if (matchCount == 0) {
+        return true;
+      }
+      if (scan.outputIndexes.length == 0) {
+        return emitRowCount(matchCount);
+      }
+      columns.prepare(scan.outputIndexes, matchCount);
+      boolean coalescing = matchCount < MIN_DIRECT_ROW_COUNT && morsel.files().size() > 1;
+      if (!coalescing && !flushPendingRows()) {
+        return false;
+      }
+      RowSelection selection = workspace.selection;
+      for (selection.start(workspace.mask); selection.advance(workspace.mask); ) {
+        Batch batch = columns.read(scan.outputIndexes, selection);
+        if (!(coalescing ? appendPendingRows(batch) : sink.accept(batch))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean emitRowCount(int rowCount) {
+      for (int remaining = rowCount; remaining > 0; remaining -= Batch.MAX_ROWS) {
+        if (!sink.accept(new Batch(Math.min(remaining, Batch.MAX_ROWS)))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean appendPendingRows(Batch batch) {
+      pendingRows = pendingRows == null ? new BatchBuilder(scan.getOutputTypes()) : pendingRows;
+      pendingRows.append(batch);
+      return pendingRows.getRowCount() <= Batch.MAX_ROWS - MIN_DIRECT_ROW_COUNT || flushPendingRows();
+    }
+
+    private boolean flushPendingRows() {
+      BatchBuilder rows = pendingRows;
+      if (rows == null || rows.getRowCount() == 0) {
+        return true;
+      }
+      boolean needsInput = sink.accept(rows.getView());
+      rows.reset();
+      return needsInput;
+    }
+
+    private boolean flushTinyRows() {
+      TinyFileRows rows = tinyRows;
+      if (rows == null || rows.getRowCount() == 0) {
+        return true;
+      }
+      workspace.mask.selectAll(rows.getRowCount());
+      boolean needsInput = emitMatches(rows.getColumns(workspace));
+      rows.reset();
+      return needsInput;
+    }
+  }
+}

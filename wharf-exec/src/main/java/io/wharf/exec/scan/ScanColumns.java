@@ -1,0 +1,30 @@
+package io.wharf.exec.scan;
+
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import io.wharf.type.Domain;
+import io.wharf.exec.cache.PackedColumn;
+import io.wharf.exec.cache.RowSelection;
+/** The scan's columns for the rows that a {@link RowMask} ranges over, by their index in the scan. */
+interface ScanColumns {
+  ColumnCursor getCursor(int columnIndex);
+
+  /** Returns true only if every row's value of a table column is in {@code domain}. */
+  boolean isCoveredBy(int columnIndex, Domain domain);
+
+  /** Announces reads of {@code rowCount} rows in all. */
+  default void prepare(int[] columnIndexes, int rowCount) {
+    for (int columnIndex : columnIndexes) {
+      PackedColumn _ = getCursor(columnIndex).prepare(rowCount);
+    }
+  }
+
+  /** Returns the selected rows of prepared columns, which are valid until the next read. */
+  default Batch read(int[] columnIndexes, RowSelection selection) {
+    ColumnVector[] columns = new ColumnVector[columnIndexes.length];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = getCursor(columnIndexes[i]).read(selection);
+    }
+    return new Batch(selection.getCount(), columns);
+  }
+}

@@ -1,0 +1,64 @@
+package io.wharf.exec.scan;
+
+import java.util.ArrayList;
+import io.wharf.vector.Batch;
+import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.cache.ColumnBuffers;
+import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.exec.cache.ColumnPacker;
+import io.wharf.storage.parquet.ColumnReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.wharf.exec.cache.PackedColumn;
+import io.wharf.storage.RangeReader;
+import io.wharf.exec.cache.RowMask;
+import io.wharf.exec.cache.RowSelection;
+import io.wharf.type.Type;
+/**
+ * The buffers that reading a morsel needs. A thread keeps them from scan to scan, so a task
+ * allocates none.
+ */
+final class ScanWorkspace {
+  private static final ThreadLocal<@Nullable ScanWorkspace> IDLE_WORKSPACE = new ThreadLocal<>();
+
+  final RowMask mask = new RowMask();
+  final RowSelection selection = new RowSelection();
+  final long[] matchWords = new long[CachedFile.MAX_SEGMENT_ROWS / Long.SIZE];
+  final int[] selectedRows = new int[Batch.MAX_ROWS];
+  final long[] hashes = new long[Batch.MAX_ROWS];
+  private final ColumnReader segmentReader = new ColumnReader();
+  private final ColumnPacker packer = new ColumnPacker();
+  private final List<ColumnBuffers> buffers = new ArrayList<>();
+  private final List<ColumnReader> readers = new ArrayList<>();
+
+  /** Returns a workspace that no other caller holds, even on this thread. */
+  static ScanWorkspace acquire() {
+    ScanWorkspace workspace = IDLE_WORKSPACE.get();
+    IDLE_WORKSPACE.set(null);
+    return workspace != null ? workspace : new ScanWorkspace();
+  }
+
+  /** Returns the workspace to its thread. Not called after a failure, which may leave it inconsistent. */
+  void release() {
+    IDLE_WORKSPACE.set(this);
+  }
+
+  ColumnBuffers getBuffers(int columnIndex) {
+    while (buffers.size() <= columnIndex) {
+      buffers.add(new ColumnBuffers());
+    }
+    return buffers.get(columnIndex);
+  }
+
+  ColumnReader getReader(int columnIndex) {
+    while (readers.size() <= columnIndex) {
+      readers.add(new ColumnReader());
+    }
+    return readers.get(columnIndex);
+  }
+
+  PackedColumn decodeSegment(RangeReader input, CachedFile.Segment segment, ColumnChunk chunk, Type type) {
+    segmentReader.open(input, chunk);
+    return packer.pack(type, segmentReader.readRange(segment.firstRow(), segment.rowCount()), segment.rowCount());
+  }
+}

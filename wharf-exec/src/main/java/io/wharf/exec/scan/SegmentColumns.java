@@ -1,0 +1,85 @@
+package io.wharf.exec.scan;
+
+import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.cache.ColumnBuffers;
+import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import io.wharf.schema.Field;
+import io.wharf.storage.FileVersion;
+import org.jspecify.annotations.Nullable;
+import io.wharf.storage.RangeReader;
+import io.wharf.type.Value;
+/** The columns of one segment, each opened at its first use. Not thread-safe. */
+final class SegmentColumns implements ScanColumns {
+  final TableScan scan;
+  final ScanWorkspace workspace;
+  final FileVersion version;
+  final CachedFile.Segment segment;
+  private final CachedFile file;
+  private final @Nullable ColumnCursor[] cursors;
+
+  SegmentColumns(TableScan scan, ScanWorkspace workspace, FileVersion version, CachedFile file, CachedFile.Segment segment) {
+    this.scan = scan;
+    this.workspace = workspace;
+    this.version = version;
+    this.file = file;
+    this.segment = segment;
+    this.cursors = new ColumnCursor[scan.filter.getFields().size()];
+  }
+
+  RangeReader openInput() {
+    return scan.cache.openFile(version.file(), file, scan.storeBytes);
+  }
+
+  /** Returns false only if the row group's statistics exclude all of its rows. */
+  boolean mayMatch(ScanFilter.Restriction restriction) {
+    return restriction.mayMatch(getStatistics(restriction.columnIndex()), segment.rowGroup().getRowCount());
+  }
+
+  @Override
+  public boolean isCoveredBy(int columnIndex, Domain domain) {
+    return ScanFilter.covers(domain, getStatistics(columnIndex), segment.rowGroup().getRowCount());
+  }
+
+  @Override
+  public ColumnCursor getCursor(int columnIndex) {
+    ColumnCursor cursor = cursors[columnIndex];
+    if (cursor == null) {
+      cursor = openCursor(columnIndex);
+      cursors[columnIndex] = cursor;
+    }
+    return cursor;
+  }
+
+  private ColumnStatistics getStatistics(int columnIndex) {
+    Field field = scan.filter.getFields().get(columnIndex);
+    ColumnChunk chunk = file.findChunk(segment, field);
+    return chunk != null
+        ? chunk.getStatistics()
+        : new ColumnStatistics(field.id(), Value.NULL, Value.NULL, segment.rowGroup().getRowCount(), 0);
+  }
+
+  private ColumnCursor openCursor(int columnIndex) {
+    Field field = scan.filter.getFields().get(columnIndex);
+    ColumnChunk chunk = file.findChunk(segment, field);
+    ColumnBuffers buffers = workspace.getBuffers(columnIndex);
+    long base = SystemColumns.getBase(field, version);
+    if (base != FileVersion.UNASSIGNED) {
+      long step = SystemColumns.getStep(field);
+      ColumnCursor.Linear inherited = new ColumnCursor.Linear(base + step * segment.firstPosition(), step, buffers);
+      return chunk == null ? inherited : new ColumnCursor.Inheriting(new StoredColumn(this, columnIndex, field, chunk), inherited);
+    }
+    if (chunk == null) {
+      return ColumnCursor.Absent.of(field.type().getPhysicalType());
+    }
+    return isConstantLong(chunk.getStatistics())
+        ? new ColumnCursor.Linear(((Value.LongValue) chunk.getStatistics().minimum()).value(), 0, buffers)
+        : new StoredColumn(this, columnIndex, field, chunk);
+  }
+
+  /** Returns whether {@code statistics} gives every row's value, so that the column is never read. */
+  static boolean isConstantLong(ColumnStatistics statistics) {
+    return statistics.nullCount() == 0 && statistics.minimum() instanceof Value.LongValue && statistics.minimum().equals(statistics.maximum());
+  }
+}

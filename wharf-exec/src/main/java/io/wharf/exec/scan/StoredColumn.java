@@ -1,0 +1,110 @@
+package io.wharf.exec.scan;
+
+import io.wharf.exec.cache.ColumnBuffers;
+import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.storage.parquet.ColumnReader;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.vector.ColumnVector;
+import io.wharf.exec.cache.DataCache;
+import io.wharf.schema.Field;
+import io.wharf.vector.LongColumn;
+import org.jspecify.annotations.Nullable;
+import io.wharf.exec.cache.PackedColumn;
+import io.wharf.exec.cache.PackedIntegers;
+import io.wharf.storage.parquet.PageIndex;
+import io.wharf.exec.cache.RowMask;
+import io.wharf.exec.cache.RowSelection;
+import io.wharf.type.Value;
+import static java.util.Objects.requireNonNull;
+/** A column of a segment that is read from the cache, or else from just the pages with selected rows. */
+final class StoredColumn implements ColumnCursor {
+  /** A column is cached at once if a scan needs at least one in this many of its rows. */
+  private static final int DENSE_ROW_RATIO = 4;
+
+  private final SegmentColumns owner;
+  private final int columnIndex;
+  private final Field field;
+  private final ColumnChunk chunk;
+  private final DataCache.ColumnKey key;
+  private @Nullable PackedColumn packed;
+  private @Nullable ColumnReader pageReader;
+
+  StoredColumn(SegmentColumns owner, int columnIndex, Field field, ColumnChunk chunk) {
+    this.owner = owner;
+    this.columnIndex = columnIndex;
+    this.field = field;
+    this.chunk = chunk;
+    this.key = new DataCache.ColumnKey(owner.version.file().id(), owner.segment.firstPosition(), field.id());
+    this.packed = owner.scan.cache.findColumn(key);
+  }
+
+  @Override
+  public void prune(ScanFilter.Restriction restriction, RowMask mask) {
+    if (packed == null) {
+      prunePages(restriction, mask);
+    } else if (packed instanceof PackedColumn.Longs(PackedIntegers values)
+        && !(restriction instanceof ScanFilter.DomainRestriction domain && domain.hasKernel())) {
+      values.retainBlocks(field.id(), statistics -> restriction.mayMatch(statistics, owner.segment.rowCount()), mask);
+    }
+  }
+
+  private void prunePages(ScanFilter.Restriction restriction, RowMask mask) {
+    PageIndex pages = chunk.getPageIndex(owner.openInput());
+    for (int page = 0; page < pages.getPageCount(); page++) {
+      int startRow = pages.getFirstRow(page) - owner.segment.firstRow();
+      int endRow = startRow + pages.getRowCount(page);
+      if (endRow > 0
+          && startRow < owner.segment.rowCount()
+          && !restriction.mayMatch(pages.getStatistics(page), pages.getRowCount(page))) {
+        mask.removeRange(startRow, endRow);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable PackedColumn prepare(int rowCount) {
+    TableScan scan = owner.scan;
+    if (packed == null && pageReader == null) {
+      if (scan.admitsColumns && shouldCache(rowCount)) {
+        packed = scan.cache.getColumn(key, () -> owner.workspace.decodeSegment(owner.openInput(), owner.segment, chunk, field.type()));
+      } else {
+        pageReader = owner.workspace.getReader(columnIndex);
+        pageReader.open(owner.openInput(), chunk);
+      }
+    }
+    if (packed != null && rowCount >= DataCache.FULL_READ_COST) {
+      scan.markHot(columnIndex);
+    }
+    return packed;
+  }
+
+  private boolean shouldCache(int rowCount) {
+    return rowCount >= owner.segment.rowCount() / DENSE_ROW_RATIO
+        || (owner.scan.cache.recordPartialRead(key, rowCount)
+            && (rowCount >= DataCache.FULL_READ_COST || owner.scan.tryAcquireLookupAdmission()));
+  }
+
+  @Override
+  public ColumnVector read(RowSelection selection) {
+    ColumnBuffers buffers = owner.workspace.getBuffers(columnIndex);
+    if (packed != null) {
+      return packed.unpack(selection, buffers);
+    }
+    int[] rows = selection.getRows();
+    int[] groupRows = buffers.getStarts();
+    int count = selection.getCount();
+    int firstRow = owner.segment.firstRow();
+    for (int i = 0; i < count; i++) {
+      groupRows[i] = firstRow + rows[i];
+    }
+    ColumnReader reader = requireNonNull(pageReader);
+    ColumnVector column =
+        rows[count - 1] - rows[0] == count - 1 ? reader.readRange(groupRows[0], count) : reader.readSelected(groupRows, 0, count);
+    ColumnStatistics statistics = chunk.getStatistics();
+    return column instanceof LongColumn longs
+            && statistics.minimum() instanceof Value.LongValue(long minimum)
+            && statistics.maximum() instanceof Value.LongValue(long maximum)
+        ? new LongColumn(longs.values(), longs.nulls(), minimum, maximum)
+        : column;
+  }
+}

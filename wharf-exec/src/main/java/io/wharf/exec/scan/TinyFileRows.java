@@ -1,0 +1,83 @@
+package io.wharf.exec.scan;
+
+import java.util.Arrays;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.type.Domain;
+import io.wharf.schema.Field;
+import io.wharf.storage.FileVersion;
+import java.util.List;
+import io.wharf.exec.cache.PackedColumn;
+import org.roaringbitmap.RoaringBitmap;
+import io.wharf.exec.cache.TinyFile;
+/** The live rows of many tiny files, coalesced so that they are filtered as one batch. Not thread-safe. */
+final class TinyFileRows {
+  private final TableScan scan;
+  private final List<Field> fields;
+  private final ColumnBuilder[] columns;
+  private int rowCount;
+
+  TinyFileRows(TableScan scan) {
+    this.scan = scan;
+    this.fields = scan.filter.getFields();
+    this.columns = new ColumnBuilder[fields.size()];
+    Arrays.setAll(columns, i -> new ColumnBuilder(fields.get(i).type()));
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Appends the live rows of {@code version}, using {@code liveRows} as scratch space. */
+  void append(FileVersion version, int[] liveRows) {
+    TinyFile file = scan.cache.getTinyFile(version.file(), scan.storeBytes);
+    List<RoaringBitmap> deletedParts = scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
+    int liveCount = 0;
+    for (int position = 0; position < version.file().rowCount(); position++) {
+      boolean deleted = false;
+      for (RoaringBitmap part : deletedParts) {
+        deleted |= part.contains(position);
+      }
+      liveRows[liveCount] = position;
+      liveCount += deleted ? 0 : 1;
+    }
+    for (int i = 0; i < columns.length; i++) {
+      Field field = fields.get(i);
+      ColumnVector stored = file.findColumn(field);
+      long base = SystemColumns.getBase(field, version);
+      for (int index = 0; index < liveCount; index++) {
+        int position = liveRows[index];
+        if (stored != null && !stored.isNull(position)) {
+          columns[i].appendRow(stored, position);
+        } else if (base == FileVersion.UNASSIGNED) {
+          columns[i].appendNull();
+        } else {
+          columns[i].appendLong(base + SystemColumns.getStep(field) * position);
+        }
+      }
+    }
+    rowCount += liveCount;
+  }
+
+  /** Returns the appended rows, which are valid until {@link #reset}. */
+  ScanColumns getColumns(ScanWorkspace workspace) {
+    return new ScanColumns() {
+      @Override
+      public ColumnCursor getCursor(int columnIndex) {
+        return new ColumnCursor.Resident(new PackedColumn.Plain(columns[columnIndex]), workspace.getBuffers(columnIndex));
+      }
+
+      @Override
+      public boolean isCoveredBy(int columnIndex, Domain domain) {
+        return false;
+      }
+    };
+  }
+
+  void reset() {
+    for (ColumnBuilder column : columns) {
+      column.reset();
+    }
+    rowCount = 0;
+  }
+}

@@ -1,23 +1,145 @@
 package io.wharf.exec.scan;
 
+import java.util.ArrayList;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.storage.parquet.ColumnReader;
+import io.wharf.vector.ColumnVector;
+import io.wharf.exec.expression.Evaluator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.schema.Field;
 import java.util.List;
-import io.wharf.storage.ObjectStore;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.RowGroup;
+import io.wharf.error.SqlState;
 import io.wharf.exec.task.TaskContext;
-/** The rows of foreign Parquet files, for COPY FROM. Each file is one morsel. */
+import io.wharf.sql.expression.Variable;
+import io.wharf.error.WharfException;
+/**
+ * The rows of foreign Parquet files, for COPY FROM. Columns are matched by name and converted with
+ * assignment casts; a file's other columns are ignored. A file is one morsel unless it is large, so
+ * its rows reach the writer together and in order.
+ */
 public final class ParquetImportSource implements BatchSource {
+  private static final long MAX_MORSEL_BYTES = 128L << 20;
+
+  /** One of {@code partCount} equal shares of a file's row groups. */
+  private record Morsel(RangeReader file, int partIndex, int partCount) {}
+
+  private final List<Morsel> morsels = new ArrayList<>();
+  private final List<Field> fields;
+  private final TaskContext context;
+
   /** Creates a source whose batches have one column for each of {@code fields}, of its type. */
-  public ParquetImportSource(
-      ObjectStore store, List<ObjectStore.ObjectInfo> files, List<Field> fields, TaskContext context) {}
+  public ParquetImportSource(List<RangeReader> files, List<Field> fields, TaskContext context) {
+    this.fields = fields;
+    this.context = context;
+    for (RangeReader file : files) {
+      int partCount = Math.toIntExact(file.getSize() / MAX_MORSEL_BYTES + 1);
+      for (int partIndex = 0; partIndex < partCount; partIndex++) {
+        morsels.add(new Morsel(file, partIndex, partCount));
+      }
+    }
+  }
 
   @Override
   public int getMorselCount() {
-    throw new UnsupportedOperationException();
+    return morsels.size();
   }
 
   @Override
   public Reader openReader() {
-    throw new UnsupportedOperationException();
+    List<ColumnImport> columns = fields.stream().map(ColumnImport::new).toList();
+    return (morselIndex, sink) -> readMorsel(morsels.get(morselIndex), columns, sink);
+  }
+
+  private boolean readMorsel(Morsel morsel, List<ColumnImport> columns, BatchSink sink) {
+    ParquetFooter footer = ParquetFooter.read(morsel.file());
+    List<ColumnImport.Source> sources = columns.stream().map(column -> column.resolveSource(morsel.file(), footer)).toList();
+    List<RowGroup> groups = footer.getRowGroups();
+    int start = (int) ((long) groups.size() * morsel.partIndex() / morsel.partCount());
+    int end = (int) ((long) groups.size() * (morsel.partIndex() + 1) / morsel.partCount());
+    for (RowGroup group : groups.subList(start, end)) {
+      sources.forEach(source -> source.open(group));
+      for (int row = 0; row < group.getRowCount(); row += Batch.MAX_ROWS) {
+        context.checkCanceled();
+        MorselScheduler.yieldIfPreempted();
+        int rowCount = Math.min(Batch.MAX_ROWS, group.getRowCount() - row);
+        ColumnVector[] vectors = new ColumnVector[sources.size()];
+        for (int i = 0; i < vectors.length; i++) {
+          vectors[i] = sources.get(i).read(row, rowCount);
+        }
+        if (!sink.accept(new Batch(rowCount, vectors))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Reads one field from file after file, with one set of buffers. */
+  private final class ColumnImport {
+    private final Field field;
+    private final ColumnReader reader = new ColumnReader();
+
+    ColumnImport(Field field) {
+      this.field = field;
+    }
+
+    Source resolveSource(RangeReader file, ParquetFooter footer) {
+      ParquetColumn column = footer.findColumn(field.name());
+      if (column == null) {
+        throw WharfException.format(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "file \"%s\" has no column \"%s\"; its columns are %s",
+            file.getName(),
+            field.name(),
+            footer.getColumns().stream().map(ParquetColumn::getName).toList());
+      }
+      try {
+        Variable stored = new Variable(0, field.name(), column.getType());
+        Expression cast = Coercions.coerce(stored, field.type(), CastContext.ASSIGNMENT);
+        return new Source(file, column, ExpressionCompiler.compile(cast, List.of(stored), context.getEvaluationContext()));
+      } catch (WharfException e) {
+        throw addLocation(e, file);
+      }
+    }
+
+    private WharfException addLocation(WharfException error, RangeReader file) {
+      return new WharfException(
+          error.getSqlState(), "column \"%s\" of file \"%s\": %s".formatted(field.name(), file.getName(), error.getMessage()), error);
+    }
+
+    /** The field's column in one file. */
+    private final class Source {
+      private final RangeReader file;
+      private final ParquetColumn column;
+      private final Evaluator cast;
+
+      Source(RangeReader file, ParquetColumn column, Evaluator cast) {
+        this.file = file;
+        this.column = column;
+        this.cast = cast;
+      }
+
+      void open(RowGroup group) {
+        reader.open(file, group.getChunk(column));
+      }
+
+      ColumnVector read(int startRow, int rowCount) {
+        try {
+          return cast.evaluate(new Batch(rowCount, reader.readRange(startRow, rowCount)));
+        } catch (WharfException e) {
+          throw addLocation(e, file);
+        }
+      }
+    }
   }
 }

@@ -1,27 +1,287 @@
 package io.wharf.exec.write;
 
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.wharf.storage.DataFile;
+import io.wharf.schema.Field;
 import io.wharf.sql.plan.Fragment;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.exec.pipeline.MorselScheduler;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.Queue;
+import java.util.Set;
+import io.wharf.error.SqlState;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+import io.wharf.type.Value;
 import io.wharf.sql.expression.Variable;
-/** Writes one task's new rows to data files. */
+import io.wharf.error.WharfException;
+/**
+ * Writes one task's new rows to data files. Thread-safe.
+ *
+ * <p>All threads append to one buffer per partition, so a partition gets one file unless it reaches
+ * {@code target_file_rows} or memory runs short. Then the thread that noticed writes a file, which
+ * slows the input down. It prefers a partition that no thread is appending to: input that is
+ * clustered by partition streams through in bounded memory, still with one file for each.
+ */
 public final class DataFileWriter implements AutoCloseable {
+  /** Above this many buffered bytes, large idle partitions are written without waiting for the end. */
+  private static final long STREAMING_THRESHOLD_BYTES = 256L << 20;
+
+  private static final int MIN_IDLE_FILE_ROWS = 1 << 16;
+
+  /** This much is buffered even if the pool refuses it, so that a full pool causes no tiny files. */
+  private static final long UNRESERVED_BYTES = 4L << 20;
+
+  private final TableDefinition table;
+  private final List<Variable> partitionVariables;
+  private final List<Variable> inputs;
+  private final WriteContext context;
+  private final List<Field> fields;
+  private final int[] columnIndexes;
+  private final RowBuffer.Layout layout;
+  private final int targetRowCount;
+  private final Map<List<Value>, Partition> partitions = new ConcurrentHashMap<>();
+  private final List<Sink> sinks = new CopyOnWriteArrayList<>();
+  private final AtomicInteger nextSinkIndex = new AtomicInteger();
+  private final Queue<DataFile> files = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bufferedBytes = new AtomicLong();
+
+  // Guarded by this.
+  private final MemoryReservation reservation;
+  private long writingBytes;
+  private boolean closed;
+
+  /** Rows that have left their partition's buffer. */
+  private record PendingFile(List<Value> partitionValues, RowBuffer rows, long bytes) {}
+
   /** Creates a writer of batches whose columns are {@code inputs}. */
-  public DataFileWriter(Fragment.ToDataFiles destination, List<Variable> inputs, WriteContext context) {}
+  public DataFileWriter(Fragment.ToDataFiles destination, List<Variable> inputs, WriteContext context) {
+    this.table = destination.table();
+    this.partitionVariables = destination.columns().partitionValues();
+    this.inputs = inputs;
+    this.context = context;
+    this.fields = new ArrayList<>(table.fields());
+    List<Variable> stored = new ArrayList<>(destination.columns().values());
+    Variable rowId = destination.columns().rowId();
+    if (rowId != null) {
+      fields.add(Field.ROW_ID);
+      stored.add(rowId);
+    }
+    this.columnIndexes = stored.stream().mapToInt(inputs::indexOf).toArray();
+    this.layout = new RowBuffer.Layout(table, fields);
+    this.targetRowCount = table.getProperty(TableProperty.TARGET_FILE_ROWS);
+    this.reservation = context.task().getMemoryPool().createReservation();
+  }
 
   /** Returns a sink for one thread. */
   public BatchSink createSink() {
-    throw new UnsupportedOperationException();
+    Sink sink = new Sink();
+    sinks.add(sink);
+    return sink;
   }
 
   /** Writes the remaining rows and returns all files. Called once, after every sink has finished. */
   public CompletableFuture<List<DataFile>> finish() {
-    throw new UnsupportedOperationException();
+    List<PendingFile> pendingFiles = new ArrayList<>();
+    partitions.values().forEach(partition -> partition.detachRows(pendingFiles));
+    pendingFiles.sort(Comparator.comparingLong(PendingFile::bytes).reversed());
+    return CompletableFuture.allOf(
+            pendingFiles.stream()
+                .map(file -> CompletableFuture.runAsync(() -> writeFile(file), context.executor()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> List.copyOf(files));
   }
 
   /** Releases the writer's memory, after success or failure. */
   @Override
-  public void close() {}
+  public synchronized void close() {
+    closed = true;
+    reservation.close();
+  }
+
+  private void writeFile(PendingFile file) {
+    addWritingBytes(file.bytes());
+    try {
+      DataFileEncoder encoder = new DataFileEncoder(table, fields, file.partitionValues(), targetRowCount, context);
+      int[] _ = file.rows().writeSorted(encoder);
+      files.addAll(encoder.finish());
+    } finally {
+      bufferedBytes.addAndGet(-file.bytes());
+      addWritingBytes(-file.bytes());
+    }
+  }
+
+  private synchronized void addWritingBytes(long bytes) {
+    writingBytes += bytes;
+    notifyAll();
+  }
+
+  /** Reserves what the buffered rows need while they are written, up to half of the pool. */
+  private synchronized boolean tryReserveMemory() {
+    long bytes = RowBuffer.WRITE_MEMORY_FACTOR * Math.max(0, bufferedBytes.get() - UNRESERVED_BYTES);
+    return closed || (bytes <= context.task().getMemoryPool().getLimitBytes() / 2 && reservation.tryResize(bytes));
+  }
+
+  /** Waits until a file that is being written releases its memory, or returns false if there is none. */
+  private synchronized boolean awaitWrittenFile() {
+    long initialBytes = writingBytes;
+    try {
+      while (initialBytes > 0 && writingBytes == initialBytes) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw WharfException.from(e);
+    }
+    return initialBytes > 0;
+  }
+
+  private void limitMemory() {
+    while (true) {
+      boolean reserved = tryReserveMemory();
+      if (reserved && bufferedBytes.get() < STREAMING_THRESHOLD_BYTES) {
+        return;
+      }
+      context.task().checkCanceled();
+      if (writeLargestPartition(partition -> partition.rowCount >= MIN_IDLE_FILE_ROWS && isIdle(partition))) {
+        continue;
+      }
+      if (reserved || (!MorselScheduler.callBlocking(this::awaitWrittenFile) && !writeLargestPartition(partition -> partition.rowCount > 0))) {
+        return;
+      }
+    }
+  }
+
+  private boolean isIdle(Partition partition) {
+    return sinks.stream().noneMatch(sink -> sink.activePartitions.contains(partition));
+  }
+
+  /** Returns false if no partition is {@code eligible}. */
+  private boolean writeLargestPartition(Predicate<Partition> eligible) {
+    List<PendingFile> detached = new ArrayList<>();
+    Optional<Partition> largest = partitions.values().stream().filter(eligible).max(Comparator.comparingInt(partition -> partition.rowCount));
+    largest.ifPresent(partition -> partition.detachRows(detached));
+    detached.forEach(this::writeFile);
+    return largest.isPresent();
+  }
+
+  private void requireNotNull(Batch rows) {
+    for (int i = 0; i < fields.size(); i++) {
+      boolean[] nulls = rows.getColumn(i).nulls();
+      for (int row = 0; nulls != null && !fields.get(i).nullable() && row < rows.rowCount(); row++) {
+        if (nulls[row]) {
+          throw WharfException.format(
+              SqlState.NOT_NULL_VIOLATION,
+              "null value in column \"%s\" of relation \"%s\" violates not-null constraint",
+              fields.get(i).name(),
+              table.name());
+        }
+      }
+    }
+  }
+
+  /** The buffered rows of one partition. Methods add the files that are ready to {@code detached}. */
+  private final class Partition {
+    private final List<Value> values;
+    private @Nullable RowBuffer buffer;
+    private long accountedBytes;
+    private volatile int rowCount;
+
+    Partition(List<Value> values) {
+      this.values = values;
+    }
+
+    /** Returns false, and appends nothing, if the chunk would fill the file. */
+    synchronized boolean tryAppendChunk(RowBuffer.Chunk chunk, RowBuffer.Producer producer) {
+      if (chunk.rowCount() >= targetRowCount - rowCount) {
+        return false;
+      }
+      getBuffer().appendChunk(chunk, producer);
+      updateCounts();
+      return true;
+    }
+
+    synchronized void appendSelected(
+        Batch batch, int[] rows, int offset, int count, RowBuffer.Producer producer, List<PendingFile> detached) {
+      for (int appendedCount = 0; appendedCount < count; ) {
+        int partCount = Math.min(count - appendedCount, targetRowCount - rowCount);
+        getBuffer().appendSelected(batch, rows, offset + appendedCount, partCount, producer);
+        appendedCount += partCount;
+        updateCounts();
+        if (rowCount == targetRowCount) {
+          detachRows(detached);
+        }
+      }
+    }
+
+    synchronized void detachRows(List<PendingFile> detached) {
+      if (buffer != null) {
+        detached.add(new PendingFile(values, buffer, accountedBytes));
+        buffer = null;
+        accountedBytes = 0;
+        rowCount = 0;
+      }
+    }
+
+    private RowBuffer getBuffer() {
+      buffer = buffer == null ? new RowBuffer(layout) : buffer;
+      return buffer;
+    }
+
+    private void updateCounts() {
+      long bytes = getBuffer().getRetainedBytes();
+      bufferedBytes.addAndGet(bytes - accountedBytes);
+      accountedBytes = bytes;
+      rowCount = getBuffer().getRowCount();
+    }
+  }
+
+  private final class Sink implements BatchSink {
+    private final PartitionSplitter splitter = new PartitionSplitter(partitionVariables, inputs);
+    private final RowBuffer.Producer producer = new RowBuffer.Producer(layout, nextSinkIndex.getAndIncrement());
+
+    /** The partitions of the latest batch. */
+    private volatile Set<Partition> activePartitions = Set.of();
+
+    @Override
+    public boolean accept(Batch batch) {
+      Batch stored = batch.selectColumns(columnIndexes);
+      requireNotNull(stored);
+      Set<Partition> batchPartitions = new HashSet<>();
+      List<PendingFile> fullFiles = new ArrayList<>();
+      splitter.split(
+          batch,
+          (values, rows, offset, count) -> {
+            Partition partition = partitions.computeIfAbsent(values, Partition::new);
+            batchPartitions.add(partition);
+            boolean wholeChunk = count == batch.rowCount() && count >= RowBuffer.MIN_CHUNK_ROWS;
+            if (!(wholeChunk && partition.tryAppendChunk(producer.encode(stored), producer))) {
+              partition.appendSelected(stored, rows, offset, count, producer, fullFiles);
+            }
+          });
+      activePartitions = batchPartitions;
+      fullFiles.forEach(DataFileWriter.this::writeFile);
+      limitMemory();
+      return true;
+    }
+
+    @Override
+    public void finish() {
+      activePartitions = Set.of();
+    }
+  }
 }

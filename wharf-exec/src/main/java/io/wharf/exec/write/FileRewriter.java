@@ -1,27 +1,159 @@
 package io.wharf.exec.write;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.wharf.vector.Batch;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletionVectorReference;
+import io.wharf.storage.DeletionVectors;
+import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.exec.pipeline.MorselScheduler;
+import org.jspecify.annotations.Nullable;
+import io.wharf.storage.ObjectNames;
+import io.wharf.table.PositionMap;
 import io.wharf.exec.scan.ScanService;
+import io.wharf.error.SqlState;
+import java.util.stream.Stream;
 import io.wharf.schema.TableDefinition;
-/** Compacts data files and folds deleted sets. */
+import io.wharf.schema.TableProperty;
+import io.wharf.type.Value;
+import io.wharf.error.WharfException;
+/**
+ * Compacts data files and folds deleted sets. A rewrite yields its CPU slot after every batch.
+ *
+ * <p>Invariant: the outputs of a rewrite hold exactly the live rows of its inputs, with their row
+ * ids and sequences, at the positions that the stored {@link PositionMap} gives.
+ */
 public final class FileRewriter {
-  public FileRewriter(ScanService scanService, TableDefinition table, WriteContext context) {}
+  private final ScanService scanService;
+  private final TableDefinition table;
+  private final WriteContext context;
+  private final List<Field> fields;
+
+  public FileRewriter(ScanService scanService, TableDefinition table, WriteContext context) {
+    this.scanService = scanService;
+    this.table = table;
+    this.context = context;
+    this.fields = Stream.concat(table.fields().stream(), Stream.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE)).toList();
+  }
 
   /**
    * Rewrites the live rows of {@code inputs}, which are committed files of one partition.
    *
-   * @param sorting whether to order rows by the table's {@code sorted_by}, instead of keeping their order
+   * @param sorting whether to order rows by the table's {@code sorted_by}, instead of keeping their
+   *     order. Sorting holds all rows in memory, and fails with 53200 if they do not fit.
    */
   public CompletableFuture<RewriteResult> rewrite(List<FileVersion> inputs, boolean sorting) {
-    throw new UnsupportedOperationException();
+    return CompletableFuture.supplyAsync(() -> rewriteFiles(inputs, sorting && !table.sortFieldIds().isEmpty()), context.executor());
   }
 
   /** Writes one Puffin object with the whole deleted set of each file, and returns them by file id. */
   public Map<Long, DeletionVectorReference> foldDeletedSets(List<FileVersion> files) {
-    throw new UnsupportedOperationException();
+    List<DeletionVectorReference> references =
+        context.putVectors(
+            table,
+            files.stream()
+                .map(version -> new DeletionVectors.Entry(version.file().objectName(), scanService.readDeletedPositions(version.deleted())))
+                .toList());
+    Map<Long, DeletionVectorReference> referencesByFileId = new HashMap<>();
+    for (int i = 0; i < files.size(); i++) {
+      referencesByFileId.put(files.get(i).file().id(), references.get(i));
+    }
+    return referencesByFileId;
+  }
+
+  private RewriteResult rewriteFiles(List<FileVersion> inputs, boolean sorting) {
+    DataFileEncoder encoder = new DataFileEncoder(table, fields, getPartitionValues(inputs), computeRowsPerFile(inputs), context);
+    try (MemoryReservation reservation = context.task().getMemoryPool().createReservation()) {
+      int[] sourceRanks = null;
+      if (sorting) {
+        sourceRanks = copySorted(inputs, encoder, reservation);
+      } else {
+        readRows(
+            inputs,
+            batch -> {
+              encoder.append(batch);
+              reservation.resize(encoder.getRetainedBytes());
+            });
+      }
+      List<DataFile> outputs = encoder.finish();
+      return new RewriteResult(outputs, storePositionMap(inputs, outputs, sourceRanks));
+    }
+  }
+
+  /** Returns the input rank of each output row, or null if the order did not change. */
+  private int @Nullable [] copySorted(List<FileVersion> inputs, DataFileEncoder encoder, MemoryReservation reservation) {
+    RowBuffer.Layout layout = new RowBuffer.Layout(table, fields);
+    RowBuffer.Producer producer = new RowBuffer.Producer(layout, 0);
+    RowBuffer buffer = new RowBuffer(layout);
+    readRows(
+        inputs,
+        batch -> {
+          buffer.appendChunk(producer.encode(batch), producer);
+          reservation.resize(RowBuffer.WRITE_MEMORY_FACTOR * buffer.getRetainedBytes());
+          MorselScheduler.yieldIfPreempted();
+        });
+    return buffer.writeSorted(encoder);
+  }
+
+  private void readRows(List<FileVersion> inputs, Consumer<Batch> consumer) {
+    for (FileVersion input : inputs) {
+      AtomicInteger rowCount = new AtomicInteger();
+      scanService.readFile(
+          input,
+          fields,
+          context.task(),
+          batch -> {
+            rowCount.addAndGet(batch.rowCount());
+            consumer.accept(batch);
+            return true;
+          });
+      if (rowCount.get() != input.getLiveRowCount()) {
+        throw WharfException.format(
+            SqlState.DATA_CORRUPTED,
+            "data file \"%s\" has %d live rows, but its table lists %d",
+            input.file().objectName(),
+            rowCount.get(),
+            input.getLiveRowCount());
+      }
+    }
+  }
+
+  /** Building the map verifies that the outputs have as many rows as the inputs. */
+  private String storePositionMap(List<FileVersion> inputs, List<DataFile> outputs, int @Nullable [] sourceRanks) {
+    List<PositionMap.Input> mapInputs =
+        inputs.stream()
+            .map(input -> new PositionMap.Input(input.file().id(), input.file().rowCount(), scanService.readDeletedPositions(input.deleted())))
+            .toList();
+    List<PositionMap.Output> mapOutputs = outputs.stream().map(output -> new PositionMap.Output(output.id(), output.rowCount())).toList();
+    PositionMap map =
+        sourceRanks == null ? PositionMap.ofOrder(mapInputs, mapOutputs) : PositionMap.ofPermutation(mapInputs, mapOutputs, sourceRanks);
+    String name = context.createName(table, ObjectNames.Kind.MAP);
+    context.put(name, List.of(ByteBuffer.wrap(map.serialize())));
+    return name;
+  }
+
+  private static List<Value> getPartitionValues(List<FileVersion> inputs) {
+    List<Value> values = inputs.getFirst().file().partitionValues();
+    for (FileVersion input : inputs) {
+      if (input.firstRowId() == FileVersion.UNASSIGNED || !input.file().partitionValues().equals(values)) {
+        throw new IllegalArgumentException(
+            "input %s is not a committed file of partition %s".formatted(input.file().objectName(), values));
+      }
+    }
+    return values;
+  }
+
+  /** Divides the rows evenly, so that no output is small enough to be compacted again. */
+  private int computeRowsPerFile(List<FileVersion> inputs) {
+    long rowCount = Math.max(1, inputs.stream().mapToLong(FileVersion::getLiveRowCount).sum());
+    return (int) Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, (long) table.getProperty(TableProperty.TARGET_FILE_ROWS)));
   }
 }

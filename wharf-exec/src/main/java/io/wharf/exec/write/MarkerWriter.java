@@ -1,21 +1,156 @@
 package io.wharf.exec.write;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.DeletionVectorReference;
+import io.wharf.storage.DeletionVectors;
 import io.wharf.sql.plan.Fragment;
+import java.util.HashMap;
 import java.util.List;
+import io.wharf.vector.LongColumn;
+import java.util.Map;
+import java.util.Queue;
+import org.roaringbitmap.RoaringBitmap;
+import io.wharf.sql.plan.RowOperation;
+import io.wharf.error.SqlState;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.expression.Variable;
-/** Collects one task's markers. */
+import io.wharf.error.WharfException;
+/**
+ * Collects one task's markers. Thread-safe.
+ *
+ * <p>Invariant: all target rows of a file reach one task, so a row that is matched twice is always
+ * detected here, whichever threads saw it and whichever operations apply to it.
+ */
 public final class MarkerWriter {
+  /** A bitmap of at most this size is no larger than a reference to a stored one. */
+  private static final int SMALL_BITMAP_BYTES = 256;
+
+  /** The other bitmaps travel inline too, unless together they exceed this size. */
+  private static final int MAX_INLINE_BYTES = 32 * 1024;
+
+  private final TableDefinition table;
+  private final int operationIndex;
+  private final int fileIdIndex;
+  private final int positionIndex;
+  private final WriteContext context;
+  private final Queue<Sink> sinks = new ConcurrentLinkedQueue<>();
+
+  /** Positions of one file; {@code unchanged} is a subset of {@code matched}. */
+  private record FileMatches(RoaringBitmap matched, RoaringBitmap unchanged) {}
+
+  /** A bitmap that may be worth storing, and the entry of the result that it fills. */
+  private record LargeBitmap(Map<Long, DeletedSet> target, long fileId, RoaringBitmap positions) {}
+
   /** Creates a writer of batches whose columns are {@code inputs}. */
-  public MarkerWriter(Fragment.ToMarkers destination, List<Variable> inputs, WriteContext context) {}
+  public MarkerWriter(Fragment.ToMarkers destination, List<Variable> inputs, WriteContext context) {
+    this.table = destination.table();
+    this.operationIndex = inputs.indexOf(destination.operation());
+    this.fileIdIndex = inputs.indexOf(destination.fileId());
+    this.positionIndex = inputs.indexOf(destination.position());
+    this.context = context;
+  }
 
   /** Returns a sink for one thread. */
   public BatchSink createSink() {
-    throw new UnsupportedOperationException();
+    Sink sink = new Sink();
+    sinks.add(sink);
+    return sink;
   }
 
   /** Stores large bitmaps and returns the markers. Called once, after every sink has finished. */
   public MarkerResult finish() {
-    throw new UnsupportedOperationException();
+    Map<Long, FileMatches> matchesByFile = new HashMap<>();
+    long[] rowCounts = new long[RowOperation.values().length];
+    for (Sink sink : sinks) {
+      sink.matchesByFile.forEach((fileId, matches) -> matchesByFile.merge(fileId, matches, this::mergeMatches));
+      Arrays.setAll(rowCounts, code -> rowCounts[code] + sink.rowCountsByCode[code]);
+    }
+    Map<Long, DeletedSet> markers = new HashMap<>();
+    Map<Long, DeletedSet> unchanged = new HashMap<>();
+    List<LargeBitmap> largeBitmaps = new ArrayList<>();
+    matchesByFile.forEach(
+        (fileId, matches) -> {
+          matches.matched().andNot(matches.unchanged());
+          addInline(markers, fileId, matches.matched(), largeBitmaps);
+          addInline(unchanged, fileId, matches.unchanged(), largeBitmaps);
+        });
+    if (largeBitmaps.stream().mapToLong(bitmap -> bitmap.positions().serializedSizeInBytes()).sum() > MAX_INLINE_BYTES) {
+      storeBitmaps(largeBitmaps);
+    }
+    return new MarkerResult(markers, unchanged, rowCounts[RowOperation.UPDATE.getCode()], rowCounts[RowOperation.DELETE.getCode()]);
+  }
+
+  private static void addInline(Map<Long, DeletedSet> target, long fileId, RoaringBitmap positions, List<LargeBitmap> largeBitmaps) {
+    if (positions.isEmpty()) {
+      return;
+    }
+    positions.runOptimize();
+    target.put(fileId, DeletedSet.of(positions));
+    if (positions.serializedSizeInBytes() > SMALL_BITMAP_BYTES) {
+      largeBitmaps.add(new LargeBitmap(target, fileId, positions));
+    }
+  }
+
+  /** A marker's blob holds only a part of its file's deleted set, and refers to the file by its id. */
+  private void storeBitmaps(List<LargeBitmap> bitmaps) {
+    List<DeletionVectorReference> references =
+        context.putVectors(
+            table, bitmaps.stream().map(bitmap -> new DeletionVectors.Entry(Long.toString(bitmap.fileId()), bitmap.positions())).toList());
+    for (int i = 0; i < bitmaps.size(); i++) {
+      bitmaps.get(i).target().put(bitmaps.get(i).fileId(), DeletedSet.of(references.get(i)));
+    }
+  }
+
+  private FileMatches mergeMatches(FileMatches target, FileMatches source) {
+    if (RoaringBitmap.intersects(target.matched(), source.matched())) {
+      throw createRepeatedMatchError();
+    }
+    target.matched().or(source.matched());
+    target.unchanged().or(source.unchanged());
+    return target;
+  }
+
+  private WharfException createRepeatedMatchError() {
+    return WharfException.format(
+        SqlState.CARDINALITY_VIOLATION,
+        "command cannot affect row a second time: a row of \"%s\" matches more than one source row",
+        table.name());
+  }
+
+  private final class Sink implements BatchSink {
+    private final Map<Long, FileMatches> matchesByFile = new HashMap<>();
+    private final long[] rowCountsByCode = new long[RowOperation.values().length];
+
+    @Override
+    public boolean accept(Batch batch) {
+      long[] operations = ((LongColumn) batch.getColumn(operationIndex)).values();
+      long[] fileIds = ((LongColumn) batch.getColumn(fileIdIndex)).values();
+      long[] positions = ((LongColumn) batch.getColumn(positionIndex)).values();
+      FileMatches matches = null;
+      long matchesFileId = 0;
+      for (int row = 0; row < batch.rowCount(); row++) {
+        int operation = (int) operations[row];
+        if (operation == RowOperation.INSERT.getCode()) {
+          continue;
+        }
+        if (matches == null || fileIds[row] != matchesFileId) {
+          matchesFileId = fileIds[row];
+          matches = matchesByFile.computeIfAbsent(matchesFileId, _ -> new FileMatches(new RoaringBitmap(), new RoaringBitmap()));
+        }
+        if (!matches.matched().checkedAdd((int) positions[row])) {
+          throw createRepeatedMatchError();
+        }
+        if (operation == RowOperation.NONE.getCode()) {
+          matches.unchanged().add((int) positions[row]);
+        }
+        rowCountsByCode[operation]++;
+      }
+      return true;
+    }
   }
 }

@@ -1,0 +1,100 @@
+package io.wharf.exec.write;
+
+import java.util.ArrayList;
+import io.wharf.vector.Batch;
+import java.nio.ByteBuffer;
+import io.wharf.storage.DataFile;
+import io.wharf.schema.Field;
+import io.wharf.vector.Gatherer;
+import java.util.stream.IntStream;
+import io.wharf.storage.index.KeyIndexWriter;
+import java.util.List;
+import io.wharf.exec.pipeline.MorselScheduler;
+import org.jspecify.annotations.Nullable;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.parquet.ParquetWriter;
+import io.wharf.schema.TableDefinition;
+import io.wharf.type.Value;
+import java.security.SecureRandom;
+
+/** Encodes the rows of one partition, in order, as data files with key indexes. Not thread-safe. */
+final class DataFileEncoder {
+  private static final SecureRandom FILE_ID_GENERATOR = new SecureRandom();
+
+  private final TableDefinition table;
+  private final List<Field> fields;
+  private final List<Value> partitionValues;
+  private final int rowsPerFile;
+  private final WriteContext context;
+  private final List<Field> indexedFields;
+  private final int[] indexedColumnIndexes;
+  private final List<DataFile> files = new ArrayList<>();
+  private @Nullable OpenFile openFile;
+
+  private record OpenFile(ParquetWriter rows, KeyIndexWriter index) {}
+
+  /** Creates an encoder of batches that have the table's fields, then any lineage fields: {@code fields}. */
+  DataFileEncoder(TableDefinition table, List<Field> fields, List<Value> partitionValues, int rowsPerFile, WriteContext context) {
+    this.table = table;
+    this.fields = fields;
+    this.partitionValues = partitionValues;
+    this.rowsPerFile = rowsPerFile;
+    this.context = context;
+    this.indexedFields = table.indexFieldIds().stream().map(table::getField).toList();
+    this.indexedColumnIndexes = indexedFields.stream().mapToInt(fields::indexOf).toArray();
+  }
+
+  void append(Batch batch) {
+    context.task().checkCanceled();
+    MorselScheduler.yieldIfPreempted();
+    for (int start = 0; start < batch.rowCount(); ) {
+      OpenFile file = openFile != null ? openFile : new OpenFile(new ParquetWriter(fields), new KeyIndexWriter(indexedFields));
+      openFile = file;
+      int count = Math.min(batch.rowCount() - start, rowsPerFile - file.rows().getRowCount());
+      Batch part = count == batch.rowCount() ? batch : sliceBatch(batch, start, count);
+      file.rows().append(part);
+      file.index().append(part.selectColumns(indexedColumnIndexes));
+      start += count;
+      if (file.rows().getRowCount() == rowsPerFile) {
+        storeFile(file);
+      }
+    }
+  }
+
+  long getRetainedBytes() {
+    return openFile == null ? 0 : openFile.rows().getRetainedBytes() + openFile.index().getRetainedBytes();
+  }
+
+  /** Stores the last file, and returns all of them in the order of their rows. */
+  List<DataFile> finish() {
+    if (openFile != null) {
+      storeFile(openFile);
+    }
+    return files;
+  }
+
+  private static Batch sliceBatch(Batch batch, int start, int count) {
+    int[] rows = IntStream.range(start, start + count).toArray();
+    return Gatherer.gatherBatch(Gatherer.createArray(batch.columns().length), batch, rows, 0, count);
+  }
+
+  private void storeFile(OpenFile file) {
+    openFile = null;
+    String name = context.createName(table, ObjectNames.Kind.PARQUET);
+    ParquetWriter.WrittenFile written = file.rows().finish();
+    context.put(name, written.parts());
+    List<ByteBuffer> indexParts = file.index().finish();
+    if (!indexParts.isEmpty()) {
+      context.put(ObjectNames.getIndexName(name), indexParts);
+    }
+    files.add(
+        new DataFile(
+            FILE_ID_GENERATOR.nextLong(1, Long.MAX_VALUE),
+            name,
+            written.rowCount(),
+            written.byteSize(),
+            partitionValues,
+            written.statistics(),
+            indexParts.isEmpty() ? List.of() : table.indexFieldIds()));
+  }
+}

@@ -1,0 +1,159 @@
+package io.wharf.exec.write;
+
+import java.util.ArrayList;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchCodec;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import io.wharf.schema.Field;
+import io.wharf.vector.Gatherer;
+import java.util.List;
+import io.wharf.exec.pipeline.MorselScheduler;
+import org.jspecify.annotations.Nullable;
+import io.wharf.exec.sort.RowSorter;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.schema.TableDefinition;
+import io.wharf.type.Type;
+/**
+ * The rows that wait for one data file, as compact chunks. Not thread-safe.
+ *
+ * <p>Each chunk holds its sort keys separately, so rows that arrived in order are written without
+ * ever being decoded all at once.
+ */
+final class RowBuffer {
+  /** The memory that {@link #writeSorted} may need, as a multiple of the retained bytes. */
+  static final int WRITE_MEMORY_FACTOR = 4;
+
+  /** Fewer rows than this are staged until they fill a chunk. */
+  static final int MIN_CHUNK_ROWS = 512;
+
+  /** Encoded rows; those of one {@code producerIndex} are written consecutively. */
+  record Chunk(int producerIndex, int rowCount, byte[] rows, byte[] sortKeys) {}
+
+  /** The columns of buffered rows, and their order in a file. */
+  static final class Layout {
+    private final List<Type> types;
+    private final int[] sortColumnIndexes;
+    private final List<SortColumn> sortKeys = new ArrayList<>();
+
+    Layout(TableDefinition table, List<Field> fields) {
+      types = fields.stream().map(Field::type).toList();
+      sortColumnIndexes = table.sortFieldIds().stream().map(table::getField).mapToInt(fields::indexOf).toArray();
+      for (int columnIndex : sortColumnIndexes) {
+        sortKeys.add(SortColumn.ascending(sortKeys.size(), types.get(columnIndex)));
+      }
+    }
+  }
+
+  /** Encodes chunks on one thread. */
+  static final class Producer {
+    private final Layout layout;
+    private final int index;
+    private final BatchCodec codec = new BatchCodec();
+
+    Producer(Layout layout, int index) {
+      this.layout = layout;
+      this.index = index;
+    }
+
+    Chunk encode(Batch batch) {
+      return new Chunk(index, batch.rowCount(), codec.encode(batch), codec.encode(batch.selectColumns(layout.sortColumnIndexes)));
+    }
+  }
+
+  private final Layout layout;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private final BatchBuilder stagedRows;
+  private int chunkRowCount;
+  private long chunkBytes;
+
+  RowBuffer(Layout layout) {
+    this.layout = layout;
+    this.stagedRows = new BatchBuilder(layout.types);
+  }
+
+  int getRowCount() {
+    return chunkRowCount + stagedRows.getRowCount();
+  }
+
+  /** Returns an estimate that counts at least what sorting needs for each row. */
+  long getRetainedBytes() {
+    return Math.max(chunkBytes, (long) chunkRowCount * (RowSorter.SCRATCH_BYTES_PER_ROW + Long.BYTES * layout.types.size()) / 2)
+        + stagedRows.getRetainedBytes();
+  }
+
+  void appendChunk(Chunk chunk, Producer producer) {
+    encodeStagedRows(producer);
+    addChunk(chunk);
+  }
+
+  void appendSelected(Batch batch, int[] rows, int offset, int count, Producer producer) {
+    stagedRows.appendSelected(batch, rows, offset, count);
+    if (stagedRows.getRowCount() >= MIN_CHUNK_ROWS) {
+      encodeStagedRows(producer);
+    }
+  }
+
+  /**
+   * Passes the rows to {@code encoder} in the layout's order, and discards them.
+   *
+   * @return for each written row, its index among the rows as they were appended by one producer;
+   *     null if the order did not change
+   */
+  int @Nullable [] writeSorted(DataFileEncoder encoder) {
+    encodeStagedRows(new Producer(layout, Integer.MAX_VALUE));
+    chunks.sort(Comparator.comparingInt(Chunk::producerIndex));
+    int[] order = computeOrder();
+    if (order == null) {
+      drainChunks(encoder::append);
+      return null;
+    }
+    BatchBuilder builder = new BatchBuilder(layout.types);
+    drainChunks(builder::append);
+    Batch rows = builder.getView();
+    Gatherer[] gatherers = Gatherer.createArray(layout.types.size());
+    for (int start = 0; start < order.length; start += Batch.MAX_ROWS) {
+      encoder.append(Gatherer.gatherBatch(gatherers, rows, order, start, Math.min(Batch.MAX_ROWS, order.length - start)));
+    }
+    return order;
+  }
+
+  /** Returns null if the rows are already in order. */
+  private int @Nullable [] computeOrder() {
+    if (layout.sortKeys.isEmpty() || chunkRowCount <= 1) {
+      return null;
+    }
+    BatchBuilder keys = new BatchBuilder(layout.sortKeys.stream().map(SortColumn::type).toList());
+    chunks.forEach(chunk -> keys.append(BatchCodec.decode(chunk.sortKeys())));
+    int[] order = RowSorter.sort(keys.getView(), layout.sortKeys);
+    for (int i = 0; i < order.length; i++) {
+      if (order[i] != i) {
+        return order;
+      }
+    }
+    return null;
+  }
+
+  private void drainChunks(Consumer<Batch> consumer) {
+    Collections.reverse(chunks);
+    while (!chunks.isEmpty()) {
+      MorselScheduler.yieldIfPreempted();
+      consumer.accept(BatchCodec.decode(chunks.removeLast().rows()));
+    }
+  }
+
+  private void encodeStagedRows(Producer producer) {
+    if (stagedRows.getRowCount() > 0) {
+      addChunk(producer.encode(stagedRows.getView()));
+      stagedRows.reset();
+    }
+  }
+
+  private void addChunk(Chunk chunk) {
+    chunks.add(chunk);
+    chunkRowCount = Math.addExact(chunkRowCount, chunk.rowCount());
+    chunkBytes += chunk.rows().length + chunk.sortKeys().length;
+  }
+}

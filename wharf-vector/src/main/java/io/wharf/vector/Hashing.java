@@ -28,6 +28,13 @@ public final class Hashing {
     return hash ^ (hash >>> 32);
   }
 
+  /** The inverse of {@link #mix}. */
+  public static long unmix(long hash) {
+    long value = (hash ^ (hash >>> 32)) * 0xCFEE444D8B59A89BL;
+    value = (value ^ (value >>> 32)) * 0xCFEE444D8B59A89BL;
+    return value ^ (value >>> 32);
+  }
+
   public static long hashBytes(byte[] data, int start, int end) {
     long hash = (end - start) * GOLDEN_RATIO;
     int index = start;

@@ -33,11 +33,11 @@ public final class TinyFile {
     ColumnReader reader = new ColumnReader();
     long bytes = 0;
     for (int i = 0; i < fieldIds.length; i++) {
+      fieldIds[i] = storedColumns.get(i).getFieldId();
       types[i] = storedColumns.get(i).getType();
       ColumnBuilder builder = new ColumnBuilder(types[i]);
       for (CachedFile.Segment segment : file.segments()) {
         ColumnChunk chunk = segment.rowGroup().getChunk(storedColumns.get(i));
-        fieldIds[i] = chunk.getStatistics().fieldId();
         reader.open(input, chunk);
         builder.appendRange(reader.readRange(0, segment.rowCount()), 0, segment.rowCount());
       }

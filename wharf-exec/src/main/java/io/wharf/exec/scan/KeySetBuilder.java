@@ -68,23 +68,10 @@ public final class KeySetBuilder implements AutoCloseable {
     int greatestRow = rows[0];
     for (int i = 1; i < count; i++) {
       int row = rows[i];
-      leastRow = compareRows(type, column, row, leastRow) < 0 ? row : leastRow;
-      greatestRow = compareRows(type, column, row, greatestRow) > 0 ? row : greatestRow;
+      leastRow = RowComparator.compareValues(type.kind(), column, row, column, leastRow) < 0 ? row : leastRow;
+      greatestRow = RowComparator.compareValues(type.kind(), column, row, column, greatestRow) > 0 ? row : greatestRow;
     }
     return Domain.Range.between(column.getValue(leastRow), column.getValue(greatestRow));
-  }
-
-  private static int compareRows(Type type, ColumnVector column, int left, int right) {
-    return switch (column) {
-      case LongColumn longs -> Long.compare(longs.values()[left], longs.values()[right]);
-      case DoubleColumn doubles -> Ordering.compareDoubles(doubles.values()[left], doubles.values()[right]);
-      case Int128Column wide ->
-          Ordering.compareInt128(type.kind(), wide.high()[left], wide.low()[left], wide.high()[right], wide.low()[right]);
-      case BytesColumn bytes ->
-          Arrays.compareUnsigned(
-              bytes.data(), bytes.getStart(left), bytes.getEnd(left),
-              bytes.data(), bytes.getStart(right), bytes.getEnd(right));
-    };
   }
 
   private final class Sink implements BatchSink {

@@ -3,7 +3,6 @@ package io.wharf.exec.scan;
 import io.wharf.exec.cache.ColumnBuffers;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
-import io.wharf.type.ColumnStatistics;
 import io.wharf.vector.ColumnVector;
 import io.wharf.exec.cache.DataCache;
 import io.wharf.schema.Field;
@@ -98,13 +97,6 @@ final class StoredColumn implements ColumnCursor {
       groupRows[i] = firstRow + rows[i];
     }
     ColumnReader reader = requireNonNull(pageReader);
-    ColumnVector column =
-        rows[count - 1] - rows[0] == count - 1 ? reader.readRange(groupRows[0], count) : reader.readSelected(groupRows, 0, count);
-    ColumnStatistics statistics = chunk.getStatistics();
-    return column instanceof LongColumn longs
-            && statistics.minimum() instanceof Value.LongValue(long minimum)
-            && statistics.maximum() instanceof Value.LongValue(long maximum)
-        ? new LongColumn(longs.values(), longs.nulls(), minimum, maximum)
-        : column;
+    return rows[count - 1] - rows[0] == count - 1 ? reader.readRange(groupRows[0], count) : reader.readSelected(groupRows, 0, count);
   }
 }

@@ -51,7 +51,7 @@ final class PartitionSplitter {
     for (SortColumn key : keys) {
       ColumnVector column = batch.getColumn(key.index());
       int index = start + 1;
-      while (index < end && key.compareRows(column, rows[start], column, rows[index]) == 0) {
+      while (index < end && RowComparator.compare(key, column, rows[start], column, rows[index]) == 0) {
         index++;
       }
       end = index;

@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import io.wharf.exec.sort.RowComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import io.wharf.vector.Batch;

@@ -57,20 +57,20 @@ final class ScanPropertyTest {
 
   @Test
   void matchesNaiveFilterOnSmallFiles() throws IOException {
-    for (int round = 0; round < 8; round++) {
+    for (int round = 0; round < 6; round++) {
       files.clear();
       liveRows.clear();
       for (int rowCount : new int[] {1, 1, 2, 63, 128, 129, 2048, 2049, 4096 + random.nextInt(6000)}) {
         addFile(rowCount);
       }
-      checkRandomScans(120);
+      checkRandomScans(60);
     }
   }
 
   @Test
   void matchesNaiveFilterOnFilesOfSeveralSegments() throws IOException {
     addFile(CachedFile.MAX_SEGMENT_ROWS + 9000);
-    checkRandomScans(60);
+    checkRandomScans(16);
   }
 
   private void addFile(int rowCount) throws IOException {

@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import io.wharf.vector.Hashing;
 import java.util.ArrayList;
 import io.wharf.exec.cache.CachedFile;
 import java.util.Collections;
@@ -127,7 +128,7 @@ final class ScanServiceTest {
 
   @Test
   void cachesSparselyReadColumnOnlyWhenItRecurs() {
-    FileVersion file = writeFile(50_000, row -> "text " + row);
+    FileVersion file = writeFile(50_000, row -> "text " + Hashing.mix(row));
     Expression filter = new Comparison(ComparisonOperator.LESS, TestWarehouse.toVariable(CUSTOMER), new Constant(Type.BIGINT, Value.of(100)));
 
     assertThat(runScan(file, filter, TEXT).storeBytes()).isPositive();
@@ -139,7 +140,7 @@ final class ScanServiceTest {
 
   @Test
   void readsNothingAfterWarming() {
-    FileVersion file = writeFile(50_000, row -> "text " + row);
+    FileVersion file = writeFile(50_000, row -> "text " + Hashing.mix(row));
 
     service.warm(List.of(file), FIELDS, Runnable::run).join();
 

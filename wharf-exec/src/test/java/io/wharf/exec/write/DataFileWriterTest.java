@@ -1,5 +1,6 @@
 package io.wharf.exec.write;
 
+import io.wharf.storage.index.KeyIndexWriter;
 import io.wharf.vector.BatchSink;
 import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
@@ -74,7 +75,7 @@ final class DataFileWriterTest {
             createWarehouse(1_000_000, 1L << 32),
             List.of(createRows(0, 20_000, row -> row % 7), createRows(20_000, 40_000, row -> row / 5000 % 7), createRows(40_000, 40_001, _ -> 9)));
 
-    assertThat(files).hasSize(8).allMatch(file -> file.indexedFieldIds().isEmpty() == (file.rowCount() == 1));
+    assertThat(files).hasSize(8).allMatch(file -> file.indexedFieldIds().isEmpty() == (file.rowCount() < KeyIndexWriter.MIN_ROW_COUNT));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.wharf.sql.distribution;
 
+import io.wharf.sql.optimizer.ProjectionMerger;
 import io.wharf.sql.plan.AggregateCall;
 import java.util.ArrayList;
 import io.wharf.sql.plan.Exchange;
@@ -126,7 +127,8 @@ final class Fragmenter {
         if (branch.isSingle()) {
           singleInputs.add(branch.root());
         } else {
-          branches.add(branch.append(new Project(input, Plans.assignAll(union.outputs(), input.outputs()))));
+          Project renaming = new Project(branch.root(), Plans.assignAll(union.outputs(), input.outputs()));
+          branches.add(new Branch(ProjectionMerger.merge(renaming, context.getSimplifier()), branch.distribution()));
         }
       }
     }

@@ -21,7 +21,7 @@ import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
  * Merges each projection into its input where that computes nothing twice. An inlined expression is
  * evaluated for the same rows as before, or for fewer.
  */
-final class ProjectionMerger {
+public final class ProjectionMerger {
   private ProjectionMerger() {}
 
   static PlanNode rewrite(PlanNode original, ExpressionSimplifier simplifier) {
@@ -29,7 +29,8 @@ final class ProjectionMerger {
     return node instanceof Project project ? merge(project, simplifier) : node;
   }
 
-  private static PlanNode merge(Project project, ExpressionSimplifier simplifier) {
+  /** Merges only {@code project}, not the projections below its input. */
+  public static PlanNode merge(Project project, ExpressionSimplifier simplifier) {
     PlanNode input = project.input();
     List<Variable> outputs = project.outputs();
     if (project.assignments().stream().allMatch(assignment -> assignment.expression().equals(assignment.variable()))) {

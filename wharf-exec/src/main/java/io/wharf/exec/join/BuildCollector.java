@@ -99,7 +99,7 @@ final class BuildCollector {
         return spill.accept(batch);
       }
       addRows(batch);
-      long bytes = pageBytes + staging.getRetainedBytes();
+      long bytes = pageBytes + staging.getRetainedBytes() + (long) JoinIndex.BYTES_PER_ROW * staging.getRowCount();
       if (!spillable) {
         lease.resize(bytes);
       } else if (!lease.tryResize(bytes)) {

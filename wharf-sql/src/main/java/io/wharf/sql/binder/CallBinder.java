@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.type.TypeKind;
 import io.wharf.sql.function.AggregateFunction;
 import java.util.ArrayList;
 import io.wharf.sql.function.CastContext;
@@ -105,6 +106,9 @@ final class CallBinder {
     List<Expression> operands = Coercions.coerceComparisonOperands("=", List.of(value, other));
     Expression promoted = operands.getFirst();
     Expression result = promoted.type().kind() == value.type().kind() ? value : promoted;
+    if (result.type().kind() == TypeKind.VARCHAR) {
+      result = Coercions.coerce(result, Type.TEXT, CastContext.IMPLICIT);
+    }
     Expression equal = new Expression.Comparison(ComparisonOperator.EQUAL, promoted, operands.getLast());
     return Plans.createCase(List.of(new Expression.When(equal, Plans.createNull(result.type()))), result);
   }

@@ -47,7 +47,8 @@ public sealed interface LogicalStatement {
    *
    * @param values one for each field of the table, of exactly the field's type; the writer checks
    *     NOT NULL
-   * @param partitionValues one for each partition field, with its transform applied
+   * @param partitionValues one for each partition field, with its transform applied: a time
+   *     transform gives the first date of the period, in UTC
    * @param rowId the {@code _row_id} that an updated row keeps; null if the statement updates no
    *     row
    */

@@ -1,0 +1,85 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.schema.Field;
+import java.util.HashSet;
+import java.util.List;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.Set;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.type.TypeKind;
+import io.wharf.sql.expression.Variable;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Checks what the optimizer assumes about the binder's plans. */
+final class PlanInvariants {
+  private PlanInvariants() {}
+
+  /** Fails if a plan of {@code statement} uses a variable that is not in scope, or an unknown type. */
+  static void check(BoundStatement statement) {
+    switch (statement) {
+      case BoundStatement.Select select -> checkNode(select.query().root(), Set.of());
+      case BoundStatement.Modify modify -> checkModification(modify.modification());
+      case BoundStatement.CreateTableAs create -> checkModification(create.modification());
+      case BoundStatement.CopyFrom copy -> checkModification(copy.modification());
+      default -> {}
+    }
+  }
+
+  private static void checkModification(LogicalStatement.Modification modification) {
+    checkNode(modification.root(), Set.of());
+    List<Variable> used = Plans.concatenate(List.of(modification.operation()), modification.returning());
+    LogicalStatement.RowColumns rows = modification.newRows();
+    if (rows != null) {
+      assertThat(Expressions.getTypes(rows.values())).isEqualTo(PlanNodes.mapAll(modification.table().fields(), Field::type));
+      used.addAll(rows.values());
+      used.addAll(rows.partitionValues());
+    }
+    assertThat(modification.root().outputs()).containsAll(used);
+  }
+
+  private static void checkNode(PlanNode node, Set<Variable> outer) {
+    Set<Variable> inputs = new HashSet<>();
+    Set<Variable> visible = new HashSet<>(outer);
+    for (PlanNode child : PlanNodes.getChildren(node)) {
+      checkNode(child, node instanceof PlanNode.Join ? visible : outer);
+      inputs.addAll(child.outputs());
+      visible.addAll(child.outputs());
+    }
+    assertThat(node.outputs()).doesNotHaveDuplicates().noneMatch(outer::contains);
+    assertThat(inputs.containsAll(getInputColumns(node))).as("inputs of %s", node).isTrue();
+    if (node instanceof PlanNode.UnionAll union) {
+      union.inputs().forEach(input -> assertThat(Expressions.getTypes(input.outputs())).isEqualTo(Expressions.getTypes(union.outputs())));
+    }
+    PlanNodes.getExpressions(node).forEach(expression -> checkExpression(expression, visible));
+  }
+
+  private static List<Variable> getInputColumns(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Sort sort -> PlanNodes.mapAll(sort.keys(), SortKey::variable);
+      case PlanNode.Series series -> List.of(series.start(), series.stop(), series.step());
+      case PlanNode.Window window -> Plans.concatenate(window.partitionKeys(), PlanNodes.mapAll(window.ordering(), SortKey::variable));
+      case PlanNode.Aggregate aggregate ->
+          Plans.concatenate(aggregate.keys(), aggregate.calls().stream().flatMap(call -> call.arguments().stream()).toList());
+      default -> List.of();
+    };
+  }
+
+  private static void checkExpression(Expression expression, Set<Variable> visible) {
+    assertThat(expression.type().kind()).as("type of %s", expression).isNotEqualTo(TypeKind.UNKNOWN);
+    if (expression instanceof Variable variable) {
+      assertThat(visible).contains(variable);
+    } else if (expression instanceof Expression.Subquery subquery) {
+      checkNode(subquery.plan(), visible);
+      if (subquery.test() != null) {
+        Set<Variable> testInputs = new HashSet<>(visible);
+        testInputs.addAll(subquery.plan().outputs());
+        checkExpression(subquery.test(), testInputs);
+      }
+    } else {
+      Expressions.getChildren(expression).forEach(child -> checkExpression(child, visible));
+    }
+  }
+}

@@ -1,5 +1,8 @@
 package io.wharf.storage;
 
+import java.io.ByteArrayOutputStream;
+import io.wharf.schema.Field;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,17 +13,16 @@ import org.roaringbitmap.RoaringBitmap;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.util.zip.CRC32;
-import org.apache.iceberg.MetadataColumns;
-import org.apache.iceberg.inmemory.InMemoryOutputFile;
-import org.apache.iceberg.puffin.Blob;
-import org.apache.iceberg.puffin.BlobMetadata;
-import org.apache.iceberg.puffin.Puffin;
-import org.apache.iceberg.puffin.PuffinWriter;
-import org.apache.iceberg.puffin.StandardBlobTypes;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
 
 /** Writes and reads Iceberg's {@code deletion-vector-v1} blobs in Puffin objects. */
 public final class DeletionVectors {
-  private static final int MAGIC = 0xD1D33964;
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final byte[] PUFFIN_MAGIC = "PFA1".getBytes(UTF_8);
+  private static final int UNCOMPRESSED_FOOTER_FLAGS = 0;
+  private static final int BLOB_MAGIC = 0xD1D33964;
   private static final int UNASSIGNED_SNAPSHOT = -1;
 
   /** The length, the magic, the bitmap count and the checksum. */
@@ -34,30 +36,54 @@ public final class DeletionVectors {
   /** Stores {@code entries} as one object, and returns their locations in the same order. */
   public static List<DeletionVectorReference> write(
       ObjectStore store, String objectName, List<Entry> entries) throws IOException {
-    InMemoryOutputFile output = new InMemoryOutputFile(objectName);
+    List<ByteBuffer> parts = new ArrayList<>(List.of(ByteBuffer.wrap(PUFFIN_MAGIC)));
     List<DeletionVectorReference> references = new ArrayList<>(entries.size());
-    try (PuffinWriter writer = Puffin.write(output).createdBy("Wharf").build()) {
-      for (Entry entry : entries) {
-        int cardinality = entry.positions().getCardinality();
-        BlobMetadata blob =
-            writer.write(
-                new Blob(
-                    StandardBlobTypes.DV_V1,
-                    List.of(MetadataColumns.ROW_POSITION.fieldId()),
-                    UNASSIGNED_SNAPSHOT,
-                    UNASSIGNED_SNAPSHOT,
-                    encode(entry.positions()),
-                    null,
-                    Map.of(
-                        "referenced-data-file", entry.dataFileName(),
-                        "cardinality", Integer.toString(cardinality))));
-        references.add(
-            new DeletionVectorReference(
-                objectName, blob.offset(), Math.toIntExact(blob.length()), cardinality));
-      }
+    long offset = PUFFIN_MAGIC.length;
+    for (Entry entry : entries) {
+      ByteBuffer blob = encode(entry.positions());
+      parts.add(blob);
+      references.add(
+          new DeletionVectorReference(
+              objectName, offset, blob.remaining(), entry.positions().getCardinality()));
+      offset += blob.remaining();
     }
-    store.put(objectName, List.of(ByteBuffer.wrap(output.toByteArray())));
+    parts.add(encodeFooter(entries, references));
+    store.put(objectName, parts);
     return references;
+  }
+
+  private static ByteBuffer encodeFooter(
+      List<Entry> entries, List<DeletionVectorReference> references) {
+    ByteArrayOutputStream payload = new ByteArrayOutputStream();
+    try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), payload)) {
+      json.writeStartObject().writeArrayPropertyStart("blobs");
+      for (int i = 0; i < entries.size(); i++) {
+        DeletionVectorReference reference = references.get(i);
+        json.writeStartObject()
+            .writeStringProperty("type", "deletion-vector-v1")
+            .writeArrayPropertyStart("fields")
+            .writeNumber(Field.POSITION.id())
+            .writeEndArray()
+            .writeNumberProperty("snapshot-id", UNASSIGNED_SNAPSHOT)
+            .writeNumberProperty("sequence-number", UNASSIGNED_SNAPSHOT)
+            .writeNumberProperty("offset", reference.offset())
+            .writeNumberProperty("length", reference.length())
+            .writeObjectPropertyStart("properties")
+            .writeStringProperty("referenced-data-file", entries.get(i).dataFileName())
+            .writeStringProperty("cardinality", Integer.toString(reference.cardinality()))
+            .writeEndObject()
+            .writeEndObject();
+      }
+      json.writeEndArray().writeEndObject();
+    }
+    return ByteBuffer.allocate(payload.size() + 2 * PUFFIN_MAGIC.length + 2 * Integer.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .put(PUFFIN_MAGIC)
+        .put(payload.toByteArray())
+        .putInt(payload.size())
+        .putInt(UNCOMPRESSED_FOOTER_FLAGS)
+        .put(PUFFIN_MAGIC)
+        .flip();
   }
 
   /** Returns a new bitmap of the vector's positions. */
@@ -90,7 +116,7 @@ public final class DeletionVectors {
     int checksumOffset = blob.length - Integer.BYTES;
     if (blob.length < FRAME_BYTES
         || input.getInt() != checksumOffset - Integer.BYTES
-        || input.getInt() != MAGIC) {
+        || input.getInt() != BLOB_MAGIC) {
       throw createCorruptionError(reference, "its length or magic is wrong");
     }
     if (input.getInt(checksumOffset) != computeChecksum(blob)) {
@@ -122,7 +148,7 @@ public final class DeletionVectors {
     compact.runOptimize();
     ByteBuffer blob =
         ByteBuffer.allocate(FRAME_BYTES + Integer.BYTES + compact.serializedSizeInBytes());
-    blob.putInt(blob.capacity() - 2 * Integer.BYTES).putInt(MAGIC);
+    blob.putInt(blob.capacity() - 2 * Integer.BYTES).putInt(BLOB_MAGIC);
     // One bitmap, for the positions whose high 32 bits are 0.
     blob.order(ByteOrder.LITTLE_ENDIAN).putLong(1).putInt(0);
     compact.serialize(blob);

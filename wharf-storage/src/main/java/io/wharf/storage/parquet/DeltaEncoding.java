@@ -46,6 +46,8 @@ final class DeltaEncoding {
                 Math.min(BitPacking.computeByteCount(miniblockSize, width), input.available()));
         if (width == 0) {
           addConstant(minimum, target, index, end);
+        } else if (2 * width <= MAX_SINGLE_WORD_WIDTH) {
+          addDeltaPairs(data, start, width, minimum, target, index, end);
         } else if (width <= MAX_SINGLE_WORD_WIDTH) {
           addNarrowDeltas(data, start, width, minimum, target, index, end);
         } else {
@@ -61,6 +63,20 @@ final class DeltaEncoding {
     for (int i = first; i < end; i++) {
       value += delta;
       target[i] = value;
+    }
+  }
+
+  /** Takes two values from each word, and so may write one past {@code end}. */
+  private static void addDeltaPairs(
+      byte[] data, int start, int width, long minimum, long[] target, int first, int end) {
+    long mask = (1L << width) - 1;
+    long value = target[first - 1];
+    for (int i = first, bitOffset = 0; i < end; i += 2, bitOffset += 2 * width) {
+      long word = Buffers.getLong(data, start + (bitOffset >>> 3)) >>> (bitOffset & 7);
+      value += minimum + (word & mask);
+      target[i] = value;
+      value += minimum + ((word >>> width) & mask);
+      target[i + 1] = value;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.vector.BytesColumn;
 import java.util.Arrays;
 /** A growable list of byte strings in one array. A word can be loaded at the start of each. */
 final class StringList {
@@ -33,25 +34,38 @@ final class StringList {
     offsets[++size] = bytes.getSize();
   }
 
+  /** Adds rows [start, start + count), with one copy for each run of adjacent values. */
+  void addAll(BytesColumn column, int start, int count) {
+    offsets = Buffers.grow(offsets, size + count + 1);
+    int runStart = 0;
+    int runEnd = 0;
+    for (int row = start; row < start + count; row++) {
+      if (column.getStart(row) != runEnd) {
+        bytes.write(column.data(), runStart, runEnd - runStart);
+        runStart = column.getStart(row);
+      }
+      runEnd = column.getEnd(row);
+      offsets[++size] = bytes.getSize() + runEnd - runStart;
+    }
+    bytes.write(column.data(), runStart, runEnd - runStart);
+  }
+
   void clear() {
     bytes.truncate(0);
     size = 0;
   }
 
-  /** Compares two entries as unsigned bytes. Their first words usually decide. */
   int compare(int left, int right) {
-    int order = Long.compareUnsigned(getPrefix(left), getPrefix(right));
     byte[] data = getData();
-    return order != 0
-        ? order
-        : Arrays.compareUnsigned(
-            data, getStart(left), getEnd(left), data, getStart(right), getEnd(right));
+    return Arrays.compareUnsigned(
+        data, getStart(left), getEnd(left), data, getStart(right), getEnd(right));
   }
 
-  private long getPrefix(int index) {
+  /** Returns the first 8 bytes as a signed number that never decreases as strings ascend. */
+  long getPrefix(int index) {
     int length = getEnd(index) - getStart(index);
     long word = Long.reverseBytes(Buffers.getLong(getData(), getStart(index)));
-    return length >= Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * length));
+    return (length >= Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * length))) ^ Long.MIN_VALUE;
   }
 
   void writePlain(ByteOutput output) {

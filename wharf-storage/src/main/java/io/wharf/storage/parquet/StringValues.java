@@ -25,16 +25,14 @@ final class StringValues implements PageValues {
 
   private final Type type;
   private final StringList flatValues = new StringList();
-  private final StringList entries = new StringList();
+  private final StringInterner interner = new StringInterner();
+  private final StringList entries = interner.getEntries();
   private boolean dictionaryEnabled = true;
   private boolean dictionaryWritten;
   private int valueCount;
 
   /** The codes of the buffered values, or scratch space for their lengths. */
   private long[] codes = {};
-
-  /** An open-addressing table of entry indexes plus 1, at most a quarter full. */
-  private int[] slots = new int[4];
 
   /** The dictionary that {@code translatedCodes} belongs to, or null if there is none. */
   private @Nullable Dictionary inputDictionary;
@@ -52,20 +50,18 @@ final class StringValues implements PageValues {
     byte[] data = strings.data();
     codes = Buffers.grow(codes, valueCount + count);
     if (!dictionaryEnabled) {
-      for (int row = start; row < start + count; row++) {
-        flatValues.add(data, strings.getStart(row), strings.getEnd(row));
-      }
+      flatValues.addAll(strings, start, count);
     } else if (strings instanceof DictionaryColumn input && rememberDictionary(input, count)) {
       for (int i = 0, row = start; i < count; i++, row++) {
         int inputCode = input.codes()[row];
         if (translatedCodes[inputCode] == 0) {
-          translatedCodes[inputCode] = addEntry(data, input.getStart(row), input.getEnd(row)) + 1;
+          translatedCodes[inputCode] = interner.intern(data, input.getStart(row), input.getEnd(row)) + 1;
         }
         codes[valueCount + i] = translatedCodes[inputCode] - 1;
       }
     } else {
       for (int i = 0, row = start; i < count; i++, row++) {
-        codes[valueCount + i] = addEntry(data, strings.getStart(row), strings.getEnd(row));
+        codes[valueCount + i] = interner.intern(data, strings.getStart(row), strings.getEnd(row));
       }
     }
     valueCount += count;
@@ -81,37 +77,6 @@ final class StringValues implements PageValues {
     return dictionary == inputDictionary;
   }
 
-  /** Returns the code of a value, which it adds to the dictionary if necessary. */
-  private int addEntry(byte[] data, int start, int end) {
-    int slot = findSlot(data, start, end);
-    if (slots[slot] != 0) {
-      return slots[slot] - 1;
-    }
-    entries.add(data, start, end);
-    slots[slot] = entries.getSize();
-    if (4 * entries.getSize() > slots.length) {
-      slots = new int[4 * slots.length];
-      for (int code = 0; code < entries.getSize(); code++) {
-        slots[findSlot(entries.getData(), entries.getStart(code), entries.getEnd(code))] = code + 1;
-      }
-    }
-    return entries.getSize() - 1;
-  }
-
-  private int findSlot(byte[] data, int start, int end) {
-    int mask = slots.length - 1;
-    int slot = (int) Hashing.hashBytes(data, start, end) & mask;
-    while (slots[slot] != 0) {
-      int code = slots[slot] - 1;
-      if (Arrays.equals(
-          data, start, end, entries.getData(), entries.getStart(code), entries.getEnd(code))) {
-        break;
-      }
-      slot = (slot + 1) & mask;
-    }
-    return slot;
-  }
-
   @Override
   public Summary encode(PageEncoder encoder, ByteOutput output) {
     if (dictionaryEnabled
@@ -121,7 +86,7 @@ final class StringValues implements PageValues {
         int code = (int) codes[i];
         flatValues.add(entries.getData(), entries.getStart(code), entries.getEnd(code));
       }
-      entries.clear();
+      interner.clear();
       dictionaryEnabled = false;
     }
     Summary summary = dictionaryEnabled ? encodeCodes(encoder) : encodeFlatValues(encoder, output);
@@ -163,10 +128,19 @@ final class StringValues implements PageValues {
   private Summary summarize(Encoding encoding, StringList strings, boolean @Nullable [] used) {
     int minimum = used == null ? 0 : (int) codes[0];
     int maximum = minimum;
+    long minimumPrefix = strings.getPrefix(minimum);
+    long maximumPrefix = minimumPrefix;
     for (int i = 0; i < strings.getSize(); i++) {
       if (used == null || used[i]) {
-        minimum = strings.compare(i, minimum) < 0 ? i : minimum;
-        maximum = strings.compare(i, maximum) > 0 ? i : maximum;
+        long prefix = strings.getPrefix(i);
+        if (prefix <= minimumPrefix && strings.compare(i, minimum) < 0) {
+          minimum = i;
+          minimumPrefix = prefix;
+        }
+        if (prefix >= maximumPrefix && strings.compare(i, maximum) > 0) {
+          maximum = i;
+          maximumPrefix = prefix;
+        }
       }
     }
     byte[] data = strings.getData();
@@ -181,8 +155,7 @@ final class StringValues implements PageValues {
   public int finishDictionary(ByteOutput output) {
     int count = entries.getSize();
     entries.writePlain(output);
-    entries.clear();
-    Arrays.fill(slots, 0);
+    interner.clear();
     inputDictionary = null;
     dictionaryEnabled = true;
     dictionaryWritten = false;
@@ -197,9 +170,8 @@ final class StringValues implements PageValues {
   @Override
   public long getRetainedBytes() {
     return flatValues.getRetainedBytes()
-        + entries.getRetainedBytes()
+        + interner.getRetainedBytes()
         + 8L * codes.length
-        + 4L * slots.length
         + 4L * translatedCodes.length;
   }
 }

@@ -123,7 +123,7 @@ final class ValueDecoder {
 
   /** Decodes DELTA_BYTE_ARRAY. A {@code fixedLength} of 0 allows values of any length. */
   private FlatBytesColumn decodePrefixesAndSuffixes(ByteInput input, int count, int fixedLength) {
-    long[] prefixLengths = new long[count];
+    long[] prefixLengths = Buffers.reserve(new long[0], count);
     DeltaEncoding.decode(input, prefixLengths, count);
     decodeLengthsAndBytes(input, count);
     long totalLength = 0;

@@ -82,6 +82,7 @@ public enum SqlState {
   STATEMENT_TOO_COMPLEX("54001"),
   TOO_MANY_COLUMNS("54011"),
   OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
+  CANT_CHANGE_RUNTIME_PARAM("55P02"),
   LOCK_NOT_AVAILABLE("55P03"),
   QUERY_CANCELED("57014"),
   ADMIN_SHUTDOWN("57P01"),
@@ -97,6 +98,11 @@ public enum SqlState {
 
   SqlState(String code) {
     this.code = code;
+  }
+
+  /** Returns whether this is an error of class 22, which a value causes. */
+  public boolean isDataException() {
+    return code.startsWith("22");
   }
 
   public String getCode() {

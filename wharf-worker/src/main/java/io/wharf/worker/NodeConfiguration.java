@@ -1,11 +1,12 @@
 package io.wharf.worker;
 
-import java.net.InetSocketAddress;
-import java.util.List;
 import io.wharf.rpc.NodeAddress;
-import java.nio.file.Path;
 import io.wharf.storage.S3Options;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
 /**
  * What every node is started with.
  *
@@ -18,5 +19,15 @@ import java.net.URI;
  * @param queryMemoryBytes the heap that running statements may reserve
  * @param diskCacheBytes the local disk that may cache a remote store
  */
-public record NodeConfiguration(NodeAddress address, InetSocketAddress bindAddress, String secret, List<NodeAddress> coordinators,
-    URI storeUri, S3Options s3Options, Path localDirectory, int threadCount, long cacheBytes, long queryMemoryBytes, long diskCacheBytes) {}
+public record NodeConfiguration(
+    NodeAddress address,
+    InetSocketAddress bindAddress,
+    String secret,
+    List<NodeAddress> coordinators,
+    URI storeUri,
+    S3Options s3Options,
+    Path localDirectory,
+    int threadCount,
+    long cacheBytes,
+    long queryMemoryBytes,
+    long diskCacheBytes) {}

@@ -1,12 +1,13 @@
 package io.wharf.coordinator.commit;
 
 import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Request;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.commit.CommitRequest;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.wharf.rpc.Request;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** The messages between coordinators. */
 public final class CommitMessages {
   private CommitMessages() {}

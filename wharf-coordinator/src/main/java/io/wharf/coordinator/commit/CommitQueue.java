@@ -1,23 +1,24 @@
 package io.wharf.coordinator.commit;
 
-import java.util.ArrayList;
-import java.util.concurrent.BlockingQueue;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.commit.Committer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import io.wharf.error.SqlState;
-import io.wharf.table.commit.Submission;
-import java.util.concurrent.TimeUnit;
-import io.wharf.table.commit.Validator;
-import io.wharf.error.WharfException;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.table.commit.Committer;
+import io.wharf.table.commit.Submission;
+import io.wharf.table.commit.Validator;
+import io.wharf.table.log.CommitLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 
 /**
- * The lease holder's side of a commit: each submission is prepared on its own thread, and one thread
- * commits all that are waiting as one entry. The lease belongs to the writer of the last entry.
+ * The lease holder's side of a commit: each submission is prepared on its own thread, and one
+ * thread commits all that are waiting as one entry. The lease belongs to the writer of the last
+ * entry.
  */
 final class CommitQueue implements AutoCloseable {
   private static final int MAX_BATCH_SIZE = 256;

@@ -1,20 +1,20 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.commit.CommitRequest;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
-import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.NodeUnreachableException;
-import org.jspecify.annotations.Nullable;
-import io.wharf.rpc.RpcNode;
-import io.wharf.table.Snapshot;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.NodeUnreachableException;
+import io.wharf.rpc.RpcNode;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.CommitLog;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The submitter's side of a commit: sends it to the lease holder, takes the lease if that node

@@ -1,44 +1,46 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.log.AppliedEntry;
-import io.wharf.table.gc.CollectionReport;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.CommitRecord;
-import io.wharf.table.commit.CommitRequest;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import io.wharf.table.Environment;
-import io.wharf.table.gc.GarbageCollector;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import io.wharf.rpc.NodeAddress;
-import io.wharf.storage.ObjectStore;
-import java.util.Optional;
-import java.util.OptionalLong;
-import io.wharf.rpc.PeriodicTask;
-import java.util.function.Predicate;
-import io.wharf.table.commit.PredicateEvaluator;
-import io.wharf.table.Reservation;
-import io.wharf.rpc.RpcNode;
-import io.wharf.table.ScanRead;
-import io.wharf.table.Snapshot;
-import io.wharf.error.SqlState;
-import io.wharf.table.StatementSummary;
-import java.util.stream.Stream;
-import io.wharf.table.TableState;
-import io.wharf.table.commit.Transaction;
-import java.util.UUID;
-import io.wharf.table.commit.Validator;
-import io.wharf.error.WharfException;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.PeriodicTask;
+import io.wharf.rpc.RpcNode;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.CommitRecord;
+import io.wharf.table.Environment;
+import io.wharf.table.Reservation;
+import io.wharf.table.ScanRead;
+import io.wharf.table.Snapshot;
+import io.wharf.table.StatementSummary;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.PredicateEvaluator;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.commit.Validator;
+import io.wharf.table.gc.CollectionReport;
+import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.log.CommitLog;
+import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** A coordinator's access to the log: snapshots, commits, reservations and collection. Calls block. */
+/**
+ * A coordinator's access to the log: snapshots, commits, reservations and collection. Calls block.
+ */
 public final class CommitService implements AutoCloseable {
   private static final int MIN_ENTRIES_PER_CHECKPOINT = 1000;
   private static final int FILES_PER_CHECKPOINT_ENTRY = 10;
@@ -74,12 +76,12 @@ public final class CommitService implements AutoCloseable {
   }
 
   /**
-   * Reads the log to its tail, registers with {@code rpc}, and makes {@code coordinators} the logged
-   * list.
+   * Reads the log to its tail, registers with {@code rpc}, and makes {@code coordinators} the
+   * logged list.
    *
    * @param coordinators all coordinators, including this node
-   * @param previousListIsStopped the administrator's declaration that no coordinator of a different,
-   *     logged list is running; needed only if none of their hosts can be reached
+   * @param previousListIsStopped the administrator's declaration that no coordinator of a
+   *     different, logged list is running; needed only if none of their hosts can be reached
    */
   public static CommitService start(
       ObjectStore store,
@@ -129,8 +131,8 @@ public final class CommitService implements AutoCloseable {
   }
 
   /**
-   * Returns the snapshot at {@code sequence}, or throws 72000. A table's history may be shorter than
-   * the warehouse's: see {@link Snapshot#requireRetained}.
+   * Returns the snapshot at {@code sequence}, or throws 72000. A table's history may be shorter
+   * than the warehouse's: see {@link Snapshot#requireRetained}.
    */
   public Snapshot getSnapshot(long sequence) {
     Snapshot known = log.getLatest();
@@ -180,14 +182,15 @@ public final class CommitService implements AutoCloseable {
     }
     CommitOutcome.Committed committed = router.commit(request, lockTimeout);
     if (!isListed()) {
-      throw CommitRouter.createUnknownError(request, "this node was removed from the coordinator list");
+      throw CommitRouter.createUnknownError(
+          request, "this node was removed from the coordinator list");
     }
     return committed;
   }
 
   /**
-   * Logs a reservation, and waits up to {@code lockTimeout} for older ones on the same keys. Take the
-   * statement's snapshot afterward. A second call for one transaction extends its reservation.
+   * Logs a reservation, and waits up to {@code lockTimeout} for older ones on the same keys. Take
+   * the statement's snapshot afterward. A second call for one transaction extends its reservation.
    *
    * @param startSequence the lowest sequence in the names of the transaction's objects
    */

@@ -1,21 +1,21 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.Change;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.commit.CommitRequest;
-import io.wharf.table.Coordinators;
-import java.time.Duration;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
+import io.wharf.table.Change;
+import io.wharf.table.Coordinators;
 import io.wharf.table.Snapshot;
-import io.wharf.error.SqlState;
-import java.util.concurrent.TimeUnit;
-import io.wharf.error.WharfException;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.CommitLog;
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Changes the logged coordinator list in two entries: a proposal, and its activation.
@@ -59,7 +59,8 @@ final class CoordinatorList {
         }
         change = new Change.ActivateCoordinators(current);
       }
-      router.commit(CommitRequest.of(known.getSequence(), "SET COORDINATORS", change), Duration.ZERO);
+      router.commit(
+          CommitRequest.of(known.getSequence(), "SET COORDINATORS", change), Duration.ZERO);
     }
   }
 

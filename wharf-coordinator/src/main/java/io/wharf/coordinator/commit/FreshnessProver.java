@@ -1,17 +1,18 @@
 package io.wharf.coordinator.commit;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import io.wharf.table.log.CommitLog;
-import java.util.concurrent.CompletableFuture;
-import io.wharf.table.Coordinators;
-import java.util.concurrent.ExecutionException;
-import java.util.List;
-import io.wharf.table.Snapshot;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.table.Coordinators;
+import io.wharf.table.Snapshot;
+import io.wharf.table.log.CommitLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import io.wharf.error.WharfException;
+import java.util.stream.Collectors;
+
 /**
  * Proves that the local log holds every acknowledged commit (P1): either all coordinators report
  * their highest sequence, or a probe of the store, made here or by a peer, finds the next slot

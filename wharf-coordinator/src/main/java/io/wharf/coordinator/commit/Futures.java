@@ -1,11 +1,12 @@
 package io.wharf.coordinator.commit;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import io.wharf.error.WharfException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import io.wharf.error.WharfException;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** Waits that an interrupt does not end, since a submitted commit cannot be canceled. */
 final class Futures {
   private Futures() {}

@@ -1,24 +1,24 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Acknowledgement;
-import io.wharf.table.log.AppliedEntry;
-import io.wharf.table.log.CommitLog;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.wharf.rpc.NodeAddress;
-import java.util.concurrent.locks.ReentrantLock;
-import io.wharf.rpc.RpcNode;
-import io.wharf.table.Snapshot;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.wharf.coordinator.commit.CommitMessages.FetchLogTail;
 import io.wharf.coordinator.commit.CommitMessages.LogTail;
 import io.wharf.coordinator.commit.CommitMessages.PrefetchManifest;
 import io.wharf.coordinator.commit.CommitMessages.PushLogEntry;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.RpcNode;
+import io.wharf.table.Snapshot;
+import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.log.CommitLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Exchanges log entries with the other coordinators, and tracks which of them respond. */
 final class LogFollower {
@@ -64,7 +64,9 @@ final class LogFollower {
 
   /** Returns the other active coordinators. */
   List<String> getPeers(Snapshot snapshot) {
-    return snapshot.getCoordinators().active().stream().filter(peer -> !peer.equals(address)).toList();
+    return snapshot.getCoordinators().active().stream()
+        .filter(peer -> !peer.equals(address))
+        .toList();
   }
 
   boolean isResponsive(String peer) {
@@ -138,7 +140,8 @@ final class LogFollower {
     if (snapshot.getCommitter().equals(address) && entry.bytes().length > 0) {
       for (String peer : getPeers(snapshot)) {
         if (isResponsive(peer)) {
-          rpc.notify(NodeAddress.parse(peer), new PushLogEntry(snapshot.getSequence(), entry.bytes()));
+          rpc.notify(
+              NodeAddress.parse(peer), new PushLogEntry(snapshot.getSequence(), entry.bytes()));
         }
       }
     }

@@ -1,26 +1,26 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.coordinator.commit.CommitMessages.RenewReservations;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.RpcNode;
 import io.wharf.table.Change;
-import java.util.stream.Collectors;
-import io.wharf.table.log.CommitLog;
+import io.wharf.table.Reservation;
+import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
-import java.util.concurrent.ConcurrentHashMap;
+import io.wharf.table.log.CommitLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.wharf.rpc.NodeAddress;
-import org.jspecify.annotations.Nullable;
-import io.wharf.table.Reservation;
-import io.wharf.rpc.RpcNode;
-import java.util.Set;
-import io.wharf.table.Snapshot;
-import io.wharf.error.SqlState;
-import java.util.UUID;
-import io.wharf.error.WharfException;
-import io.wharf.coordinator.commit.CommitMessages.RenewReservations;
 
 /**
  * Logs, renews and expires reservations. Renewals are not logged: every coordinator hears them, and
@@ -130,6 +130,7 @@ final class ReservationKeeper {
   }
 
   private void commit(String commandTag, Change change) {
-    router.commit(CommitRequest.of(log.getLatest().getSequence(), commandTag, change), Duration.ZERO);
+    router.commit(
+        CommitRequest.of(log.getLatest().getSequence(), commandTag, change), Duration.ZERO);
   }
 }

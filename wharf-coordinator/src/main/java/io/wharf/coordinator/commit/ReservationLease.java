@@ -1,6 +1,7 @@
 package io.wharf.coordinator.commit;
 
 import java.util.UUID;
+
 /** Keeps a transaction's reservation from expiring. Its commit or {@link #close} ends it. */
 public final class ReservationLease implements AutoCloseable {
   private final ReservationKeeper keeper;

@@ -1,16 +1,17 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import io.wharf.error.SqlState;
-import java.util.concurrent.TimeUnit;
 import java.util.UUID;
-import io.wharf.error.WharfException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
 /** Wakes the threads that wait for a reservation when the log shows its end, and no others. */
 final class ReservationWaiters {
   private final CommitLog log;
@@ -23,7 +24,10 @@ final class ReservationWaiters {
   void handleEntry(AppliedEntry entry) {
     if (!endings.isEmpty()) {
       Set<UUID> ended = new HashSet<>(endings.keySet());
-      entry.snapshot().getReservations().forEach(reservation -> ended.remove(reservation.ownerId()));
+      entry
+          .snapshot()
+          .getReservations()
+          .forEach(reservation -> ended.remove(reservation.ownerId()));
       ended.forEach(this::signalEnd);
     }
   }

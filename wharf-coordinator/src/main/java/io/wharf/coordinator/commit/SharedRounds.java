@@ -1,8 +1,9 @@
 package io.wharf.coordinator.commit;
 
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lets concurrent callers share an operation. Invariant: a caller gets the result of a round that
  * started after its call, which is what makes a freshness proof valid for it.

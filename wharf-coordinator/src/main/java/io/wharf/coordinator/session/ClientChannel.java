@@ -1,9 +1,12 @@
 package io.wharf.coordinator.session;
 
 import java.io.InputStream;
-import org.jspecify.annotations.Nullable;
 import java.io.OutputStream;
-/** What a session needs from its client's connection. Called while the session executes a statement. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a session needs from its client's connection. Called while the session executes a statement.
+ */
 public interface ClientChannel {
   /** Sends a NoticeResponse. */
   void sendNotice(String message);
@@ -14,6 +17,9 @@ public interface ClientChannel {
   /** Starts COPY TO STDOUT. Each write is one row, and closing the stream completes the copy. */
   OutputStream beginCopyOut(int columnCount);
 
-  /** Closes the protocol's prepared statement with this name, or all if it is null. Returns whether one existed. */
+  /**
+   * Closes the protocol's prepared statement with this name, or all if it is null. Returns whether
+   * one existed.
+   */
   boolean deallocate(@Nullable String name);
 }

@@ -1,15 +1,19 @@
 package io.wharf.coordinator.session;
 
+import io.wharf.sql.binder.ResultColumn;
 import io.wharf.vector.Batch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.wharf.sql.binder.ResultColumn;
+
 /** The rows and the completion of one statement. It stays readable while later statements run. */
 public interface StatementResult extends AutoCloseable {
   /** Returns null if the statement returns no rows. */
   @Nullable List<ResultColumn> getColumns();
 
-  /** Returns the next rows, valid until the next call, or null at the end. It may block, and may throw. */
+  /**
+   * Returns the next rows, valid until the next call, or null at the end. It may block, and may
+   * throw.
+   */
   @Nullable Batch nextBatch();
 
   /** Returns PostgreSQL's command tag. Called after {@link #nextBatch} has returned null. */

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 /** The entry point of {@code bin/wharf}. */
 @Command(name = "wharf", description = "A massively parallel SQL engine with row-level DELETE, UPDATE and MERGE.",
-    subcommands = {ClusterCommand.class},
+    subcommands = {ClusterCommand.class, CoordinatorCommand.class, WorkerCommand.class},
     footer = {"  demo         Starts a local cluster, loads data and runs the main job.", "  bench        Runs a benchmark scenario against a JDBC URL."})
 public final class WharfCommand {
   @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Shows this help.")

@@ -14,7 +14,8 @@ public enum Envelope {
   ENTRY("WLOG"),
   CHECKPOINT("WCKP"),
   MANIFEST("WMAN"),
-  POSITION_MAP("WMAP");
+  POSITION_MAP("WMAP"),
+  KEY_SET("WKEY");
 
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 8;

@@ -1,0 +1,72 @@
+package io.wharf.coordinator;
+
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.MaintenanceLoop;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.session.ClientChannel;
+import io.wharf.coordinator.session.ClientSession;
+import io.wharf.coordinator.session.Session;
+import io.wharf.coordinator.session.SessionServices;
+import io.wharf.coordinator.system.QueryRegistry;
+import io.wharf.coordinator.system.SystemTables;
+import io.wharf.coordinator.validation.ReadPredicates;
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.PeriodicTask;
+import io.wharf.worker.Node;
+import io.wharf.worker.NodeConfiguration;
+import java.io.IOException;
+import java.util.Map;
+
+/** Starts and connects the services of a coordinator process. */
+public final class Coordinator implements AutoCloseable {
+  private final Node node;
+  private final Membership membership;
+  private final CommitService commits;
+  private final PeriodicTask maintenance;
+  private final SessionServices services;
+
+  private Coordinator(NodeConfiguration configuration, Node node) {
+    this.node = node;
+    this.membership = new Membership(node.rpc());
+    Scheduler scheduler = new Scheduler(node, membership);
+    ReadPredicates readPredicates = new ReadPredicates(node.store(), scheduler);
+    node.rpc().listen(configuration.bindAddress());
+    this.commits =
+        CommitService.start(
+            node.store(), node.rpc(), configuration.coordinators(), false, readPredicates);
+    Compactor compactor = new Compactor(commits, scheduler);
+    this.maintenance = MaintenanceLoop.start(commits, compactor);
+    QueryRegistry queries = new QueryRegistry();
+    SystemTables systemTables =
+        new SystemTables(configuration, node.rpc(), membership, commits, queries);
+    this.services =
+        new SessionServices(
+            commits,
+            scheduler,
+            readPredicates,
+            compactor,
+            node.externalFiles(),
+            systemTables,
+            queries,
+            node.tasks().getMemoryPool());
+  }
+
+  /** Returns once the coordinator has read the log to its tail and can serve sessions. */
+  public static Coordinator start(NodeConfiguration configuration) throws IOException {
+    return new Coordinator(configuration, Node.open(configuration));
+  }
+
+  public ClientSession openSession(
+      String user, Map<String, String> startupParameters, ClientChannel channel) {
+    return new Session(services, user, startupParameters, channel);
+  }
+
+  @Override
+  public void close() {
+    maintenance.close();
+    commits.close();
+    membership.close();
+    node.close();
+  }
+}

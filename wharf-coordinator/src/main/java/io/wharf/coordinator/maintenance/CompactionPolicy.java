@@ -1,0 +1,126 @@
+package io.wharf.coordinator.maintenance;
+
+import io.wharf.schema.TableProperty;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.TableState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses the files to rewrite together. A group is one partition's files, with at most a target
+ * file's live rows unless it is a single file.
+ */
+final class CompactionPolicy {
+  /**
+   * Keeping a file costs scans about as much as this many rows, so smaller files all count as this
+   * size.
+   */
+  private static final int FILE_COST_ROWS = 8192;
+
+  private static final int MIN_FILES_IN_BUSY_PARTITION = 8;
+  private static final int MAX_FILES_PER_GROUP = 512;
+  private static final double MAX_DELETED_FRACTION = 0.2;
+
+  private CompactionPolicy() {}
+
+  /**
+   * Returns the rewrites that pay for themselves, best first. Files merge in size tiers, so a row
+   * is rewritten a logarithmic number of times.
+   *
+   * @param quietSequence a partition with no newer file is no longer being written, and merges even
+   *     two files
+   * @param overdueFiles files that must be rewritten to purge their deleted rows
+   */
+  static List<List<FileVersion>> chooseAutomaticGroups(
+      TableState table, long quietSequence, Set<Long> overdueFiles) {
+    int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
+    boolean merges = table.getDefinition().getProperty(TableProperty.AUTO_COMPACTION);
+    List<List<FileVersion>> groups = new ArrayList<>();
+    for (List<FileVersion> partition : listPartitions(table)) {
+      List<FileVersion> tier = selectSmallestTier(partition, targetRows);
+      boolean quiet = tier.stream().allMatch(version -> version.dataSequence() <= quietSequence);
+      int mergedCount =
+          merges && tier.size() >= (quiet ? 2 : MIN_FILES_IN_BUSY_PARTITION) ? tier.size() : 0;
+      if (mergedCount > 0) {
+        groups.add(tier);
+      }
+      for (FileVersion version : partition.subList(mergedCount, partition.size())) {
+        if ((merges && hasDebris(version)) || overdueFiles.contains(version.file().id())) {
+          groups.add(List.of(version));
+        }
+      }
+    }
+    groups.sort(Comparator.comparingDouble(group -> -computeBenefitPerCost(group)));
+    return groups;
+  }
+
+  /**
+   * Returns the rewrites that leave no deleted row, and no two files of a partition that would fit
+   * in one.
+   */
+  static List<List<FileVersion>> chooseAllGroups(TableState table) {
+    int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
+    List<List<FileVersion>> groups = new ArrayList<>();
+    for (List<FileVersion> partition : listPartitions(table)) {
+      List<FileVersion> group = new ArrayList<>();
+      long rowCount = 0;
+      for (FileVersion version : partition) {
+        if (!group.isEmpty()
+            && (rowCount + version.getLiveRowCount() > targetRows
+                || group.size() == MAX_FILES_PER_GROUP)) {
+          groups.add(group);
+          group = new ArrayList<>();
+          rowCount = 0;
+        }
+        group.add(version);
+        rowCount += version.getLiveRowCount();
+      }
+      groups.add(group);
+    }
+    groups.removeIf(group -> group.size() == 1 && group.getFirst().deleted().cardinality() == 0);
+    return groups;
+  }
+
+  /** Returns each partition's files, smallest first. */
+  private static Collection<List<FileVersion>> listPartitions(TableState table) {
+    return table.getFiles().stream()
+        .sorted(Comparator.comparingInt(FileVersion::getLiveRowCount))
+        .collect(Collectors.groupingBy(version -> version.file().partitionValues()))
+        .values();
+  }
+
+  /**
+   * Returns the smallest files, as long as each is no larger than twice those before it together.
+   */
+  private static List<FileVersion> selectSmallestTier(List<FileVersion> partition, int targetRows) {
+    long rowCount = 0;
+    int fileCount = 0;
+    for (FileVersion version : partition) {
+      int size = version.getLiveRowCount();
+      if (fileCount == MAX_FILES_PER_GROUP
+          || rowCount + size > targetRows
+          || (fileCount > 0 && size > Math.max(FILE_COST_ROWS, 2 * rowCount))) {
+        break;
+      }
+      rowCount += size;
+      fileCount++;
+    }
+    return partition.subList(0, fileCount);
+  }
+
+  private static boolean hasDebris(FileVersion version) {
+    return version.deleted().cardinality()
+        > Math.max(FILE_COST_ROWS / 8.0, MAX_DELETED_FRACTION * version.file().rowCount());
+  }
+
+  private static double computeBenefitPerCost(List<FileVersion> group) {
+    long deletedRows = group.stream().mapToLong(version -> version.deleted().cardinality()).sum();
+    long liveRows = group.stream().mapToLong(FileVersion::getLiveRowCount).sum();
+    return (double) (deletedRows + (group.size() - 1L) * FILE_COST_ROWS)
+        / (liveRows + FILE_COST_ROWS);
+  }
+}

@@ -1,0 +1,176 @@
+package io.wharf.coordinator.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.write.RewriteResult;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.DeletionVectorReference;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.Change;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.worker.protocol.FoldDeletedSets;
+import io.wharf.worker.protocol.RewriteFiles;
+import io.wharf.worker.protocol.StatementContext;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs rewrites and folds on the workers that cache their inputs, and commits them. Thread-safe.
+ */
+public final class Compactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+  private static final int MIN_ROWS_TO_WARM = 10_000;
+  private static final int OPTIMIZE_REWRITES_PER_WORKER = 4;
+  private static final int MAX_OPTIMIZE_ROUNDS = 3;
+  private static final Duration WARM_TIMEOUT = Duration.ofSeconds(5);
+  private static final EvaluationContext EVALUATION = new EvaluationContext(ZoneOffset.UTC, 0);
+
+  private final CommitService commits;
+  private final Scheduler scheduler;
+
+  public Compactor(CommitService commits, Scheduler scheduler) {
+    this.commits = commits;
+    this.scheduler = scheduler;
+  }
+
+  /** Compacts a whole table. Groups that lose their inputs to another rewrite are planned again. */
+  public void optimizeTable(long tableId, Cancellation cancellation) {
+    for (int round = 0; round < MAX_OPTIMIZE_ROUNDS; round++) {
+      TableState table = commits.getFreshSnapshot().findTable(tableId);
+      if (table == null
+          || rewriteGroups(
+              tableId,
+              CompactionPolicy.chooseAllGroups(table),
+              OPTIMIZE_REWRITES_PER_WORKER,
+              cancellation)) {
+        return;
+      }
+    }
+  }
+
+  /** Rewrites each group, and returns whether all of them committed. */
+  boolean rewriteGroups(
+      long tableId,
+      List<List<FileVersion>> groups,
+      int rewritesPerWorker,
+      Cancellation cancellation) {
+    int parallelism = rewritesPerWorker * Math.max(1, scheduler.getWorkerCount());
+    return groups.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                parallelism, group -> rewriteGroup(tableId, group, cancellation)))
+        .toList()
+        .stream()
+        .allMatch(committed -> committed);
+  }
+
+  /** Replaces the deleted sets that have too many parts by one stored vector each. */
+  void foldDeletedSets(Snapshot snapshot, TableState table) {
+    TableDefinition definition = table.getDefinition();
+    for (List<FileVersion> files : scheduler.groupByOwner(table.listFilesToFold()).values()) {
+      StatementContext context = createContext(snapshot);
+      Map<Long, DeletionVectorReference> vectors =
+          scheduler.callOwner(
+              files.getFirst().file().id(),
+              context,
+              new FoldDeletedSets(context, 0, definition, files),
+              new Cancellation(Duration.ZERO));
+      commit(
+          snapshot,
+          "FOLD",
+          files.stream()
+              .map(
+                  version ->
+                      new Change.Fold(
+                          definition.id(),
+                          version.file().id(),
+                          version.deleted(),
+                          requireNonNull(vectors.get(version.file().id()))))
+              .toArray(Change[]::new));
+    }
+  }
+
+  /**
+   * Rewrites the files of {@code plannedFiles} as they are now, so that few deletes remain to be
+   * carried over.
+   */
+  private boolean rewriteGroup(
+      long tableId, List<FileVersion> plannedFiles, Cancellation cancellation) {
+    cancellation.throwIfRequested();
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    TableState table = snapshot.findTable(tableId);
+    List<FileVersion> inputs =
+        table == null
+            ? List.of()
+            : plannedFiles.stream()
+                .map(version -> table.findFile(version.file().id()))
+                .filter(Objects::nonNull)
+                .toList();
+    if (table == null || inputs.size() < plannedFiles.size()) {
+      return false;
+    }
+    boolean sorting = inputs.size() > 1 && !table.getDefinition().sortFieldIds().isEmpty();
+    StatementContext context = createContext(snapshot);
+    RewriteResult result =
+        scheduler.callOwner(
+            inputs.getLast().file().id(),
+            context,
+            new RewriteFiles(context, 0, table.getDefinition(), inputs, sorting),
+            cancellation);
+    List<FileVersion> largeOutputs =
+        result.outputs().stream()
+            .filter(file -> file.rowCount() >= MIN_ROWS_TO_WARM)
+            .map(
+                file ->
+                    new FileVersion(
+                        file,
+                        FileVersion.UNASSIGNED,
+                        FileVersion.UNASSIGNED,
+                        DeletedSet.EMPTY,
+                        false))
+            .toList();
+    scheduler.warmFiles(tableId, largeOutputs, WARM_TIMEOUT, cancellation);
+    List<Long> inputIds = inputs.stream().map(version -> version.file().id()).toList();
+    return commit(
+        snapshot,
+        "OPTIMIZE",
+        new Change.Rewrite(
+            tableId, inputIds, result.outputs(), result.positionMapName(), Map.of()));
+  }
+
+  /** Returns false if another commit has made the changes inapplicable. */
+  private boolean commit(Snapshot snapshot, String commandTag, Change... changes) {
+    try {
+      commits.commit(
+          CommitRequest.of(snapshot.getSequence(), commandTag, changes), Duration.ofMinutes(1));
+      return true;
+    } catch (WharfException e) {
+      if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
+          && e.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
+        throw e;
+      }
+      LOGGER.debug("{} was superseded: {}", commandTag, e.getMessage());
+      return false;
+    }
+  }
+
+  private StatementContext createContext(Snapshot snapshot) {
+    return scheduler.createContext(EVALUATION, snapshot.getSequence(), Priority.BACKGROUND, false);
+  }
+}

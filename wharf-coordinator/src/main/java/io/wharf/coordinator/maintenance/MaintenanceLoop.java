@@ -1,0 +1,70 @@
+package io.wharf.coordinator.maintenance;
+
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.rpc.PeriodicTask;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Automatic maintenance, on whichever coordinator is the committer. */
+public final class MaintenanceLoop {
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /** A partition that gets no file for this many rounds counts as quiet. */
+  private static final int QUIET_ROUND_COUNT = 3;
+
+  /** An unchanged table is examined this rarely, for its purge deadline. */
+  private static final int IDLE_ROUND_COUNT = 60;
+
+  private static final int REWRITES_PER_WORKER = 2;
+
+  private final CommitService commits;
+  private final Compactor compactor;
+  private final Deque<Long> recentSequences = new ArrayDeque<>();
+  private int unchangedRoundCount;
+
+  private MaintenanceLoop(CommitService commits, Compactor compactor) {
+    this.commits = commits;
+    this.compactor = compactor;
+  }
+
+  public static PeriodicTask start(CommitService commits, Compactor compactor) {
+    return PeriodicTask.start(
+        "maintenance", INTERVAL, new MaintenanceLoop(commits, compactor)::runRound);
+  }
+
+  private void runRound() {
+    if (!commits.isCommitter()) {
+      return;
+    }
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    unchangedRoundCount =
+        Objects.equals(recentSequences.peekLast(), snapshot.getSequence())
+            ? unchangedRoundCount + 1
+            : 0;
+    recentSequences.addLast(snapshot.getSequence());
+    long quietSequence =
+        recentSequences.size() > QUIET_ROUND_COUNT ? recentSequences.removeFirst() : 0;
+    if (unchangedRoundCount % IDLE_ROUND_COUNT > QUIET_ROUND_COUNT) {
+      return;
+    }
+    for (TableState table : snapshot.getTables()) {
+      compactor.foldDeletedSets(snapshot, table);
+      Set<Long> overdueFiles =
+          table.listFilesToPurge(System.currentTimeMillis()).stream()
+              .map(version -> version.file().id())
+              .collect(Collectors.toSet());
+      compactor.rewriteGroups(
+          table.getDefinition().id(),
+          CompactionPolicy.chooseAutomaticGroups(table, quietSequence, overdueFiles),
+          REWRITES_PER_WORKER,
+          new Cancellation(Duration.ZERO));
+    }
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Compaction and the folding of deleted sets, automatic and by OPTIMIZE. Neither changes a query's
+ * result.
+ */
+@NullMarked
+package io.wharf.coordinator.maintenance;
+
+import org.jspecify.annotations.NullMarked;

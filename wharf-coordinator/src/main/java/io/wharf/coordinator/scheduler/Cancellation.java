@@ -1,0 +1,50 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Ends one statement at a client's request or at its timeout. Waits poll it. Thread-safe. */
+public final class Cancellation {
+  static final long POLL_MILLIS = 50;
+
+  private final long startNanos = System.nanoTime();
+  private final long timeoutNanos;
+  private volatile boolean requested;
+
+  /** Creates a cancellation that also fires after {@code timeout}, unless that is zero. */
+  public Cancellation(Duration timeout) {
+    this.timeoutNanos = timeout.isZero() ? Long.MAX_VALUE : timeout.toNanos();
+  }
+
+  public void request() {
+    requested = true;
+  }
+
+  public void throwIfRequested() {
+    if (requested) {
+      throw new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    }
+    if (System.nanoTime() - startNanos > timeoutNanos) {
+      throw new WharfException(
+          SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    }
+  }
+
+  /** Waits for {@code future}, unless the statement is canceled first. */
+  public <T> T await(Future<T> future) {
+    while (true) {
+      try {
+        return future.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        throwIfRequested();
+      } catch (ExecutionException | InterruptedException e) {
+        throw WharfException.from(e);
+      }
+    }
+  }
+}

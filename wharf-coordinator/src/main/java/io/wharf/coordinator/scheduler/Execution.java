@@ -1,0 +1,403 @@
+package io.wharf.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.scan.KeySet;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.worker.LocalInputs;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.ReleaseAttempts;
+import io.wharf.worker.protocol.StatementContext;
+import io.wharf.worker.protocol.TaskOutput;
+import io.wharf.worker.protocol.TaskReply;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a plan: starts attempts, accepts one for each task, and recovers from failures.
+ * Confined to the statement's thread, which receives replies through a queue.
+ *
+ * <p>Invariant: all accepted consumers of a task have read the same attempt of it, or attempts that
+ * {@link Repeatability} holds interchangeable.
+ */
+public final class Execution implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Execution.class);
+  private static final int MAX_WORKERS_PER_TASK = 3;
+  private static final int MAX_ATTEMPTS_PER_TASK = 12;
+  private static final int STRAGGLER_FACTOR = 4;
+  private static final long MIN_STRAGGLER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Errors of a node or its connections, which another node may not have. */
+  private static final Set<SqlState> RETRYABLE_STATES =
+      EnumSet.of(
+          SqlState.CONNECTION_FAILURE,
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.IO_ERROR,
+          SqlState.DISK_FULL,
+          SqlState.QUERY_CANCELED);
+
+  /** The end of an attempt: exactly one of {@code reply} and {@code failure} is null. */
+  private record Completion(
+      Task.Attempt attempt, @Nullable TaskReply reply, @Nullable Throwable failure) {}
+
+  private final Scheduler scheduler;
+  private final List<Stage> stages;
+  private final LocalInputs localInputs;
+  private final TaskFactory taskFactory;
+  private final StatementContext context;
+  private final Cancellation cancellation;
+  private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
+  private int nextAttemptNumber;
+
+  Execution(
+      Scheduler scheduler,
+      List<Fragment> fragments,
+      PlanInputs inputs,
+      StatementContext context,
+      Cancellation cancellation) {
+    this.scheduler = scheduler;
+    this.stages = Stage.createAll(fragments);
+    this.localInputs = inputs.localInputs();
+    this.taskFactory = new TaskFactory(scheduler, inputs, context);
+    this.context = context;
+    this.cancellation = cancellation;
+  }
+
+  /** Returns the accepted outputs of the final fragments that have class {@code outputClass}. */
+  public <T extends TaskOutput> List<T> getOutputs(Class<T> outputClass) {
+    return listFinalResults().stream()
+        .map(result -> result.reply().output())
+        .filter(outputClass::isInstance)
+        .map(outputClass::cast)
+        .toList();
+  }
+
+  /** Returns the rows for the client. They can be read once, until this execution is closed. */
+  public ResultCursor openCursor() {
+    return new ResultCursor(
+        scheduler.getRpc(),
+        listFinalResults().stream()
+            .filter(result -> result.reply().output() instanceof TaskOutput.Results)
+            .toList(),
+        cancellation);
+  }
+
+  /** Returns the key set that the scans of this execution were given as {@code filterId}. */
+  public KeySet getKeySet(int filterId) {
+    return getMergedKeySet(filterId).keys();
+  }
+
+  public byte[] getSerializedKeySet(int filterId) {
+    return getMergedKeySet(filterId).serialized();
+  }
+
+  /** Describes the accepted attempts of {@code fragment}, for EXPLAIN ANALYZE. */
+  public List<String> describeRun(Fragment fragment) {
+    return stages.stream()
+        .filter(stage -> stage.fragment.id() == fragment.id())
+        .flatMap(stage -> StageReport.describe(stage).stream())
+        .toList();
+  }
+
+  /** Cancels what still runs, and frees the output that nodes hold. */
+  @Override
+  public void close() {
+    releaseTasks(stages.stream().flatMap(stage -> stage.tasks.stream()).toList());
+    scheduler.endStatement(context.statementId());
+  }
+
+  void run() {
+    long lastCheckNanos = System.nanoTime();
+    while (!advanceFinalStages()) {
+      for (Completion completion = waitForCompletion();
+          completion != null;
+          completion = completions.poll()) {
+        handleCompletion(completion);
+      }
+      cancellation.throwIfRequested();
+      if (System.nanoTime() - lastCheckNanos
+          >= TimeUnit.MILLISECONDS.toNanos(Cancellation.POLL_MILLIS)) {
+        lastCheckNanos = System.nanoTime();
+        stages.forEach(this::abandonUnreachableNodes);
+        stages.forEach(this::speculateOnStragglers);
+      }
+    }
+  }
+
+  private Stage.MergedKeySet getMergedKeySet(int filterId) {
+    return stages.stream()
+        .filter(stage -> stage.producesKeySet(filterId))
+        .findFirst()
+        .orElseThrow()
+        .getKeySet(filterId);
+  }
+
+  private List<Task.Result> listFinalResults() {
+    return stages.stream()
+        .filter(stage -> stage.consumers.isEmpty())
+        .flatMap(stage -> stage.tasks.stream())
+        .map(task -> requireNonNull(task.result))
+        .toList();
+  }
+
+  private @Nullable Completion waitForCompletion() {
+    try {
+      return completions.poll(Cancellation.POLL_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      throw WharfException.from(e);
+    }
+  }
+
+  private boolean advanceFinalStages() {
+    boolean complete = true;
+    for (Stage stage : stages) {
+      complete &= !stage.consumers.isEmpty() || advance(stage);
+    }
+    return complete;
+  }
+
+  /**
+   * Starts what {@code stage} waits for, and returns whether it is complete. Lost output that no
+   * stage needs stays lost.
+   */
+  private boolean advance(Stage stage) {
+    if (stage.isComplete()) {
+      return true;
+    }
+    boolean ready = true;
+    for (Stage producer : stage.producers) {
+      ready &= advance(producer);
+    }
+    if (!ready) {
+      return false;
+    }
+    if (stage.tasks.isEmpty()) {
+      stage.tasks = taskFactory.createTasks(stage);
+    }
+    for (Task task : stage.tasks) {
+      if (task.result == null && task.runningAttempts.isEmpty()) {
+        if (task.outputLost && !Repeatability.isRepeatable(stage.fragment)) {
+          stage.forgetKeySets();
+          stage.consumers.forEach(this::resetStage);
+        }
+        task.outputLost = false;
+        startAttempt(task, chooseNode(task));
+      }
+    }
+    return false;
+  }
+
+  private void resetStage(Stage stage) {
+    releaseTasks(stage.tasks);
+    stage.tasks = List.of();
+    stage.forgetKeySets();
+    stage.consumers.forEach(this::resetStage);
+  }
+
+  /**
+   * Returns the preferred node, then other workers in rendezvous order, and at last this
+   * coordinator.
+   */
+  private NodeAddress chooseNode(Task task) {
+    NodeAddress preferred = task.share.preferredNode();
+    if (scheduler.isReachable(preferred) && !task.failedNodes.contains(preferred)) {
+      return preferred;
+    }
+    NodeAddress worker =
+        task.failedNodes.size() < MAX_WORKERS_PER_TASK
+            ? scheduler.getPlacement().findWorker(preferred.hashCode(), task.failedNodes)
+            : null;
+    return worker == null ? scheduler.getLocalAddress() : worker;
+  }
+
+  private void startAttempt(Task task, NodeAddress node) {
+    if (++task.attemptCount > MAX_ATTEMPTS_PER_TASK) {
+      throw WharfException.format(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "a task of fragment %d did not finish in %d attempts; failed nodes: %s",
+          task.stage.fragment.id(),
+          MAX_ATTEMPTS_PER_TASK,
+          task.failedNodes);
+    }
+    Task.Attempt attempt =
+        new Task.Attempt(
+            task,
+            node,
+            taskFactory.createRequest(task, node, nextAttemptNumber++),
+            System.nanoTime());
+    task.runningAttempts.put(attempt.request().attemptNumber(), attempt);
+    var _ =
+        scheduler
+            .startAttempt(node, attempt.request(), localInputs)
+            .whenComplete(
+                (reply, failure) -> completions.add(new Completion(attempt, reply, failure)));
+  }
+
+  private void handleCompletion(Completion completion) {
+    Task.Attempt attempt = completion.attempt();
+    Task task = attempt.task();
+    if (task.runningAttempts.remove(attempt.request().attemptNumber()) == null) {
+      return;
+    }
+    switch (completion.reply()) {
+      case null ->
+          handleFailure(attempt, WharfException.from(requireNonNull(completion.failure())));
+      case TaskReply.UnknownFiles _ -> task.omitKnownFiles = false;
+      case TaskReply.InputLost(NodeAddress producer)
+          when producer.equals(scheduler.getLocalAddress()) ->
+          handleFailure(
+              attempt,
+              WharfException.format(
+                  SqlState.IO_ERROR,
+                  "node %s could not read exchange output from coordinator %s",
+                  attempt.node(),
+                  producer));
+      case TaskReply.InputLost(NodeAddress producer) ->
+          task.stage.producers.forEach(stage -> discardOutput(stage, producer::equals));
+      case TaskReply.Succeeded reply -> {
+        attempt
+            .request()
+            .files()
+            .values()
+            .forEach(scheduler.getSentFiles(attempt.node())::acknowledge);
+        releaseTasks(List.of(task));
+        task.result =
+            new Task.Result(
+                attempt.node(),
+                attempt.request().getAttemptId(),
+                reply,
+                System.nanoTime() - attempt.startNanos());
+        if (reply.output() instanceof TaskOutput.Exchanged exchanged) {
+          task.keySets = exchanged.keySets();
+        }
+      }
+    }
+  }
+
+  /**
+   * The coordinator is the last resort, and the only node that can read a local input, which cannot
+   * be read twice.
+   */
+  private void handleFailure(Task.Attempt attempt, WharfException failure) {
+    Task task = attempt.task();
+    boolean wasLastResort =
+        attempt.node().equals(scheduler.getLocalAddress()) && task.runningAttempts.isEmpty();
+    if (wasLastResort || !RETRYABLE_STATES.contains(failure.getSqlState())) {
+      throw failure;
+    }
+    LOGGER.info(
+        "retrying a task of statement {} that failed on {}: {}",
+        context.statementId(),
+        attempt.node(),
+        failure.getMessage());
+    task.failedNodes.add(attempt.node());
+  }
+
+  /** A paused or cut-off node sends no error, so membership has to reveal it. */
+  private void abandonUnreachableNodes(Stage stage) {
+    for (Task task : stage.tasks) {
+      for (Task.Attempt attempt : List.copyOf(task.runningAttempts.values())) {
+        if (!scheduler.isReachable(attempt.node())) {
+          task.failedNodes.add(attempt.node());
+          abandonAttempt(attempt);
+        }
+      }
+    }
+    discardOutput(stage, node -> !scheduler.isReachable(node));
+  }
+
+  /**
+   * Forgets the output that {@code stage} keeps on lost nodes, and abandons the attempts that read
+   * it.
+   */
+  private void discardOutput(Stage stage, Predicate<NodeAddress> isLost) {
+    for (Task task : stage.tasks) {
+      Task.Result result = task.result;
+      if (result != null
+          && !stage.consumers.isEmpty()
+          && result.reply().output().isRetained()
+          && isLost.test(result.node())) {
+        releaseTasks(List.of(task));
+        task.outputLost = true;
+        task.failedNodes.add(result.node());
+        stage.consumers.stream()
+            .flatMap(consumer -> consumer.tasks.stream())
+            .flatMap(reader -> List.copyOf(reader.runningAttempts.values()).stream())
+            .forEach(this::abandonAttempt);
+      }
+    }
+  }
+
+  /** Starts a second attempt of a task that runs much longer than the median of its stage. */
+  private void speculateOnStragglers(Stage stage) {
+    long[] durations =
+        stage.tasks.stream()
+            .map(task -> task.result)
+            .filter(Objects::nonNull)
+            .mapToLong(Task.Result::durationNanos)
+            .sorted()
+            .toArray();
+    if (durations.length == 0
+        || 2 * durations.length < stage.tasks.size()
+        || !stage.producers.stream().allMatch(Stage::isComplete)) {
+      return;
+    }
+    long limitNanos =
+        Math.max(MIN_STRAGGLER_NANOS, STRAGGLER_FACTOR * durations[durations.length / 2]);
+    for (Task task : stage.tasks) {
+      for (Task.Attempt attempt : List.copyOf(task.runningAttempts.values())) {
+        if (!task.speculated && System.nanoTime() - attempt.startNanos() > limitNanos) {
+          task.speculated = true;
+          NodeAddress worker =
+              scheduler
+                  .getPlacement()
+                  .findWorker(attempt.node().hashCode(), Set.of(attempt.node()));
+          if (worker != null) {
+            startAttempt(task, worker);
+          }
+        }
+      }
+    }
+  }
+
+  private void abandonAttempt(Task.Attempt attempt) {
+    attempt.task().runningAttempts.remove(attempt.request().attemptNumber());
+    scheduler
+        .getRpc()
+        .notify(attempt.node(), new ReleaseAttempts(List.of(attempt.request().getAttemptId())));
+  }
+
+  /** Abandons the running attempts of {@code tasks}, and discards their results. */
+  private void releaseTasks(List<Task> tasks) {
+    Map<NodeAddress, List<AttemptId>> attemptIds = new HashMap<>();
+    for (Task task : tasks) {
+      for (Task.Attempt attempt : task.runningAttempts.values()) {
+        attemptIds
+            .computeIfAbsent(attempt.node(), _ -> new ArrayList<>())
+            .add(attempt.request().getAttemptId());
+      }
+      task.runningAttempts.clear();
+      Task.Result result = task.result;
+      if (result != null && result.reply().output().isRetained()) {
+        attemptIds.computeIfAbsent(result.node(), _ -> new ArrayList<>()).add(result.attemptId());
+      }
+      task.result = null;
+    }
+    attemptIds.forEach((node, ids) -> scheduler.getRpc().notify(node, new ReleaseAttempts(ids)));
+  }
+}

@@ -1,0 +1,23 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.FileVersion;
+import io.wharf.worker.LocalInputs;
+import io.wharf.worker.protocol.FileImport;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the leaves of one plan get their rows.
+ *
+ * @param fileLister returns the files that a scan's filter does not prune
+ * @param fileImport the files of a distributed ExternalInput; null if the plan has none
+ * @param keySets serialized key sets that no fragment of the plan produces, by filter id
+ */
+public record PlanInputs(
+    Function<PlanNode.Scan, List<FileVersion>> fileLister,
+    LocalInputs localInputs,
+    @Nullable FileImport fileImport,
+    Map<Integer, byte[]> keySets) {}

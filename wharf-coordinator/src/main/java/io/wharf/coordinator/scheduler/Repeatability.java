@@ -1,0 +1,65 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Decides whether two attempts of a task are interchangeable, so that consumers may mix them. */
+final class Repeatability {
+  private static final Set<AggregateFunction> ORDER_INDEPENDENT_FUNCTIONS =
+      EnumSet.of(
+          AggregateFunction.COUNT,
+          AggregateFunction.SUM,
+          AggregateFunction.MIN,
+          AggregateFunction.MAX);
+
+  private Repeatability() {}
+
+  /** Returns true only if every attempt on the same input writes equivalent rows to each bucket. */
+  static boolean isRepeatable(Fragment fragment) {
+    return fragment.destination() instanceof Fragment.ToExchanges destination
+        && destination.exchanges().stream()
+            .noneMatch(exchange -> exchange.kind() == Exchange.Kind.ARBITRARY)
+        && !PlanNodes.containsMatch(
+            fragment.root(), node -> dependsOnOrder(node) || isVolatile(node));
+  }
+
+  private static boolean dependsOnOrder(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Limit _, PlanNode.Window _, PlanNode.ExternalInput _ -> true;
+      case PlanNode.Aggregate aggregate ->
+          !aggregate.calls().stream()
+                  .allMatch(call -> ORDER_INDEPENDENT_FUNCTIONS.contains(call.function()))
+              || aggregate.input().outputs().stream()
+                  .anyMatch(variable -> hasUnequalEquivalents(variable.type()));
+      default -> false;
+    };
+  }
+
+  /**
+   * Floating-point sums depend on their order, and a group may be shown by any of its equal keys.
+   */
+  private static boolean hasUnequalEquivalents(Type type) {
+    return type.getPhysicalType() == PhysicalType.DOUBLE || type.kind() == TypeKind.INTERVAL;
+  }
+
+  private static boolean isVolatile(PlanNode node) {
+    return PlanNodes.getExpressions(node).stream()
+        .anyMatch(
+            root ->
+                Expressions.containsMatch(
+                    root,
+                    expression ->
+                        expression instanceof Expression.Call call
+                            && call.function().isVolatile()));
+  }
+}

@@ -1,0 +1,61 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.rpc.RpcNode;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchCodec;
+import io.wharf.worker.protocol.FetchResults;
+import io.wharf.worker.protocol.TaskOutput;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that the accepted attempts of a plan send to the client, one attempt after another. Once
+ * rows are delivered an attempt cannot be replaced, so the loss of its node fails the statement.
+ */
+public final class ResultCursor {
+  private final RpcNode rpc;
+  private final Iterator<Task.Result> remainingResults;
+  private final Cancellation cancellation;
+  private Iterator<byte[]> pages = Collections.emptyIterator();
+
+  /**
+   * The attempt that is being read and the fetch of its next pages, or null if it has sent its
+   * last.
+   */
+  private @Nullable Fetch pendingFetch;
+
+  private record Fetch(Task.Result source, CompletableFuture<TaskOutput.Results> reply) {}
+
+  ResultCursor(RpcNode rpc, List<Task.Result> results, Cancellation cancellation) {
+    this.rpc = rpc;
+    this.remainingResults = results.iterator();
+    this.cancellation = cancellation;
+  }
+
+  /** Returns null after the last rows. */
+  public @Nullable Batch nextBatch() {
+    while (!pages.hasNext()) {
+      if (pendingFetch != null) {
+        cancellation.throwIfRequested();
+        startReading(pendingFetch.source(), cancellation.await(pendingFetch.reply()));
+      } else if (remainingResults.hasNext()) {
+        Task.Result result = remainingResults.next();
+        startReading(result, (TaskOutput.Results) result.reply().output());
+      } else {
+        return null;
+      }
+    }
+    return BatchCodec.decode(pages.next());
+  }
+
+  private void startReading(Task.Result source, TaskOutput.Results results) {
+    pages = results.pages().iterator();
+    pendingFetch =
+        results.finished()
+            ? null
+            : new Fetch(source, rpc.call(source.node(), new FetchResults(source.attemptId())));
+  }
+}

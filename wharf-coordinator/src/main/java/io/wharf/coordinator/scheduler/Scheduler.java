@@ -1,0 +1,196 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.NodeUnreachableException;
+import io.wharf.rpc.Request;
+import io.wharf.rpc.RpcNode;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.storage.FileVersion;
+import io.wharf.worker.LocalInputs;
+import io.wharf.worker.Node;
+import io.wharf.worker.protocol.FindEndedStatements;
+import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.StatementContext;
+import io.wharf.worker.protocol.TaskReply;
+import io.wharf.worker.protocol.WarmFiles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** One coordinator's view of the workers, shared by the executions that it starts. Thread-safe. */
+public final class Scheduler {
+  private final Node node;
+  private final Membership membership;
+  private final Set<UUID> liveStatementIds = ConcurrentHashMap.newKeySet();
+  private final Map<NodeAddress, SentFiles> sentFiles = new ConcurrentHashMap<>();
+  private volatile Placement placement = new Placement(List.of());
+
+  public Scheduler(Node node, Membership membership) {
+    this.node = node;
+    this.membership = membership;
+    node.rpc()
+        .register(
+            FindEndedStatements.class,
+            request ->
+                request.statementIds().stream()
+                    .filter(id -> !liveStatementIds.contains(id))
+                    .toList());
+  }
+
+  public int getWorkerCount() {
+    return membership.getReachableMembers().size();
+  }
+
+  public StatementContext createContext(
+      EvaluationContext evaluation, long startSequence, Priority priority, boolean useResultCache) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return new StatementContext(
+        new UUID(random.nextLong(), random.nextLong()),
+        getLocalAddress(),
+        evaluation,
+        startSequence,
+        priority,
+        useResultCache);
+  }
+
+  /**
+   * Runs {@code fragments} until every final one has finished or has rows for the client. The
+   * caller closes the result. Each call needs its own {@code context}.
+   */
+  public Execution execute(
+      List<Fragment> fragments,
+      PlanInputs inputs,
+      StatementContext context,
+      Cancellation cancellation) {
+    liveStatementIds.add(context.statementId());
+    Execution execution = new Execution(this, fragments, inputs, context, cancellation);
+    try {
+      execution.run();
+      return execution;
+    } catch (RuntimeException | Error e) {
+      execution.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Sends a maintenance request to the node that caches {@code fileId}, and waits for the reply.
+   */
+  public <R> R callOwner(
+      long fileId, StatementContext context, Request<R> request, Cancellation cancellation) {
+    NodeAddress owner = getOwner(fileId);
+    liveStatementIds.add(context.statementId());
+    try {
+      return cancellation.await(node.rpc().call(owner, request));
+    } finally {
+      liveStatementIds.remove(context.statementId());
+    }
+  }
+
+  /**
+   * Asks the nodes that will scan {@code files} to load them, and waits until they have, or fail,
+   * or time out.
+   */
+  public void warmFiles(
+      long tableId, List<FileVersion> files, Duration timeout, Cancellation cancellation) {
+    List<CompletableFuture<Acknowledgement>> replies =
+        groupByOwner(files).entrySet().stream()
+            .map(
+                share ->
+                    node.rpc()
+                        .call(share.getKey(), new WarmFiles(tableId, share.getValue()))
+                        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionally(_ -> Acknowledgement.INSTANCE))
+            .toList();
+    replies.forEach(cancellation::await);
+  }
+
+  /**
+   * Divides {@code files} among the nodes that cache them: this coordinator, if it reaches no
+   * worker.
+   */
+  public Map<NodeAddress, List<FileVersion>> groupByOwner(List<FileVersion> files) {
+    Placement current = getPlacement();
+    Map<NodeAddress, List<FileVersion>> shares = new LinkedHashMap<>();
+    for (FileVersion version : files) {
+      shares
+          .computeIfAbsent(getOwner(current, version.file().id()), _ -> new ArrayList<>())
+          .add(version);
+    }
+    return shares;
+  }
+
+  private NodeAddress getOwner(long fileId) {
+    return getOwner(getPlacement(), fileId);
+  }
+
+  private NodeAddress getOwner(Placement current, long fileId) {
+    return current.getMembers().isEmpty()
+        ? getLocalAddress()
+        : current.getMembers().get(current.getOwnerIndex(fileId)).address();
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // Membership returns the same list until the members change.
+  Placement getPlacement() {
+    List<Membership.Member> members = membership.getReachableMembers();
+    if (placement.getMembers() != members) {
+      synchronized (this) {
+        if (placement.getMembers() != members) {
+          placement = new Placement(members);
+        }
+      }
+    }
+    return placement;
+  }
+
+  NodeAddress getLocalAddress() {
+    return node.rpc().getAddress();
+  }
+
+  RpcNode getRpc() {
+    return node.rpc();
+  }
+
+  SentFiles getSentFiles(NodeAddress address) {
+    return sentFiles.computeIfAbsent(address, _ -> new SentFiles());
+  }
+
+  boolean isReachable(NodeAddress address) {
+    return address.equals(getLocalAddress()) || membership.isReachable(address);
+  }
+
+  CompletableFuture<TaskReply> startAttempt(
+      NodeAddress target, RunTask task, LocalInputs localInputs) {
+    if (target.equals(getLocalAddress())) {
+      return CompletableFuture.supplyAsync(
+          () -> node.tasks().runTask(task, localInputs), Thread::startVirtualThread);
+    }
+    return node.rpc()
+        .call(target, task)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && WharfException.from(failure) instanceof NodeUnreachableException) {
+                membership.markUnreachable(target);
+              }
+            });
+  }
+
+  void endStatement(UUID statementId) {
+    liveStatementIds.remove(statementId);
+  }
+}

@@ -1,0 +1,130 @@
+package io.wharf.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.exec.scan.KeySet;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.worker.protocol.PageSet;
+import io.wharf.worker.protocol.TaskOutput;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One fragment of a running plan. Confined to the statement's thread. */
+final class Stage {
+  final Fragment fragment;
+  final List<PlanNode.Scan> scans;
+
+  /** The stages that this one reads, by exchange id and by filter id. */
+  final Map<Integer, Stage> exchangeProducers = new HashMap<>();
+
+  final Map<Integer, Stage> keySetProducers = new HashMap<>();
+  final Set<Stage> producers = new LinkedHashSet<>();
+  final Set<Stage> consumers = new LinkedHashSet<>();
+
+  /** Empty until the stage's producers have finished. */
+  List<Task> tasks = List.of();
+
+  private final Map<Integer, MergedKeySet> keySets = new HashMap<>();
+
+  /** A union of the tasks' key sets, with its serialized form. */
+  record MergedKeySet(KeySet keys, byte[] serialized) {}
+
+  private Stage(Fragment fragment) {
+    this.fragment = fragment;
+    this.scans = PlanNodes.collect(fragment.root(), PlanNode.Scan.class);
+  }
+
+  /** Links {@code fragments}, in which producers precede their consumers. */
+  static List<Stage> createAll(List<Fragment> fragments) {
+    Map<Integer, Stage> byExchangeId = new HashMap<>();
+    Map<Integer, Stage> byFilterId = new HashMap<>();
+    List<Stage> stages = new ArrayList<>();
+    for (Fragment fragment : fragments) {
+      Stage stage = new Stage(fragment);
+      for (PlanNode.ExchangeInput input :
+          PlanNodes.collect(fragment.root(), PlanNode.ExchangeInput.class)) {
+        stage.exchangeProducers.put(
+            input.exchangeId(), requireNonNull(byExchangeId.get(input.exchangeId())));
+      }
+      for (PlanNode.Scan scan : stage.scans) {
+        scan.keyFilters()
+            .forEach(
+                filter ->
+                    stage.keySetProducers.computeIfAbsent(filter.filterId(), byFilterId::get));
+      }
+      stage.producers.addAll(stage.exchangeProducers.values());
+      stage.producers.addAll(stage.keySetProducers.values());
+      stage.producers.forEach(producer -> producer.consumers.add(stage));
+      if (fragment.destination() instanceof Fragment.ToExchanges destination) {
+        destination.exchanges().forEach(exchange -> byExchangeId.put(exchange.id(), stage));
+        destination.keySources().forEach(source -> byFilterId.put(source.filterId(), stage));
+      }
+      stages.add(stage);
+    }
+    return stages;
+  }
+
+  boolean isComplete() {
+    for (Task task : tasks) {
+      if (task.result == null) {
+        return false;
+      }
+    }
+    return !tasks.isEmpty();
+  }
+
+  boolean producesKeySet(int filterId) {
+    return fragment.destination() instanceof Fragment.ToExchanges destination
+        && destination.keySources().stream().anyMatch(source -> source.filterId() == filterId);
+  }
+
+  /** Returns a key set of this stage, whose tasks have all had an accepted attempt. */
+  MergedKeySet getKeySet(int filterId) {
+    return keySets.computeIfAbsent(
+        filterId,
+        _ -> {
+          List<byte[]> parts =
+              tasks.stream().map(task -> requireNonNull(task.keySets.get(filterId))).toList();
+          KeySet keys = KeySet.union(parts.parallelStream().map(KeySet::deserialize).toList());
+          return new MergedKeySet(keys, parts.size() == 1 ? parts.getFirst() : keys.serialize());
+        });
+  }
+
+  void forgetKeySets() {
+    keySets.clear();
+  }
+
+  /**
+   * Returns what this complete stage wrote to buckets [firstBucket, endBucket) of an exchange, or
+   * all of a broadcast.
+   */
+  List<PageSet> getPageSets(int exchangeId, int firstBucket, int endBucket) {
+    boolean broadcast = isBroadcast(exchangeId);
+    List<PageSet> sets = new ArrayList<>();
+    for (Task task : tasks) {
+      List<PageSet> buckets =
+          requireNonNull(((TaskOutput.Exchanged) task.getOutput()).buckets().get(exchangeId));
+      for (PageSet set : broadcast ? buckets : buckets.subList(firstBucket, endBucket)) {
+        if (set.byteCount() > 0) {
+          sets.add(set);
+        }
+      }
+    }
+    return sets;
+  }
+
+  private boolean isBroadcast(int exchangeId) {
+    return ((Fragment.ToExchanges) fragment.destination())
+        .exchanges().stream()
+            .anyMatch(
+                exchange ->
+                    exchange.id() == exchangeId && exchange.kind() == Exchange.Kind.BROADCAST);
+  }
+}

@@ -1,0 +1,54 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.exec.scan.ScanStatistics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.LongStream;
+
+/** The figures of one stage in EXPLAIN ANALYZE. */
+final class StageReport {
+  private StageReport() {}
+
+  static List<String> describe(Stage stage) {
+    List<Task.Result> results =
+        stage.tasks.stream()
+            .map(task -> task.result)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingLong(Task.Result::durationNanos))
+            .toList();
+    if (results.isEmpty()) {
+      return List.of();
+    }
+    long[] rowCounts =
+        results.stream().mapToLong(result -> result.reply().output().rowCount()).sorted().toArray();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "tasks: %d, attempts: %d, rows: %d (largest task %d), time: median %.3f ms, slowest %.3f ms on %s",
+            results.size(),
+            stage.tasks.stream().mapToInt(task -> task.attemptCount).sum(),
+            LongStream.of(rowCounts).sum(),
+            rowCounts[rowCounts.length - 1],
+            results.get(results.size() / 2).durationNanos() / 1e6,
+            results.getLast().durationNanos() / 1e6,
+            results.getLast().node()));
+    if (!stage.scans.isEmpty()) {
+      ScanStatistics scan =
+          results.stream()
+              .map(result -> result.reply().scanStatistics())
+              .reduce(ScanStatistics.ZERO, ScanStatistics::add);
+      lines.add(
+          "scanned files: %d, rows: %d, matched: %d, bytes from the store: %d"
+              .formatted(
+                  scan.fileCount(),
+                  scan.scannedRowCount(),
+                  scan.outputRowCount(),
+                  scan.storeBytes()));
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,73 @@
+package io.wharf.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.rpc.NodeAddress;
+import io.wharf.storage.FileVersion;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.FileImport;
+import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.TaskOutput;
+import io.wharf.worker.protocol.TaskReply;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One share of a stage's input, and the state of its attempts. Confined to the statement's thread.
+ */
+final class Task {
+  /**
+   * What a task reads: files by scan id, buckets [firstBucket, endBucket), and the files of a COPY,
+   * if any.
+   */
+  record Share(
+      NodeAddress preferredNode,
+      Map<Integer, List<FileVersion>> files,
+      int firstBucket,
+      int endBucket,
+      @Nullable FileImport fileImport) {}
+
+  /** One run of a task. */
+  record Attempt(Task task, NodeAddress node, RunTask request, long startNanos) {}
+
+  /** The attempt whose output is used. */
+  record Result(
+      NodeAddress node, AttemptId attemptId, TaskReply.Succeeded reply, long durationNanos) {}
+
+  final Stage stage;
+  final int index;
+  final Share share;
+
+  /** By attempt number. An attempt that is not here is abandoned, and its reply is ignored. */
+  final Map<Integer, Attempt> runningAttempts = new HashMap<>();
+
+  /** The nodes that the next attempt avoids. */
+  final Set<NodeAddress> failedNodes = new HashSet<>();
+
+  /** Null until an attempt is accepted, and again once its output is lost. */
+  @Nullable Result result;
+
+  /** The serialized key sets of the last accepted attempt, which outlive the loss of its node. */
+  Map<Integer, byte[]> keySets = Map.of();
+
+  /** Whether consumers may have read an output that is now lost. */
+  boolean outputLost;
+
+  boolean speculated;
+  boolean omitKnownFiles = true;
+  int attemptCount;
+
+  Task(Stage stage, int index, Share share) {
+    this.stage = stage;
+    this.index = index;
+    this.share = share;
+  }
+
+  TaskOutput getOutput() {
+    return requireNonNull(result).reply().output();
+  }
+}

@@ -1,0 +1,202 @@
+package io.wharf.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.exec.scan.KeySet;
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.format.PackedStatistics;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.worker.protocol.FileImport;
+import io.wharf.worker.protocol.FileList;
+import io.wharf.worker.protocol.PageSet;
+import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.StatementContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Divides the stages of one execution into tasks, once the sizes of their inputs are known, and
+ * builds requests.
+ */
+final class TaskFactory {
+  /**
+   * An exchange input below this size is cheaper to process on the coordinator than to send to a
+   * worker.
+   */
+  private static final int MIN_TASK_BYTES = 256 << 10;
+
+  private static final int STAGE_INLINE_BYTES = 8 << 20;
+  private static final int MIN_INLINE_BYTES = 16 << 10;
+  private static final int MAX_INLINE_BYTES = 1 << 20;
+
+  private final Scheduler scheduler;
+  private final PlanInputs inputs;
+  private final StatementContext context;
+  private final int bucketCount;
+
+  TaskFactory(Scheduler scheduler, PlanInputs inputs, StatementContext context) {
+    this.scheduler = scheduler;
+    this.inputs = inputs;
+    this.context = context;
+    this.bucketCount = Math.max(1, scheduler.getWorkerCount());
+  }
+
+  List<Task> createTasks(Stage stage) {
+    Map<Integer, List<FileVersion>> files = new HashMap<>();
+    stage.scans.forEach(scan -> files.put(scan.scanId(), listFiles(stage, scan)));
+    List<Task.Share> shares =
+        switch (stage.fragment.distribution()) {
+          case SINGLE -> List.of();
+          case SOURCE -> divideSource(stage, files);
+          case EXCHANGE -> divideBuckets(stage, files);
+        };
+    if (shares.isEmpty()) {
+      shares =
+          List.of(
+              new Task.Share(
+                  scheduler.getLocalAddress(), files, 0, bucketCount, inputs.fileImport()));
+    }
+    List<Task> tasks = new ArrayList<>();
+    shares.forEach(share -> tasks.add(new Task(stage, tasks.size(), share)));
+    return tasks;
+  }
+
+  RunTask createRequest(Task task, NodeAddress node, int attemptNumber) {
+    Stage stage = task.stage;
+    Map<Integer, FileList> files = new HashMap<>();
+    task.share
+        .files()
+        .forEach(
+            (scanId, versions) ->
+                files.put(
+                    scanId, scheduler.getSentFiles(node).encode(versions, task.omitKnownFiles)));
+    Map<Integer, List<PageSet>> pageSets = new HashMap<>();
+    stage.exchangeProducers.forEach(
+        (exchangeId, producer) ->
+            pageSets.put(
+                exchangeId,
+                producer.getPageSets(
+                    exchangeId, task.share.firstBucket(), task.share.endBucket())));
+    Map<Integer, byte[]> keySets = new HashMap<>(inputs.keySets());
+    stage.keySetProducers.forEach(
+        (filterId, producer) -> keySets.put(filterId, producer.getKeySet(filterId).serialized()));
+    int inlineBytes =
+        Math.clamp(STAGE_INLINE_BYTES / stage.tasks.size(), MIN_INLINE_BYTES, MAX_INLINE_BYTES);
+    return new RunTask(
+        context,
+        attemptNumber,
+        stage.fragment,
+        task.index,
+        stage.tasks.size(),
+        bucketCount,
+        inlineBytes,
+        files,
+        pageSets,
+        keySets,
+        task.share.fileImport());
+  }
+
+  private List<FileVersion> listFiles(Stage stage, PlanNode.Scan scan) {
+    List<FileVersion> files = inputs.fileLister().apply(scan);
+    for (PlanNode.KeyFilter filter : scan.keyFilters()) {
+      Stage producer = stage.keySetProducers.get(filter.filterId());
+      if (producer != null) {
+        files = pruneByKeys(files, scan, filter, producer.getKeySet(filter.filterId()).keys());
+      }
+    }
+    return files;
+  }
+
+  private static List<FileVersion> pruneByKeys(
+      List<FileVersion> files, PlanNode.Scan scan, PlanNode.KeyFilter filter, KeySet keys) {
+    List<FileVersion> remaining = new ArrayList<>(files);
+    for (PlanNode.ScanColumn column : scan.columns()) {
+      int keyIndex = filter.keys().indexOf(column.variable());
+      if (keyIndex >= 0) {
+        remaining.removeIf(
+            version -> {
+              ColumnStatistics statistics =
+                  PackedStatistics.find(version.file().statistics(), column.field().id());
+              return statistics != null
+                  && !keys.mayOverlap(keyIndex, statistics, version.file().rowCount());
+            });
+      }
+    }
+    return remaining;
+  }
+
+  private List<Task.Share> divideSource(Stage stage, Map<Integer, List<FileVersion>> files) {
+    List<Task.Share> shares = new ArrayList<>();
+    for (PlanNode.Scan scan : stage.scans) {
+      if (!scan.replicated()) {
+        scheduler
+            .groupByOwner(requireNonNull(files.get(scan.scanId())))
+            .forEach(
+                (owner, ownedFiles) -> {
+                  Map<Integer, List<FileVersion>> shareFiles = new HashMap<>(files);
+                  shareFiles.put(scan.scanId(), ownedFiles);
+                  shares.add(new Task.Share(owner, shareFiles, 0, bucketCount, null));
+                });
+        return shares;
+      }
+    }
+    List<Membership.Member> workers = scheduler.getPlacement().getMembers();
+    FileImport fileImport = inputs.fileImport();
+    int shareCount =
+        fileImport == null ? workers.size() : Math.min(workers.size(), fileImport.files().size());
+    for (int index = 0; index < shareCount; index++) {
+      shares.add(
+          new Task.Share(
+              workers.get(index).address(),
+              files,
+              0,
+              bucketCount,
+              fileImport == null ? null : selectShare(fileImport, index, shareCount)));
+    }
+    return shares;
+  }
+
+  private static FileImport selectShare(FileImport all, int index, int shareCount) {
+    int fileCount = all.files().size();
+    List<ExternalFile> files =
+        all.files()
+            .subList(
+                (int) ((long) index * fileCount / shareCount),
+                (int) ((index + 1L) * fileCount / shareCount));
+    return new FileImport(files, all.fields(), all.options());
+  }
+
+  private List<Task.Share> divideBuckets(Stage stage, Map<Integer, List<FileVersion>> files) {
+    long inputBytes = 0;
+    for (Map.Entry<Integer, Stage> input : stage.exchangeProducers.entrySet()) {
+      inputBytes +=
+          input.getValue().getPageSets(input.getKey(), 0, bucketCount).stream()
+              .mapToLong(PageSet::byteCount)
+              .sum();
+    }
+    List<Membership.Member> workers = scheduler.getPlacement().getMembers();
+    int shareCount =
+        (int) Math.min(inputBytes / MIN_TASK_BYTES, Math.min(bucketCount, workers.size()));
+    List<Task.Share> shares = new ArrayList<>();
+    for (int index = 0; index < shareCount; index++) {
+      NodeAddress worker =
+          workers
+              .get(Math.floorMod((long) context.statementId().hashCode() + index, workers.size()))
+              .address();
+      shares.add(
+          new Task.Share(
+              worker,
+              files,
+              index * bucketCount / shareCount,
+              (index + 1) * bucketCount / shareCount,
+              null));
+    }
+    return shares;
+  }
+}

@@ -1,0 +1,250 @@
+package io.wharf.coordinator.session;
+
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.system.QueryRegistry;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.SessionCommand;
+import io.wharf.sql.ast.Statement;
+import io.wharf.sql.binder.Binder;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.table.Snapshot;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's session: gives each statement a snapshot, binds it, and passes it to {@link
+ * StatementRunner}.
+ */
+public final class Session implements ClientSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+
+  final SessionServices services;
+  final String user;
+  final ClientChannel channel;
+  final SessionState state;
+  final Map<String, BoundStatement.Prepare> preparedStatements = new HashMap<>();
+
+  private final int processId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
+  private final SessionCommandRunner commands;
+  private volatile Cancellation cancellation = new Cancellation(Duration.ZERO);
+
+  public Session(
+      SessionServices services,
+      String user,
+      Map<String, String> startupParameters,
+      ClientChannel channel) {
+    this.services = services;
+    this.user = user;
+    this.channel = channel;
+    this.state =
+        new SessionState(services.commits(), channel, Settings.fromStartup(startupParameters));
+    this.commands = new SessionCommandRunner(state, channel, preparedStatements);
+  }
+
+  @Override
+  public Prepared prepare(Statement statement, String text, List<Type> declaredTypes) {
+    requireUsableTransaction(statement);
+    if (statement instanceof SessionCommand command) {
+      return new Prepared(statement, text, List.of(), SessionCommandRunner.describe(command));
+    }
+    BoundStatement bound = bindOnAvailableSnapshot(statement, declaredTypes, List.of()).statement();
+    return new Prepared(
+        statement,
+        text,
+        bound.parameterTypes(),
+        bound.resultColumns().isEmpty() && !(bound instanceof BoundStatement.Select)
+            ? null
+            : bound.resultColumns());
+  }
+
+  @Override
+  public StatementResult execute(Prepared prepared, List<Expression.Constant> parameters) {
+    return execute(prepared.statement(), prepared.text(), parameters, prepared.resultColumns());
+  }
+
+  @Override
+  public StatementResult execute(Statement statement, String text) {
+    return execute(statement, text, List.of(), null);
+  }
+
+  private StatementResult execute(
+      Statement statement,
+      String text,
+      List<Expression.Constant> parameters,
+      @Nullable List<ResultColumn> expectedColumns) {
+    requireUsableTransaction(statement);
+    if (statement instanceof SessionCommand command) {
+      return commands.run(command);
+    }
+    cancellation = new Cancellation(state.getSettings().statementTimeout);
+    QueryRegistry.Query query = services.queries().start(processId, user, text);
+    try {
+      ScopedStatement bound =
+          bindOnAvailableSnapshot(
+              statement,
+              Expressions.getTypes(parameters),
+              parameters.stream().map(Expression.Constant::value).toList());
+      if (bound.statement().parameterTypes().size() > parameters.size()) {
+        throw WharfException.format(
+            SqlState.UNDEFINED_PARAMETER,
+            "there is no parameter $%d",
+            bound.statement().parameterTypes().size());
+      }
+      if (expectedColumns != null
+          && !getKinds(expectedColumns).equals(getKinds(bound.statement().resultColumns()))) {
+        throw new WharfException(
+            SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      }
+      return new StatementRunner(bound.scope())
+          .run(bound.statement())
+          .onClose(() -> services.queries().finish(query, null));
+    } catch (RuntimeException | StackOverflowError e) {
+      WharfException failure = WharfException.from(e);
+      if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
+        LOGGER.error("statement {} failed", query.id(), e);
+      }
+      services.queries().finish(query, failure.getSqlState());
+      throw failure;
+    } finally {
+      state.endStatement();
+    }
+  }
+
+  private record ScopedStatement(StatementScope scope, BoundStatement statement) {}
+
+  /**
+   * Without a proof of freshness, only a query that reads no current snapshot of a table can be
+   * answered.
+   */
+  private ScopedStatement bindOnAvailableSnapshot(
+      Statement statement, List<Type> parameterTypes, List<Value> parameters) {
+    Snapshot snapshot;
+    WharfException freshnessFailure = null;
+    try {
+      snapshot = state.beginStatement(true);
+    } catch (WharfException e) {
+      if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW || state.getTransaction().pinsSnapshot()) {
+        throw e;
+      }
+      freshnessFailure = e;
+      snapshot = state.beginStatement(false);
+    }
+    StatementScope scope =
+        new StatementScope(this, new SnapshotCatalog(services, snapshot), parameters, cancellation);
+    try {
+      BoundStatement bound = Binder.bind(statement, parameterTypes, scope);
+      if (freshnessFailure != null && !readsOnlyExplicitVersions(bound)) {
+        throw freshnessFailure;
+      }
+      return new ScopedStatement(scope, bound);
+    } catch (WharfException e) {
+      throw freshnessFailure == null ? e : freshnessFailure;
+    }
+  }
+
+  /** A statement that names no table is refused too, so that a driver's health check fails over. */
+  private static boolean readsOnlyExplicitVersions(BoundStatement bound) {
+    if (!(bound instanceof BoundStatement.Select select)) {
+      return false;
+    }
+    List<PlanNode> leaves = new ArrayList<>();
+    collectLeaves(select.query().root(), leaves);
+    return !leaves.isEmpty()
+        && leaves.stream()
+            .allMatch(
+                leaf ->
+                    leaf instanceof PlanNode.Scan scan
+                        && scan.version() != PlanNode.Scan.CURRENT_VERSION);
+  }
+
+  private static void collectLeaves(PlanNode root, List<PlanNode> leaves) {
+    PlanNodes.visitAll(
+        root,
+        node -> {
+          if (node instanceof PlanNode.Scan || node instanceof PlanNode.ExternalInput) {
+            leaves.add(node);
+          }
+          PlanNodes.getExpressions(node)
+              .forEach(expression -> collectSubqueryLeaves(expression, leaves));
+        });
+  }
+
+  private static void collectSubqueryLeaves(Expression expression, List<PlanNode> leaves) {
+    if (expression instanceof Expression.Subquery subquery) {
+      collectLeaves(subquery.plan(), leaves);
+    }
+    Expressions.getChildren(expression).forEach(child -> collectSubqueryLeaves(child, leaves));
+  }
+
+  private static List<TypeKind> getKinds(List<ResultColumn> columns) {
+    return columns.stream().map(column -> column.type().kind()).toList();
+  }
+
+  private void requireUsableTransaction(Statement statement) {
+    if (state.getStatus() == TransactionStatus.FAILED
+        && !SessionCommandRunner.endsFailedTransaction(statement)) {
+      throw new WharfException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  @Override
+  public void commitImplicitTransaction() {
+    if (!state.isExplicit()) {
+      state.commit();
+    }
+  }
+
+  @Override
+  public void abortStatement() {
+    state.abort();
+  }
+
+  @Override
+  public TransactionStatus getTransactionStatus() {
+    return state.getStatus();
+  }
+
+  @Override
+  public Map<String, String> getReportedSettings() {
+    return state.getSettings().reportedValues;
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return state.getSettings().timeZone;
+  }
+
+  @Override
+  public int getProcessId() {
+    return processId;
+  }
+
+  @Override
+  public void cancel() {
+    cancellation.request();
+  }
+
+  @Override
+  public void close() {
+    state.rollBack();
+  }
+}

@@ -1,0 +1,21 @@
+package io.wharf.coordinator.session;
+
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.system.QueryRegistry;
+import io.wharf.coordinator.system.SystemTables;
+import io.wharf.coordinator.validation.ReadPredicates;
+import io.wharf.memory.MemoryPool;
+import io.wharf.storage.ExternalFiles;
+
+/** The coordinator's services that all sessions share. */
+public record SessionServices(
+    CommitService commits,
+    Scheduler scheduler,
+    ReadPredicates readPredicates,
+    Compactor compactor,
+    ExternalFiles externalFiles,
+    SystemTables systemTables,
+    QueryRegistry queries,
+    MemoryPool memory) {}

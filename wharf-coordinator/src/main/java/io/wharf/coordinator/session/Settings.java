@@ -1,0 +1,72 @@
+package io.wharf.coordinator.session;
+
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The values of all settings, with those that statements read already parsed. Immutable. */
+final class Settings {
+  static final Settings DEFAULTS = new Settings(Map.of());
+
+  private final Map<String, String> valuesByName;
+  final ZoneId timeZone;
+  final List<String> searchPath;
+  final Duration statementTimeout;
+  final Duration lockTimeout;
+  final Map<String, String> reportedValues = new HashMap<>();
+
+  private Settings(Map<String, String> valuesByName) {
+    this.valuesByName = valuesByName;
+    this.timeZone = Setting.parseTimeZone(get(Setting.TIME_ZONE));
+    this.searchPath =
+        Pattern.compile(",")
+            .splitAsStream(get(Setting.SEARCH_PATH))
+            .map(name -> name.strip().replace("\"", ""))
+            .toList();
+    this.statementTimeout = Setting.parseDuration(get(Setting.STATEMENT_TIMEOUT));
+    this.lockTimeout = Setting.parseDuration(get(Setting.LOCK_TIMEOUT));
+    Setting.ALL.stream()
+        .filter(Setting::reported)
+        .forEach(setting -> reportedValues.put(setting.name(), get(setting)));
+  }
+
+  /** Applies the parameters of a startup message, with those inside {@code options}. */
+  static Settings fromStartup(Map<String, String> parameters) {
+    Settings settings = DEFAULTS;
+    Map<String, String> values = new HashMap<>(parameters);
+    Matcher option =
+        Pattern.compile("(?:-c *|--)([\\w.]+)=((?:\\\\.|\\S)*)")
+            .matcher(values.getOrDefault("options", ""));
+    while (option.find()) {
+      values.put(option.group(1), option.group(2).replaceAll("\\\\(.)", "$1"));
+    }
+    values.keySet().removeAll(Set.of("user", "database", "options"));
+    for (Map.Entry<String, String> entry : values.entrySet()) {
+      Setting setting = Setting.get(entry.getKey());
+      settings = settings.with(setting, setting.normalize(entry.getValue()));
+    }
+    return settings;
+  }
+
+  String get(Setting setting) {
+    return valuesByName.getOrDefault(setting.name(), setting.defaultValue());
+  }
+
+  boolean isOn(Setting setting) {
+    return get(setting).equals("on");
+  }
+
+  Settings with(Setting setting, String value) {
+    if (get(setting).equals(value)) {
+      return this;
+    }
+    Map<String, String> values = new HashMap<>(valuesByName);
+    values.put(setting.name(), value);
+    return new Settings(values);
+  }
+}

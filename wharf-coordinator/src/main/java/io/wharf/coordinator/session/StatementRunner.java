@@ -1,0 +1,240 @@
+package io.wharf.coordinator.session;
+
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.copy.CopyOptions;
+import io.wharf.exec.copy.CopyWriter;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.explain.PlanPrinter;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.table.Change;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.gc.CollectionReport;
+import io.wharf.table.gc.GarbageCollector;
+import io.wharf.type.Value;
+import io.wharf.vector.BatchSink;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Executes bound statements in one scope. */
+final class StatementRunner {
+  private final StatementScope scope;
+  private final Session session;
+
+  StatementRunner(StatementScope scope) {
+    this.scope = scope;
+    this.session = scope.session();
+  }
+
+  Results run(BoundStatement statement) {
+    return switch (statement) {
+      case BoundStatement.Select select -> runSelect(select);
+      case BoundStatement.Modify _, BoundStatement.CreateTableAs _, BoundStatement.CopyFrom _ ->
+          new ModificationRunner(scope, statement).run();
+      case BoundStatement.CopyTo copy -> runCopyTo(copy);
+      case BoundStatement.Explain explain ->
+          Results.ofRows(
+              explain.resultColumns(),
+              explain(explain.statement(), explain.analyze()).stream()
+                  .map(line -> List.of(Value.of(line)))
+                  .toList(),
+              "EXPLAIN");
+      case BoundStatement.Prepare prepare -> runPrepare(prepare);
+      case BoundStatement.Execute execute -> withArguments(execute).run(execute.statement());
+      case BoundStatement.Optimize optimize -> runOptimize(optimize);
+      case BoundStatement.Vacuum vacuum -> runVacuum(vacuum);
+      case BoundStatement.NoOperation none -> Results.ofTag(none.commandTag());
+      case BoundStatement.Session _ ->
+          throw new IllegalArgumentException("session commands are not bound");
+      case BoundStatement.CreateTable create ->
+          define("CREATE TABLE", List.of(new Change.CreateTable(create.table())));
+      case BoundStatement.AlterTable alter ->
+          define("ALTER TABLE", List.of(new Change.AlterTable(alter.table())));
+      case BoundStatement.DropTables drop ->
+          define("DROP TABLE", drop.tables().stream().map(StatementRunner::dropTable).toList());
+      case BoundStatement.Truncate truncate ->
+          define(
+              "TRUNCATE TABLE",
+              truncate.tables().stream()
+                  .<Change>map(table -> new Change.Truncate(table.id()))
+                  .toList());
+      case BoundStatement.CreateSchema create ->
+          define("CREATE SCHEMA", List.of(new Change.CreateSchema(create.name())));
+      case BoundStatement.DropSchemas drop ->
+          define(
+              "DROP SCHEMA",
+              drop.names().stream().flatMap(name -> dropSchema(name, drop.cascade())).toList());
+      case BoundStatement.CreateView create ->
+          define(
+              "CREATE VIEW",
+              create.replace()
+                  ? List.of(dropView(create.view()), new Change.CreateView(create.view()))
+                  : List.of(new Change.CreateView(create.view())));
+      case BoundStatement.DropViews drop ->
+          define("DROP VIEW", drop.views().stream().map(StatementRunner::dropView).toList());
+    };
+  }
+
+  private Results runSelect(BoundStatement.Select select) {
+    return Results.ofExecution(
+        select.resultColumns(),
+        startQuery(scope.plan(select.query())),
+        rowCount -> "SELECT " + rowCount);
+  }
+
+  /** A transaction that pins its snapshot has its queries validated too, if it goes on to write. */
+  private Execution startQuery(DistributedPlan plan) {
+    Transaction transaction = session.state.getTransaction();
+    if (transaction.pinsSnapshot()) {
+      transaction.record(scope.describeReads(plan, null), List.of());
+    }
+    return scope.execute(plan.fragments(), scope.createInputs());
+  }
+
+  private Results runCopyTo(BoundStatement.CopyTo copy) {
+    CopyOptions options = CopyOptions.parse(copy.options());
+    if (copy.location() != null) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY TO a server file is not supported: use COPY TO STDOUT, or psql's \\copy");
+    }
+    List<ResultColumn> columns = copy.select().resultColumns();
+    try (Results rows = runSelect(copy.select());
+        MemoryReservation memory = session.services.memory().createReservation()) {
+      OutputStream output = session.channel.beginCopyOut(columns.size());
+      BatchSink writer = CopyWriter.open(output, columns, options, session.getTimeZone(), memory);
+      long rowCount = rows.drain(writer::accept);
+      writer.finish();
+      output.close();
+      return Results.ofTag("COPY " + rowCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> explain(BoundStatement statement, boolean analyze) {
+    if (statement instanceof BoundStatement.Execute execute) {
+      return withArguments(execute).explain(execute.statement(), analyze);
+    }
+    long startNanos = System.nanoTime();
+    List<String> lines = new ArrayList<>();
+    if (statement instanceof BoundStatement.Select select) {
+      DistributedPlan plan = scope.plan(select.query());
+      if (!analyze) {
+        return PlanPrinter.print(plan);
+      }
+      Execution execution = startQuery(plan);
+      try (Results rows = Results.ofExecution(select.resultColumns(), execution, _ -> "")) {
+        rows.drain(_ -> {});
+        lines.addAll(PlanPrinter.print(plan, execution::describeRun));
+      }
+    } else if (analyze) {
+      new ModificationRunner(scope, statement)
+          .run((plan, execution) -> lines.addAll(PlanPrinter.print(plan, execution::describeRun)))
+          .close();
+    } else {
+      return PlanPrinter.print(new ModificationRunner(scope, statement).plan());
+    }
+    lines.add(
+        String.format(
+            Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - startNanos) / 1e6));
+    return lines;
+  }
+
+  private Results runPrepare(BoundStatement.Prepare prepare) {
+    if (session.preparedStatements.putIfAbsent(prepare.name(), prepare) != null) {
+      throw WharfException.format(
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"%s\" already exists",
+          prepare.name());
+    }
+    return Results.ofTag("PREPARE");
+  }
+
+  private StatementRunner withArguments(BoundStatement.Execute execute) {
+    return new StatementRunner(
+        scope.withParameters(
+            execute.arguments().stream().map(scope.getConstantEvaluator()::evaluate).toList()));
+  }
+
+  private Results runOptimize(BoundStatement.Optimize optimize) {
+    prepareMaintenance("OPTIMIZE");
+    session.services.compactor().optimizeTable(optimize.table().id(), scope.cancellation());
+    return Results.ofTag("OPTIMIZE");
+  }
+
+  private Results runVacuum(BoundStatement.Vacuum vacuum) {
+    prepareMaintenance("VACUUM");
+    Duration retention =
+        Objects.requireNonNullElse(vacuum.retention(), GarbageCollector.DEFAULT_RETENTION);
+    List<OptionalLong> tableIds =
+        vacuum.tables().isEmpty()
+            ? List.of(OptionalLong.empty())
+            : vacuum.tables().stream().map(table -> OptionalLong.of(table.id())).toList();
+    for (OptionalLong tableId : tableIds) {
+      CollectionReport report =
+          session.services.commits().collectGarbage(tableId, retention, vacuum.dryRun());
+      session.channel.sendNotice(
+          "%s %d objects of %d bytes"
+              .formatted(
+                  vacuum.dryRun() ? "would delete" : "deleted",
+                  report.objects().size(),
+                  report.getByteCount()));
+    }
+    return Results.ofTag("VACUUM");
+  }
+
+  /** Maintenance commits by itself, so it cannot be part of a transaction that has changes. */
+  private void prepareMaintenance(String commandName) {
+    session.state.requireWritable(commandName);
+    if (session.state.isExplicit() || session.state.getTransaction().hasChanges()) {
+      throw WharfException.format(
+          SqlState.ACTIVE_SQL_TRANSACTION, "%s cannot run inside a transaction block", commandName);
+    }
+  }
+
+  private Results define(String commandTag, List<Change> changes) {
+    session.state.requireWritable(commandTag);
+    session.state.recordWrite(List.of(), changes, commandTag, 0);
+    return Results.ofTag(commandTag);
+  }
+
+  private Stream<Change> dropSchema(String name, boolean cascade) {
+    List<Change> changes = new ArrayList<>();
+    if (cascade) {
+      Snapshot snapshot = scope.catalog().getSnapshot();
+      snapshot.getViews().stream()
+          .filter(view -> view.schemaName().equals(name))
+          .forEach(view -> changes.add(dropView(view)));
+      snapshot.getTables().stream()
+          .map(TableState::getDefinition)
+          .filter(table -> table.schemaName().equals(name))
+          .forEach(table -> changes.add(dropTable(table)));
+    }
+    changes.add(new Change.DropSchema(name));
+    return changes.stream();
+  }
+
+  private static Change dropTable(TableDefinition table) {
+    return new Change.DropTable(table.id());
+  }
+
+  private static Change dropView(ViewDefinition view) {
+    return new Change.DropView(view.schemaName(), view.name());
+  }
+}

@@ -1,0 +1,146 @@
+package io.wharf.coordinator.session;
+
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.sql.binder.BindContext;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.Catalog;
+import io.wharf.sql.distribution.Planner;
+import io.wharf.sql.expression.ConstantEvaluator;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.table.ScanRead;
+import io.wharf.type.Value;
+import io.wharf.worker.protocol.StatementContext;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of one statement on one snapshot: what binding reads, and how its plans run.
+ *
+ * @param parameters the values of $1, $2 and so on
+ */
+record StatementScope(
+    Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation)
+    implements BindContext {
+  /** Returns this scope on a newer snapshot. */
+  StatementScope refreshSnapshot() {
+    return new StatementScope(
+        session,
+        new SnapshotCatalog(session.services, session.state.beginStatement(true)),
+        parameters,
+        cancellation);
+  }
+
+  StatementScope withParameters(List<Value> values) {
+    return new StatementScope(session, catalog, values, cancellation);
+  }
+
+  DistributedPlan plan(LogicalStatement statement) {
+    return Planner.plan(statement, parameters, getConstantEvaluator(), catalog);
+  }
+
+  /** Returns the inputs of a plan that reads only tables and system tables. */
+  PlanInputs createInputs() {
+    return new PlanInputs(
+        catalog::listFiles, (sourceName, _) -> catalog.openSystemTable(sourceName), null, Map.of());
+  }
+
+  Execution execute(List<Fragment> fragments, PlanInputs inputs) {
+    return session.services.scheduler().execute(fragments, inputs, createContext(), cancellation);
+  }
+
+  /**
+   * Returns the read sets of {@code plan}, one for each of its reads.
+   *
+   * @param execution the run that produced the key sets; if null, they do not narrow the read sets
+   */
+  List<ScanRead> describeReads(DistributedPlan plan, @Nullable Execution execution) {
+    StatementContext context = createContext();
+    return plan.reads().stream()
+        .map(
+            read ->
+                session
+                    .services
+                    .readPredicates()
+                    .describe(
+                        read, catalog.getTable(read.scan()).getDefinition(), context, execution))
+        .toList();
+  }
+
+  private StatementContext createContext() {
+    SessionState state = session.state;
+    return session
+        .services
+        .scheduler()
+        .createContext(
+            state.getEvaluationContext(),
+            catalog.getSnapshot().getSequence(),
+            Priority.INTERACTIVE,
+            state.getSettings().isOn(Setting.RESULT_CACHE));
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return session.state.getSettings().searchPath.stream()
+        .map(name -> name.equals("$user") ? session.user : name)
+        .toList();
+  }
+
+  @Override
+  public String getTemporarySchemaName() {
+    return "pg_temp_" + session.getProcessId();
+  }
+
+  @Override
+  public String getUserName() {
+    return session.user;
+  }
+
+  @Override
+  public String getDatabaseName() {
+    return "wharf";
+  }
+
+  @Override
+  public String getVersionText() {
+    return "PostgreSQL " + Setting.SERVER_VERSION.defaultValue() + " (Wharf)";
+  }
+
+  @Override
+  public int getBackendProcessId() {
+    return session.getProcessId();
+  }
+
+  @Override
+  public @Nullable String findSetting(String name) {
+    Setting setting = Setting.find(name);
+    return setting == null ? null : session.state.getSettings().get(setting);
+  }
+
+  @Override
+  public BoundStatement.@Nullable Prepare findPreparedStatement(String name) {
+    return session.preparedStatements.get(name);
+  }
+
+  @Override
+  public long allocateTableId() {
+    return UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
+  }
+
+  @Override
+  public ConstantEvaluator getConstantEvaluator() {
+    return ExpressionCompiler.createConstantEvaluator(session.state.getEvaluationContext());
+  }
+}

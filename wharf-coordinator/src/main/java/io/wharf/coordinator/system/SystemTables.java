@@ -1,0 +1,190 @@
+package io.wharf.coordinator.system;
+
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.system.SystemTable.Column;
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Request;
+import io.wharf.rpc.RpcNode;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.Change;
+import io.wharf.table.CommitRecord;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.worker.NodeConfiguration;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of the schema {@code system}. */
+public final class SystemTables {
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
+
+  record PingCoordinator() implements Request<Acknowledgement> {}
+
+  private record NodeRow(NodeAddress address, String role, boolean reachable) {}
+
+  private record FileRow(TableDefinition table, FileVersion version) {}
+
+  private record RewriteRow(
+      CommitRecord commit, Change.Rewrite rewrite, @Nullable TableState table) {}
+
+  private final Map<String, SystemTable<?>> tablesByName;
+
+  public SystemTables(
+      NodeConfiguration configuration,
+      RpcNode rpc,
+      Membership membership,
+      CommitService commits,
+      QueryRegistry queries) {
+    rpc.register(PingCoordinator.class, _ -> Acknowledgement.INSTANCE);
+    tablesByName =
+        Stream.<SystemTable<?>>of(
+                createNodes(configuration, rpc, membership),
+                createQueries(queries),
+                createCommits(commits),
+                createFiles(),
+                createCompactions(commits))
+            .collect(Collectors.toMap(SystemTable::qualifiedName, table -> table));
+  }
+
+  public boolean hasSchema(String schemaName) {
+    return schemaName.equals("system");
+  }
+
+  /** Returns null if there is no system table with this name. */
+  public @Nullable SystemTable<?> findTable(String qualifiedName) {
+    return tablesByName.get(qualifiedName);
+  }
+
+  private static SystemTable<NodeRow> createNodes(
+      NodeConfiguration configuration, RpcNode rpc, Membership membership) {
+    return new SystemTable<>(
+        "system.nodes",
+        _ -> listNodes(configuration, rpc, membership),
+        List.of(
+            Column.ofText("address", NodeRow::address),
+            Column.ofText("role", NodeRow::role),
+            Column.ofBoolean("reachable", NodeRow::reachable)));
+  }
+
+  private static List<NodeRow> listNodes(
+      NodeConfiguration configuration, RpcNode rpc, Membership membership) {
+    List<CompletableFuture<NodeRow>> coordinators =
+        configuration.coordinators().stream()
+            .map(
+                address ->
+                    rpc.call(address, new PingCoordinator())
+                        .orTimeout(PING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .handle(
+                            (_, failure) -> new NodeRow(address, "coordinator", failure == null)))
+            .toList();
+    return Stream.concat(
+            coordinators.stream().map(CompletableFuture::join),
+            membership.getStatuses().stream()
+                .map(
+                    status -> new NodeRow(status.member().address(), "worker", status.reachable())))
+        .toList();
+  }
+
+  private static SystemTable<QueryRegistry.Status> createQueries(QueryRegistry queries) {
+    return new SystemTable<>(
+        "system.queries",
+        _ -> queries.listStatuses(),
+        List.of(
+            Column.ofBigint("query_id", status -> status.query().id()),
+            Column.ofBigint("pid", status -> status.query().processId()),
+            Column.ofText("user_name", status -> status.query().user()),
+            Column.ofText(
+                "state",
+                status ->
+                    status.running()
+                        ? "running"
+                        : status.failure() == null ? "finished" : "failed"),
+            Column.ofText(
+                "sqlstate", status -> status.failure() == null ? null : status.failure().getCode()),
+            Column.ofTimestamp("started_at", status -> status.query().startMillis()),
+            new Column<>(
+                "elapsed_ms",
+                Type.DOUBLE,
+                status -> new Value.DoubleValue(status.elapsedNanos() / 1e6)),
+            Column.ofText("query", status -> status.query().text())));
+  }
+
+  private static SystemTable<CommitRecord> createCommits(CommitService commits) {
+    return new SystemTable<>(
+        "system.commits",
+        _ ->
+            commits.getRecentCommits().stream().filter(commit -> commit.refusal() == null).toList(),
+        List.of(
+            Column.ofBigint("sequence", CommitRecord::sequence),
+            Column.ofTimestamp("committed_at", CommitRecord::timestampMillis),
+            Column.ofText("statement_id", commit -> commit.summary().id()),
+            Column.ofText("command", commit -> commit.summary().commandTag()),
+            Column.ofBigint("row_count", commit -> commit.summary().rowCount()),
+            Column.ofText("idempotency_key", commit -> commit.summary().idempotencyKey())));
+  }
+
+  private static SystemTable<FileRow> createFiles() {
+    return new SystemTable<>(
+        "system.files",
+        snapshot ->
+            snapshot.getTables().stream()
+                .flatMap(
+                    table ->
+                        table.getFiles().stream()
+                            .map(version -> new FileRow(table.getDefinition(), version)))
+                .toList(),
+        List.of(
+            Column.ofText("schema_name", row -> row.table().schemaName()),
+            Column.ofText("table_name", row -> row.table().name()),
+            Column.ofBigint("file_id", row -> row.version().file().id()),
+            Column.ofText("object_name", row -> row.version().file().objectName()),
+            Column.ofBigint("row_count", row -> row.version().file().rowCount()),
+            Column.ofBigint("deleted_row_count", row -> row.version().deleted().cardinality()),
+            Column.ofBigint(
+                "stored_vector_count", row -> row.version().deleted().storedVectors().size()),
+            Column.ofBigint("byte_size", row -> row.version().file().byteSize()),
+            Column.ofBigint("added_sequence", row -> row.version().dataSequence())));
+  }
+
+  private static SystemTable<RewriteRow> createCompactions(CommitService commits) {
+    return new SystemTable<>(
+        "system.compactions",
+        snapshot -> listRewrites(commits, snapshot),
+        List.of(
+            Column.ofBigint("sequence", row -> row.commit().sequence()),
+            Column.ofTimestamp("committed_at", row -> row.commit().timestampMillis()),
+            Column.ofText(
+                "table_name",
+                row -> row.table() == null ? null : row.table().getDefinition().name()),
+            Column.ofBigint("input_file_count", row -> row.rewrite().inputFileIds().size()),
+            Column.ofBigint("output_file_count", row -> row.rewrite().outputs().size()),
+            Column.ofBigint(
+                "output_row_count",
+                row -> row.rewrite().outputs().stream().mapToLong(DataFile::rowCount).sum())));
+  }
+
+  private static List<RewriteRow> listRewrites(CommitService commits, Snapshot snapshot) {
+    List<RewriteRow> rows = new ArrayList<>();
+    for (CommitRecord commit : commits.getRecentCommits()) {
+      for (Change change : commit.changes()) {
+        if (change instanceof Change.Rewrite rewrite) {
+          rows.add(new RewriteRow(commit, rewrite, snapshot.findTable(rewrite.tableId())));
+        }
+      }
+    }
+    return rows;
+  }
+}

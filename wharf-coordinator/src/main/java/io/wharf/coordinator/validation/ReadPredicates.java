@@ -1,0 +1,210 @@
+package io.wharf.coordinator.validation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.rpc.MessageCodec;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.ScanRead;
+import io.wharf.table.commit.PredicateEvaluator;
+import io.wharf.table.format.Envelope;
+import io.wharf.type.Domain;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.worker.LocalInputs;
+import io.wharf.worker.protocol.StatementContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes read predicates, and evaluates them with the executor's own scan. Thread-safe. */
+public final class ReadPredicates implements PredicateEvaluator {
+  private static final int MAX_INLINE_KEY_SET_BYTES = 32 << 10;
+  private static final long KEY_SET_CACHE_BYTES = 256 << 20;
+  private static final Expression ONE_ROW = new Expression.Constant(Type.BIGINT, Value.of(1));
+  private static final Expression NO_OFFSET = new Expression.Constant(Type.BIGINT, Value.NULL);
+
+  /** The content of {@link ScanRead#predicate}. */
+  record ReadPredicate(
+      PlanNode.Scan scan,
+      EvaluationContext evaluation,
+      Map<Integer, byte[]> inlineKeySets,
+      Map<Integer, String> keySetObjectNames) {}
+
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final Cache<String, byte[]> keySetsByName =
+      Caffeine.newBuilder()
+          .maximumWeight(KEY_SET_CACHE_BYTES)
+          .<String, byte[]>weigher((_, serialized) -> serialized.length)
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .build();
+
+  public ReadPredicates(ObjectStore store, Scheduler scheduler) {
+    this.store = store;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Returns the read set of one scan.
+   *
+   * @param execution the run that produced the scan's key sets; if null, the read set is not
+   *     narrowed by them
+   */
+  public ScanRead describe(
+      DistributedPlan.TableRead read,
+      TableDefinition table,
+      StatementContext context,
+      @Nullable Execution execution) {
+    PlanNode.Scan scan = read.scan();
+    List<PlanNode.KeyFilter> keyFilters = execution == null ? List.of() : scan.keyFilters();
+    Map<Integer, Domain> domains = new HashMap<>(DomainExtractor.extract(scan));
+    Map<Integer, byte[]> inlineKeySets = new HashMap<>();
+    Map<Integer, String> objectNames = new HashMap<>();
+    for (PlanNode.KeyFilter filter : keyFilters) {
+      Execution producer = requireNonNull(execution);
+      for (PlanNode.ScanColumn column : scan.columns()) {
+        int keyIndex = filter.keys().indexOf(column.variable());
+        if (keyIndex >= 0) {
+          domains.putIfAbsent(
+              column.field().id(), producer.getKeySet(filter.filterId()).getDomain(keyIndex));
+        }
+      }
+      byte[] serialized = producer.getSerializedKeySet(filter.filterId());
+      if (serialized.length <= MAX_INLINE_KEY_SET_BYTES) {
+        inlineKeySets.put(filter.filterId(), serialized);
+      } else {
+        objectNames.put(
+            filter.filterId(), storeKeySet(table.id(), context.startSequence(), serialized));
+      }
+    }
+    byte[] predicate =
+        keyFilters.isEmpty() && scan.filter().equals(Expression.TRUE)
+            ? new byte[0]
+            : MessageCodec.encode(
+                new ReadPredicate(
+                    reduceToPredicate(scan, keyFilters),
+                    context.evaluation(),
+                    inlineKeySets,
+                    objectNames));
+    boolean covered = read.coveredByMarkers() && keyFilters.size() == scan.keyFilters().size();
+    return new ScanRead(
+        table.id(),
+        table.schemaVersion(),
+        domains,
+        predicate,
+        List.copyOf(objectNames.values()),
+        covered,
+        Map.of());
+  }
+
+  @Override
+  public boolean matchesAnyRow(ScanRead read, List<FileVersion> files) {
+    if (read.predicate().length == 0) {
+      return files.stream().anyMatch(version -> version.getLiveRowCount() > 0);
+    }
+    ReadPredicate predicate = MessageCodec.decode(read.predicate(), ReadPredicate.class);
+    Map<Integer, byte[]> keySets = new HashMap<>(predicate.inlineKeySets());
+    predicate
+        .keySetObjectNames()
+        .forEach(
+            (filterId, name) -> keySets.put(filterId, keySetsByName.get(name, this::loadKeySet)));
+    Fragment fragment =
+        new Fragment(
+            0,
+            new PlanNode.Limit(predicate.scan(), ONE_ROW, NO_OFFSET),
+            Fragment.Distribution.SOURCE,
+            new Fragment.ToClient());
+    StatementContext context =
+        scheduler.createContext(predicate.evaluation(), 0, Priority.INTERACTIVE, false);
+    try (Execution execution =
+        scheduler.execute(
+            List.of(fragment),
+            new PlanInputs(_ -> files, LocalInputs.NONE, null, keySets),
+            context,
+            new Cancellation(Duration.ZERO))) {
+      return execution.openCursor().nextBatch() != null;
+    } catch (WharfException e) {
+      // A row on which the predicate fails would have changed the statement's outcome, so it was
+      // read.
+      if (e.getSqlState().isDataException()) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  private static PlanNode.Scan reduceToPredicate(
+      PlanNode.Scan scan, List<PlanNode.KeyFilter> keyFilters) {
+    Set<Variable> used = new HashSet<>(Expressions.collectVariables(scan.filter()));
+    keyFilters.forEach(filter -> used.addAll(filter.keys()));
+    List<PlanNode.ScanColumn> columns =
+        scan.columns().stream().filter(column -> used.contains(column.variable())).toList();
+    return new PlanNode.Scan(
+        scan.scanId(),
+        scan.tableId(),
+        scan.tableName(),
+        scan.version(),
+        columns,
+        scan.filter(),
+        keyFilters,
+        false,
+        List.of());
+  }
+
+  private String storeKeySet(long tableId, long startSequence, byte[] serialized) {
+    String name = ObjectNames.create(tableId, startSequence, ObjectNames.Kind.KEYS);
+    try {
+      store.put(
+          name,
+          List.of(
+              ByteBuffer.wrap(
+                  Envelope.KEY_SET.wrap(BytesValue.of(ByteString.copyFrom(serialized))))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    keySetsByName.put(name, serialized);
+    return name;
+  }
+
+  private byte[] loadKeySet(String name) {
+    try {
+      byte[] stored = store.get(name);
+      if (stored == null) {
+        throw WharfException.format(
+            SqlState.SNAPSHOT_TOO_OLD, "key set %s has been collected", name);
+      }
+      return Envelope.KEY_SET.unwrap(name, stored, BytesValue.parser()).getValue().toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.wharf.worker;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.scan.ScanStatistics;
+import io.wharf.exec.scan.TableScan;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.memory.MemoryPool;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.vector.BatchSource;
+import io.wharf.worker.protocol.StatementContext;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+
+/** One task attempt on this node, from its start until its output is released. Thread-safe. */
+final class Attempt implements TaskContext {
+  private final StatementContext statement;
+  private final int taskIndex;
+  private final int taskCount;
+  private final MemoryPool memoryPool;
+  private final Path spillDirectory;
+  private final PageStore pageStore;
+  private final ResultStream results = new ResultStream();
+  private final BiFunction<PlanNode, Attempt, BatchSource> sourceFactory;
+  private final List<TableScan> scans = new CopyOnWriteArrayList<>();
+  private volatile boolean released;
+
+  Attempt(
+      StatementContext statement,
+      int taskIndex,
+      int taskCount,
+      MemoryPool memoryPool,
+      Path spillDirectory,
+      PageStore pageStore,
+      BiFunction<PlanNode, Attempt, BatchSource> sourceFactory) {
+    this.statement = statement;
+    this.taskIndex = taskIndex;
+    this.taskCount = taskCount;
+    this.memoryPool = memoryPool;
+    this.spillDirectory = spillDirectory;
+    this.pageStore = pageStore;
+    this.sourceFactory = sourceFactory;
+  }
+
+  StatementContext getStatement() {
+    return statement;
+  }
+
+  PageStore getPageStore() {
+    return pageStore;
+  }
+
+  ResultStream getResults() {
+    return results;
+  }
+
+  ScanStatistics getScanStatistics() {
+    return scans.stream()
+        .map(TableScan::getStatistics)
+        .reduce(ScanStatistics.ZERO, ScanStatistics::add);
+  }
+
+  /** Stops the attempt if it runs, and frees its output. */
+  void release() {
+    released = true;
+    results.finish(new CancellationException());
+    pageStore.close();
+  }
+
+  @Override
+  public EvaluationContext getEvaluationContext() {
+    return statement.evaluation();
+  }
+
+  @Override
+  public BatchSource openSource(PlanNode leaf) {
+    BatchSource source = sourceFactory.apply(leaf, this);
+    if (source instanceof TableScan scan) {
+      scans.add(scan);
+    }
+    return source;
+  }
+
+  @Override
+  public int getTaskIndex() {
+    return taskIndex;
+  }
+
+  @Override
+  public int getTaskCount() {
+    return taskCount;
+  }
+
+  @Override
+  public MemoryPool getMemoryPool() {
+    return memoryPool;
+  }
+
+  @Override
+  public Path getSpillDirectory() {
+    return spillDirectory;
+  }
+
+  @Override
+  public void checkCanceled() {
+    if (released) {
+      throw new WharfException(SqlState.QUERY_CANCELED, "task was canceled");
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.wharf.worker;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.PeriodicTask;
+import io.wharf.rpc.RpcNode;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.FindEndedStatements;
+import io.wharf.worker.protocol.StatementContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * The attempts on this node that run or hold output. It releases those whose coordinator no longer
+ * needs them.
+ */
+final class AttemptRegistry implements AutoCloseable {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_FAILED_CHECK_COUNT = 3;
+
+  private final RpcNode rpc;
+  private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, Integer> failedCheckCounts = new HashMap<>();
+  private final PeriodicTask checks;
+
+  AttemptRegistry(RpcNode rpc) {
+    this.rpc = rpc;
+    this.checks =
+        PeriodicTask.start("attempt expiry", CHECK_INTERVAL, this::releaseAbandonedAttempts);
+  }
+
+  void add(AttemptId id, Attempt attempt) {
+    attempts.put(id, attempt);
+  }
+
+  Attempt get(AttemptId id) {
+    Attempt attempt = attempts.get(id);
+    if (attempt == null) {
+      throw WharfException.format(
+          SqlState.IO_ERROR,
+          "node %s no longer holds attempt %d of statement %s",
+          rpc.getAddress(),
+          id.number(),
+          id.statementId());
+    }
+    return attempt;
+  }
+
+  void release(AttemptId id) {
+    Attempt attempt = attempts.remove(id);
+    if (attempt != null) {
+      attempt.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+    attempts.keySet().forEach(this::release);
+  }
+
+  private void releaseAbandonedAttempts() {
+    Map<NodeAddress, List<UUID>> statementIds =
+        attempts.values().stream()
+            .map(Attempt::getStatement)
+            .collect(
+                Collectors.groupingBy(
+                    StatementContext::coordinator,
+                    Collectors.mapping(StatementContext::statementId, Collectors.toList())));
+    failedCheckCounts.keySet().retainAll(statementIds.keySet());
+    Set<UUID> ended = new HashSet<>();
+    statementIds.forEach(
+        (coordinator, ids) -> {
+          try {
+            ended.addAll(rpc.call(coordinator, new FindEndedStatements(ids)).join());
+            failedCheckCounts.remove(coordinator);
+          } catch (CompletionException e) {
+            if (failedCheckCounts.merge(coordinator, 1, Integer::sum) >= MAX_FAILED_CHECK_COUNT) {
+              ended.addAll(ids);
+            }
+          }
+        });
+    attempts.keySet().stream()
+        .filter(id -> ended.contains(id.statementId()))
+        .forEach(this::release);
+  }
+}

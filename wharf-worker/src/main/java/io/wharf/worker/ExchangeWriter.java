@@ -1,0 +1,127 @@
+package io.wharf.worker;
+
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.exec.expression.RowFilter;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchCodec;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.Gatherer;
+import io.wharf.vector.Hashing;
+import io.wharf.worker.protocol.RunTask;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Filters, projects and partitions one thread's rows for one exchange. */
+final class ExchangeWriter implements BatchSink {
+  /**
+   * ARBITRARY moves to the next bucket this rarely, so that written files keep their input's
+   * clustering.
+   */
+  private static final int ROWS_PER_RUN = 1 << 20;
+
+  private final Exchange exchange;
+  private final int taskIndex;
+  private final int[] columnIndexes;
+  private final int[] keyIndexes;
+  private final List<Type> keyTypes;
+  private final @Nullable RowFilter filter;
+  private final PageWriter[] buckets;
+  private final int[] bucketEnds;
+  private int[] selectedRows = {};
+  private int[] partitionedRows = {};
+  private long[] hashes = {};
+  private long rowCount;
+
+  ExchangeWriter(Exchange exchange, RunTask task, PageStore store) {
+    List<Variable> inputs = task.fragment().root().outputs();
+    this.exchange = exchange;
+    this.taskIndex = task.taskIndex();
+    this.columnIndexes = exchange.columns().stream().mapToInt(inputs::indexOf).toArray();
+    this.keyIndexes = exchange.keys().stream().mapToInt(inputs::indexOf).toArray();
+    this.keyTypes = Expressions.getTypes(exchange.keys());
+    this.filter =
+        exchange.filter().equals(Expression.TRUE)
+            ? null
+            : ExpressionCompiler.compileFilter(
+                exchange.filter(), inputs, task.statement().evaluation());
+    this.buckets = new PageWriter[getBucketCount(exchange, task)];
+    this.bucketEnds = new int[buckets.length];
+    List<Type> types = Expressions.getTypes(exchange.columns());
+    BatchCodec codec = new BatchCodec();
+    Arrays.setAll(
+        buckets,
+        bucket -> new PageWriter(types, codec, page -> store.addPage(exchange.id(), bucket, page)));
+  }
+
+  static int getBucketCount(Exchange exchange, RunTask task) {
+    return exchange.kind() == Exchange.Kind.BROADCAST ? 1 : task.bucketCount();
+  }
+
+  @Override
+  public boolean accept(Batch batch) {
+    if (selectedRows.length < batch.rowCount()) {
+      selectedRows = new int[Gatherer.roundCapacity(batch.rowCount())];
+    }
+    int count = filter == null ? batch.rowCount() : filter.select(batch, selectedRows);
+    if (count == 0) {
+      return true;
+    }
+    Batch projected = batch.selectColumns(columnIndexes);
+    if (exchange.kind() == Exchange.Kind.HASH && buckets.length > 1) {
+      partitionRows(batch, projected, count);
+    } else {
+      PageWriter bucket = buckets[(int) ((taskIndex + rowCount / ROWS_PER_RUN) % buckets.length)];
+      if (count == batch.rowCount()) {
+        bucket.accept(projected);
+      } else {
+        bucket.appendSelected(projected, selectedRows, 0, count);
+      }
+    }
+    rowCount += count;
+    return true;
+  }
+
+  @Override
+  public void finish() {
+    for (PageWriter bucket : buckets) {
+      bucket.finish();
+    }
+  }
+
+  /** Groups the selected rows by bucket with a counting sort, and appends each group. */
+  private void partitionRows(Batch batch, Batch projected, int count) {
+    if (hashes.length < selectedRows.length) {
+      hashes = new long[selectedRows.length];
+      partitionedRows = new int[selectedRows.length];
+    }
+    if (filter == null) {
+      Arrays.setAll(selectedRows, row -> row);
+    }
+    Hashing.hashRows(keyTypes, batch.selectColumns(keyIndexes), hashes);
+    Arrays.fill(bucketEnds, 0);
+    for (int i = 0; i < count; i++) {
+      bucketEnds[Hashing.toBucket(hashes[selectedRows[i]], buckets.length)]++;
+    }
+    for (int bucket = 0, start = 0; bucket < buckets.length; bucket++) {
+      int size = bucketEnds[bucket];
+      bucketEnds[bucket] = start;
+      start += size;
+    }
+    for (int i = 0; i < count; i++) {
+      int row = selectedRows[i];
+      partitionedRows[bucketEnds[Hashing.toBucket(hashes[row], buckets.length)]++] = row;
+    }
+    for (int bucket = 0, start = 0; bucket < buckets.length; start = bucketEnds[bucket++]) {
+      if (bucketEnds[bucket] > start) {
+        buckets[bucket].appendSelected(
+            projected, partitionedRows, start, bucketEnds[bucket] - start);
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.wharf.worker;
+
+import io.wharf.exec.pipeline.PlanExecutor;
+import io.wharf.exec.scan.KeySetBuilder;
+import io.wharf.exec.write.DataFileWriter;
+import io.wharf.exec.write.MarkerWriter;
+import io.wharf.exec.write.WriteContext;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchCodec;
+import io.wharf.vector.BatchSink;
+import io.wharf.worker.protocol.PageSet;
+import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.TaskOutput;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/** Executes the fragment of one attempt into its destination. */
+final class FragmentRunner {
+  private final RunTask task;
+  private final Attempt attempt;
+  private final PlanExecutor executor;
+  private final List<Variable> columns;
+  private final LongAdder rowCount = new LongAdder();
+
+  FragmentRunner(RunTask task, Attempt attempt, PlanExecutor executor) {
+    this.task = task;
+    this.attempt = attempt;
+    this.executor = executor;
+    this.columns = task.fragment().root().outputs();
+  }
+
+  /**
+   * Blocks until the output is complete or, for a client's rows, until the first of them are ready.
+   */
+  TaskOutput run(NodeAddress node, WriteContext writeContext) {
+    return switch (task.fragment().destination()) {
+      case Fragment.ToExchanges destination -> writeExchanges(destination, node);
+      case Fragment.ToClient _ -> startResultStream();
+      case Fragment.ToDataFiles destination -> {
+        try (DataFileWriter writer = new DataFileWriter(destination, columns, writeContext)) {
+          execute(() -> List.of(writer.createSink()));
+          yield new TaskOutput.Written(writer.finish().join(), rowCount.sum());
+        }
+      }
+      case Fragment.ToMarkers destination -> {
+        MarkerWriter writer = new MarkerWriter(destination, columns, writeContext);
+        execute(() -> List.of(writer.createSink()));
+        yield new TaskOutput.Marked(writer.finish(), rowCount.sum());
+      }
+    };
+  }
+
+  private TaskOutput writeExchanges(Fragment.ToExchanges destination, NodeAddress node) {
+    Map<Integer, KeySetBuilder> builders = new HashMap<>();
+    try {
+      destination
+          .keySources()
+          .forEach(
+              source ->
+                  builders.put(
+                      source.filterId(),
+                      new KeySetBuilder(source.keys(), columns, attempt.getMemoryPool())));
+      execute(
+          () -> {
+            List<BatchSink> sinks = new ArrayList<>();
+            destination
+                .exchanges()
+                .forEach(
+                    exchange ->
+                        sinks.add(new ExchangeWriter(exchange, task, attempt.getPageStore())));
+            builders.values().forEach(builder -> sinks.add(builder.createSink()));
+            return sinks;
+          });
+      Map<Integer, List<PageSet>> buckets = new HashMap<>();
+      for (Exchange exchange : destination.exchanges()) {
+        buckets.put(
+            exchange.id(),
+            attempt
+                .getPageStore()
+                .describe(
+                    node,
+                    task.getAttemptId(),
+                    exchange.id(),
+                    ExchangeWriter.getBucketCount(exchange, task),
+                    task.inlineBytes()));
+      }
+      Map<Integer, byte[]> keySets = new HashMap<>();
+      builders.forEach((filterId, builder) -> keySets.put(filterId, builder.build().serialize()));
+      return new TaskOutput.Exchanged(buckets, keySets, rowCount.sum());
+    } finally {
+      builders.values().forEach(KeySetBuilder::close);
+    }
+  }
+
+  private TaskOutput startResultStream() {
+    ResultStream results = attempt.getResults();
+    List<Type> types = Expressions.getTypes(columns);
+    // The executor starts on its caller's thread, which blocks when the stream is full.
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            execute(() -> List.of(new PageWriter(types, new BatchCodec(), results::addPage)));
+            results.finish(null);
+          } catch (RuntimeException | Error e) {
+            results.finish(e);
+          }
+        });
+    return results.takePages();
+  }
+
+  private void execute(Supplier<List<BatchSink>> sinkFactory) {
+    executor
+        .execute(
+            task.fragment().root(),
+            attempt,
+            () -> new FanOutSink(sinkFactory.get()),
+            task.statement().priority())
+        .join();
+  }
+
+  private final class FanOutSink implements BatchSink {
+    private final List<BatchSink> sinks;
+
+    FanOutSink(List<BatchSink> sinks) {
+      this.sinks = sinks;
+    }
+
+    @Override
+    public boolean accept(Batch batch) {
+      rowCount.add(batch.rowCount());
+      for (BatchSink sink : sinks) {
+        sink.accept(batch);
+      }
+      return true;
+    }
+
+    @Override
+    public void finish() {
+      sinks.forEach(BatchSink::finish);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.wharf.worker;
+
+import io.wharf.exec.cache.DiskCachingObjectStore;
+import io.wharf.rpc.RpcNode;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/**
+ * What coordinators and workers have in common: the store, the RPC endpoint and the task service.
+ */
+public record Node(ObjectStore store, ExternalFiles externalFiles, RpcNode rpc, TaskService tasks)
+    implements AutoCloseable {
+  /** Opens and checks the store. The caller registers its own handlers, and then listens. */
+  public static Node open(NodeConfiguration configuration) throws IOException {
+    ObjectStore store = ObjectStores.open(configuration.storeUri(), configuration.s3Options());
+    ObjectStores.verifyPutIfAbsent(store);
+    Path spillDirectory = Files.createDirectories(configuration.localDirectory().resolve("spill"));
+    try (Stream<Path> staleFiles = Files.list(spillDirectory)) {
+      for (Path file : staleFiles.toList()) {
+        Files.delete(file);
+      }
+    }
+    // Object names hold 128 random bits, so the URI separates warehouses even if a store is
+    // recreated.
+    ObjectStore scannedStore =
+        "s3".equals(configuration.storeUri().getScheme()) && configuration.diskCacheBytes() > 0
+            ? new DiskCachingObjectStore(
+                store,
+                configuration.localDirectory().resolve("cache"),
+                configuration.storeUri().toString(),
+                configuration.diskCacheBytes())
+            : store;
+    ExternalFiles externalFiles = new ExternalFiles(configuration.s3Options());
+    RpcNode rpc = new RpcNode(configuration.address(), configuration.secret());
+    return new Node(
+        store,
+        externalFiles,
+        rpc,
+        new TaskService(configuration, rpc, scannedStore, externalFiles, spillDirectory));
+  }
+
+  @Override
+  public void close() {
+    rpc.close();
+    tasks.close();
+    externalFiles.close();
+    store.close();
+  }
+}

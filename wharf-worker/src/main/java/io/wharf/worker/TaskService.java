@@ -1,0 +1,264 @@
+package io.wharf.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.WharfException;
+import io.wharf.exec.copy.CopyOptions;
+import io.wharf.exec.copy.CopyReaders;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.pipeline.PlanExecutor;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.scan.KeySet;
+import io.wharf.exec.scan.ScanService;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.write.FileRewriter;
+import io.wharf.exec.write.WriteContext;
+import io.wharf.memory.MemoryPool;
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.RpcNode;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectStore;
+import io.wharf.vector.BatchSource;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.FetchPages;
+import io.wharf.worker.protocol.FetchResults;
+import io.wharf.worker.protocol.FileImport;
+import io.wharf.worker.protocol.FileList;
+import io.wharf.worker.protocol.FoldDeletedSets;
+import io.wharf.worker.protocol.ReleaseAttempts;
+import io.wharf.worker.protocol.RewriteFiles;
+import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.StatementContext;
+import io.wharf.worker.protocol.TaskOutput;
+import io.wharf.worker.protocol.TaskReply;
+import io.wharf.worker.protocol.WarmFiles;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Serves the requests of {@code io.wharf.worker.protocol} on one node. Thread-safe. */
+public final class TaskService implements AutoCloseable {
+  private final RpcNode rpc;
+  private final ObjectStore store;
+  private final ExternalFiles externalFiles;
+  private final Path spillDirectory;
+  private final MorselScheduler scheduler;
+  private final PlanExecutor executor;
+  private final ScanService scanService;
+  private final MemoryPool operatorMemory;
+  private final MemoryPool exchangeMemory;
+  private final FileDirectory fileDirectory = new FileDirectory();
+  private final AttemptRegistry attempts;
+
+  /** Registers the runtime's handlers with {@code rpc}. */
+  TaskService(
+      NodeConfiguration configuration,
+      RpcNode rpc,
+      ObjectStore store,
+      ExternalFiles externalFiles,
+      Path spillDirectory) {
+    this.rpc = rpc;
+    this.store = store;
+    this.externalFiles = externalFiles;
+    this.spillDirectory = spillDirectory;
+    this.scheduler = new MorselScheduler(configuration.threadCount());
+    this.executor = new PlanExecutor(scheduler);
+    this.scanService = new ScanService(store, configuration.cacheBytes());
+    // Exchange output has its own pool: it can always spill, and so must not starve operators.
+    this.exchangeMemory = new MemoryPool("exchange output", configuration.queryMemoryBytes() / 4);
+    this.operatorMemory =
+        new MemoryPool("node", configuration.queryMemoryBytes() - exchangeMemory.getLimitBytes());
+    this.attempts = new AttemptRegistry(rpc);
+    rpc.register(RunTask.class, task -> runTask(task, LocalInputs.NONE));
+    rpc.register(
+        FetchPages.class,
+        request -> attempts.get(request.source().attempt()).getPageStore().readPages(request));
+    rpc.register(
+        FetchResults.class, request -> attempts.get(request.attempt()).getResults().takePages());
+    rpc.register(
+        ReleaseAttempts.class,
+        request -> {
+          request.attempts().forEach(attempts::release);
+          return Acknowledgement.INSTANCE;
+        });
+    rpc.register(
+        RewriteFiles.class,
+        request ->
+            runRewriter(
+                request.statement(),
+                request.attemptNumber(),
+                request.table(),
+                rewriter -> rewriter.rewrite(request.inputs(), request.sorting()).join()));
+    rpc.register(
+        FoldDeletedSets.class,
+        request ->
+            runRewriter(
+                request.statement(),
+                request.attemptNumber(),
+                request.table(),
+                rewriter -> rewriter.foldDeletedSets(request.files())));
+    rpc.register(
+        WarmFiles.class,
+        request -> {
+          scanService
+              .warm(
+                  request.files(),
+                  scanService.getHotFields(request.tableId()),
+                  scheduler.createExecutor(Priority.BACKGROUND))
+              .join();
+          return Acknowledgement.INSTANCE;
+        });
+  }
+
+  /**
+   * Runs an attempt on the calling thread and the node's pool.
+   *
+   * @param localInputs opens an ExternalInput that is not distributed
+   */
+  public TaskReply runTask(RunTask task, LocalInputs localInputs) {
+    Map<Integer, List<FileVersion>> files = new HashMap<>();
+    for (Map.Entry<Integer, FileList> entry : task.files().entrySet()) {
+      List<FileVersion> resolved = fileDirectory.resolve(entry.getValue());
+      if (resolved == null) {
+        return new TaskReply.UnknownFiles();
+      }
+      files.put(entry.getKey(), resolved);
+    }
+    Map<Integer, KeySet> keySets = new HashMap<>();
+    task.keySets()
+        .forEach((filterId, serialized) -> keySets.put(filterId, KeySet.deserialize(serialized)));
+    Attempt attempt =
+        startAttempt(
+            task.statement(),
+            task.attemptNumber(),
+            task.taskIndex(),
+            task.taskCount(),
+            (leaf, context) ->
+                switch (leaf) {
+                  case PlanNode.Scan scan ->
+                      scanService.openScan(
+                          scan, requireNonNull(files.get(scan.scanId())), keySets, context);
+                  case PlanNode.ExchangeInput input ->
+                      new ExchangeSource(
+                          requireNonNull(task.inputs().get(input.exchangeId())), rpc);
+                  case PlanNode.ExternalInput input ->
+                      selectColumns(
+                          input.distributed()
+                              ? openImport(requireNonNull(task.fileImport()), context)
+                              : localInputs.open(input.sourceName(), context),
+                          input.columnIndexes());
+                  default ->
+                      throw new IllegalArgumentException(
+                          leaf.getClass().getSimpleName() + " is not a leaf");
+                });
+    boolean retainsOutput = false;
+    try {
+      TaskOutput output =
+          new FragmentRunner(task, attempt, executor)
+              .run(rpc.getAddress(), createWriteContext(attempt));
+      retainsOutput = output.isRetained();
+      return new TaskReply.Succeeded(output, attempt.getScanStatistics());
+    } catch (RuntimeException e) {
+      if (WharfException.from(e) instanceof ExchangeSource.InputLostException lost) {
+        return new TaskReply.InputLost(lost.getNode());
+      }
+      throw e;
+    } finally {
+      if (!retainsOutput) {
+        attempts.release(task.getAttemptId());
+      }
+    }
+  }
+
+  public MemoryPool getMemoryPool() {
+    return operatorMemory;
+  }
+
+  @Override
+  public void close() {
+    attempts.close();
+    scheduler.close();
+  }
+
+  private Attempt startAttempt(
+      StatementContext statement,
+      int attemptNumber,
+      int taskIndex,
+      int taskCount,
+      BiFunction<PlanNode, Attempt, BatchSource> sourceFactory) {
+    // No task may take all of the node's memory, so short queries still run beside one that spills.
+    MemoryPool memory =
+        operatorMemory.createChild(
+            "task on node " + rpc.getAddress(), operatorMemory.getLimitBytes() * 3 / 4);
+    Attempt attempt =
+        new Attempt(
+            statement,
+            taskIndex,
+            taskCount,
+            memory,
+            spillDirectory,
+            new PageStore(exchangeMemory, spillDirectory),
+            sourceFactory);
+    attempts.add(new AttemptId(statement.statementId(), attemptNumber), attempt);
+    return attempt;
+  }
+
+  private <T> T runRewriter(
+      StatementContext statement,
+      int attemptNumber,
+      TableDefinition table,
+      Function<FileRewriter, T> action) {
+    Attempt attempt =
+        startAttempt(
+            statement,
+            attemptNumber,
+            0,
+            1,
+            (leaf, _) -> {
+              throw new IllegalArgumentException("a rewrite has no plan leaf " + leaf);
+            });
+    try {
+      return action.apply(new FileRewriter(scanService, table, createWriteContext(attempt)));
+    } finally {
+      attempts.release(new AttemptId(statement.statementId(), attemptNumber));
+    }
+  }
+
+  private WriteContext createWriteContext(Attempt attempt) {
+    StatementContext statement = attempt.getStatement();
+    return new WriteContext(
+        store, statement.startSequence(), scheduler.createExecutor(statement.priority()), attempt);
+  }
+
+  private BatchSource openImport(FileImport fileImport, TaskContext context) {
+    return CopyReaders.openFiles(
+        externalFiles,
+        fileImport.files(),
+        fileImport.fields(),
+        CopyOptions.parse(fileImport.options()),
+        context);
+  }
+
+  private static BatchSource selectColumns(BatchSource source, List<Integer> columnIndexes) {
+    int[] indexes = columnIndexes.stream().mapToInt(Integer::intValue).toArray();
+    return new BatchSource() {
+      @Override
+      public int getMorselCount() {
+        return source.getMorselCount();
+      }
+
+      @Override
+      public Reader openReader() {
+        Reader reader = source.openReader();
+        return (morselIndex, sink) ->
+            reader.read(morselIndex, batch -> sink.accept(batch.selectColumns(indexes)));
+      }
+    };
+  }
+}

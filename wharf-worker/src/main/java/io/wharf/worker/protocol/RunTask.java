@@ -1,0 +1,35 @@
+package io.wharf.worker.protocol;
+
+import io.wharf.rpc.Request;
+import io.wharf.sql.plan.Fragment;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one task attempt.
+ *
+ * @param bucketCount the buckets of each output exchange that is not a broadcast
+ * @param inlineBytes the most output that the reply carries for one exchange
+ * @param files by scan id
+ * @param inputs by exchange id
+ * @param keySets serialized, by filter id
+ * @param fileImport the share of a distributed ExternalInput; null if the fragment has none
+ */
+public record RunTask(
+    StatementContext statement,
+    int attemptNumber,
+    Fragment fragment,
+    int taskIndex,
+    int taskCount,
+    int bucketCount,
+    int inlineBytes,
+    Map<Integer, FileList> files,
+    Map<Integer, List<PageSet>> inputs,
+    Map<Integer, byte[]> keySets,
+    @Nullable FileImport fileImport)
+    implements Request<TaskReply> {
+  public AttemptId getAttemptId() {
+    return new AttemptId(statement.statementId(), attemptNumber);
+  }
+}

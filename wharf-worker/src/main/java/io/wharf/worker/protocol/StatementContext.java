@@ -1,0 +1,21 @@
+package io.wharf.worker.protocol;
+
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.sql.expression.EvaluationContext;
+import java.util.UUID;
+
+/**
+ * What all tasks of one statement share.
+ *
+ * @param coordinator the node that owns the statement, and releases it
+ * @param startSequence the sequence that the names of written objects carry
+ * @param useResultCache whether scans may use cached partial results
+ */
+public record StatementContext(
+    UUID statementId,
+    NodeAddress coordinator,
+    EvaluationContext evaluation,
+    long startSequence,
+    Priority priority,
+    boolean useResultCache) {}

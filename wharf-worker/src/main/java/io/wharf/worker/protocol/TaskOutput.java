@@ -1,0 +1,43 @@
+package io.wharf.worker.protocol;
+
+import io.wharf.exec.write.MarkerResult;
+import io.wharf.storage.DataFile;
+import java.util.List;
+import java.util.Map;
+
+/** What an attempt produced: one case for each {@link Fragment.Destination}. */
+public sealed interface TaskOutput {
+  long rowCount();
+
+  /**
+   * Returns whether a part of this output is on the attempt's node, until {@link ReleaseAttempts}.
+   */
+  default boolean isRetained() {
+    return switch (this) {
+      case Exchanged exchanged ->
+          exchanged.buckets().values().stream()
+              .flatMap(List::stream)
+              .anyMatch(PageSet.Retained.class::isInstance);
+      case Results results -> !results.finished();
+      case Written _, Marked _ -> false;
+    };
+  }
+
+  /**
+   * Exchange output.
+   *
+   * @param buckets by exchange id, then by bucket
+   * @param keySets serialized, by filter id
+   */
+  record Exchanged(Map<Integer, List<PageSet>> buckets, Map<Integer, byte[]> keySets, long rowCount)
+      implements TaskOutput {}
+
+  /** The next rows for the client. Unless {@code finished}, {@link FetchResults} returns more. */
+  record Results(List<byte[]> pages, boolean finished, long rowCount) implements TaskOutput {}
+
+  /** New data files, which hold the {@code rowCount} rows that the fragment produced. */
+  record Written(List<DataFile> files, long rowCount) implements TaskOutput {}
+
+  /** Markers. */
+  record Marked(MarkerResult markers, long rowCount) implements TaskOutput {}
+}

@@ -1,0 +1,13 @@
+package io.wharf.worker.protocol;
+
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Request;
+import io.wharf.storage.FileVersion;
+import java.util.List;
+
+/**
+ * Loads into the node's caches what its recent scans of {@code table} would need from {@code
+ * files}.
+ */
+public record WarmFiles(long tableId, List<FileVersion> files)
+    implements Request<Acknowledgement> {}

@@ -15,15 +15,18 @@ import java.nio.charset.Charset;
  * @param forceQuote column names, or {@code *} for all; likewise {@code forceNotNull} and {@code forceNull}
  */
 public record CopyOptions(Format format, Header header, char delimiter, String nullText, char quote, char escape, String encoding,
-    List<String> forceQuote, List<String> forceNotNull, List<String> forceNull, DateOrder dateOrder) {
-  private static final List<String> CSV_OPTIONS = List.of("quote", "escape", "force_quote", "force_not_null", "force_null");
+    List<String> forceQuote, List<String> forceNotNull, List<String> forceNull, DateOrder dateOrder, EmptyRows emptyRows) {
+  private static final List<String> CSV_OPTIONS = List.of("quote", "escape", "force_quote", "force_not_null", "force_null", "empty_rows");
   private static final List<String> TEXT_OPTIONS = List.of("header", "delimiter", "null", "encoding", "date_order");
 
   /** The layout of the data. */
   public enum Format { TEXT, CSV, PARQUET }
 
   /** Whether the first record names the columns. With MATCH, it must name all of them and no other. */
-  public enum Header { ABSENT, PRESENT, MATCH }
+  public enum Header { UNSPECIFIED, ABSENT, PRESENT, MATCH }
+
+  /** What a CSV record of only delimiters means: spreadsheets save an empty row so, and PostgreSQL a row of NULLs. */
+  public enum EmptyRows { UNSPECIFIED, SKIP, KEEP }
 
   /** Validates options by lower-case name. */
   public static CopyOptions parse(Map<String, String> options) {
@@ -39,10 +42,10 @@ public record CopyOptions(Format format, Header header, char delimiter, String n
     if (nullText.chars().anyMatch(c -> c == delimiter || c == '\n' || c == '\r' || (isCsv && c == quote))) {
       throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "COPY null \"%s\" must not contain the delimiter, the quote or a line break", nullText);
     }
-    return new CopyOptions(format, parseHeader(options.getOrDefault("header", "false")), delimiter, nullText, quote,
+    return new CopyOptions(format, options.containsKey("header") ? parseHeader(options.get("header")) : Header.UNSPECIFIED, delimiter, nullText, quote,
         parseCharacter(options, "escape", quote), parseEncoding(options.getOrDefault("encoding", "UTF8")),
         parseColumnNames(options, "force_quote"), parseColumnNames(options, "force_not_null"), parseColumnNames(options, "force_null"),
-        parseDateOrder(options.getOrDefault("date_order", "unspecified")));
+        parseConstant(options, "date_order", DateOrder.values(), "MDY or DMY"), parseConstant(options, "empty_rows", EmptyRows.values(), "skip or keep"));
   }
 
   Charset getCharset() { return Charset.forName(encoding); }
@@ -90,9 +93,10 @@ public record CopyOptions(Format format, Header header, char delimiter, String n
     };
   }
 
-  private static DateOrder parseDateOrder(String text) {
-    return Arrays.stream(DateOrder.values()).filter(order -> order.name().equalsIgnoreCase(text)).findFirst()
-        .orElseThrow(() -> createValueError("date_order", text, "MDY or DMY"));
+  private static <E extends Enum<E>> E parseConstant(Map<String, String> options, String name, E[] constants, String expected) {
+    String text = options.getOrDefault(name, "unspecified");
+    return Arrays.stream(constants).filter(constant -> constant.name().equalsIgnoreCase(text)).findFirst()
+        .orElseThrow(() -> createValueError(name, text, expected));
   }
 
   /** Accepts Java's charset names, which include PostgreSQL's but for the spelling of WIN1252 and its siblings. */

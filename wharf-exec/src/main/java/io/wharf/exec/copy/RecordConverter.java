@@ -1,0 +1,81 @@
+package io.wharf.exec.copy;
+
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.schema.Field;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.wharf.error.SqlState;
+import io.wharf.text.TextCodec;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.wharf.error.WharfException;
+import java.time.ZoneId;
+/** Converts the fields of records to typed columns. Not thread-safe. */
+final class RecordConverter {
+  private final List<Field> fields;
+  private final CopyOptions options;
+  private final TextCodec codec;
+  private final BatchBuilder builder;
+  private final byte[] nullMarker;
+  private final boolean[] forceNotNull;
+  private final boolean[] forceNull;
+
+  RecordConverter(List<Field> fields, CopyOptions options, ZoneId timeZone) {
+    this.fields = fields;
+    this.options = options;
+    codec = new TextCodec(timeZone, options.dateOrder());
+    builder = new BatchBuilder(fields.stream().map(Field::type).toList());
+    nullMarker = options.nullText().getBytes(UTF_8);
+    List<String> columnNames = fields.stream().map(Field::name).toList();
+    forceNotNull = CopyOptions.selectColumns(options.forceNotNull(), columnNames);
+    forceNull = CopyOptions.selectColumns(options.forceNull(), columnNames);
+  }
+
+  /** Returns the rows of {@code chunk}, which are valid until the next call. There may be none. */
+  Batch convertChunk(String inputName, RecordChunk chunk, RecordLayout layout) {
+    builder.reset();
+    int[] columnIndexes = layout.columnIndexes();
+    for (int record = layout.firstRecord(); record < chunk.getRecordCount(); record++) {
+      int field = -1;
+      try {
+        if (chunk.isEmpty(record) && shouldSkipEmptyRecord(chunk.getFieldCount(record))) { continue; }
+        requireFieldCount(chunk, record, columnIndexes);
+        for (field = 0; field < columnIndexes.length; field++) { convertField(chunk, record, field, columnIndexes[field]); }
+        builder.finishRow();
+      } catch (WharfException e) {
+        String column = field < 0 ? "" : ", column \"" + fields.get(columnIndexes[field]).name() + "\"";
+        String hint = e.getSqlState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE ? "; set ENCODING if the input is not UTF-8" : "";
+        throw new WharfException(e.getSqlState(), inputName + ", line " + chunk.getLineNumber(record) + column + ": " + e.getMessage() + hint, e);
+      }
+    }
+    return builder.getView();
+  }
+
+  private boolean shouldSkipEmptyRecord(int fieldCount) {
+    if (options.emptyRows() == CopyOptions.EmptyRows.SKIP || fieldCount != fields.size()) { return true; }
+    if (options.emptyRows() == CopyOptions.EmptyRows.KEEP || options.format() == CopyOptions.Format.TEXT || fieldCount == 1) { return false; }
+    if (nullMarker.length == 0 && IntStream.range(0, fieldCount).anyMatch(i -> !fields.get(i).nullable() && !forceNotNull[i])) { return true; }
+    throw new WharfException(SqlState.BAD_COPY_FILE_FORMAT, "every field is empty: add EMPTY_ROWS skip to ignore such rows, or EMPTY_ROWS keep to load them");
+  }
+
+  private void requireFieldCount(RecordChunk chunk, int record, int[] columnIndexes) {
+    int fieldCount = chunk.getFieldCount(record);
+    if (fieldCount != columnIndexes.length) {
+      String problem = fieldCount < columnIndexes.length ? "missing data for column \"" + fields.get(columnIndexes[fieldCount]).name() + "\"" : "extra data after last expected column";
+      throw WharfException.format(SqlState.BAD_COPY_FILE_FORMAT, "%s (%d fields for %d columns)%s", problem, fieldCount, columnIndexes.length,
+          RecordLayout.suggestDelimiter(chunk.decodeFields(record), options));
+    }
+  }
+
+  private void convertField(RecordChunk chunk, int record, int field, int column) {
+    Field target = fields.get(column);
+    boolean mayBeNull = chunk.isLiteral(record, field) ? forceNull[column] : !forceNotNull[column];
+    if (!mayBeNull || !chunk.fieldEquals(record, field, nullMarker)) {
+      codec.parse(target.type(), chunk.getBuffer().getData(), chunk.getStart(record, field), chunk.getEnd(record, field), builder.getColumn(column));
+    } else if (target.nullable()) {
+      builder.getColumn(column).appendNull();
+    } else {
+      throw new WharfException(SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
+    }
+  }
+}

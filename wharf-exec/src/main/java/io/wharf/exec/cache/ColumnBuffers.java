@@ -1,6 +1,7 @@
 package io.wharf.exec.cache;
 
 import io.wharf.vector.Batch;
+import jdk.incubator.vector.VectorMask;
 import io.wharf.vector.Gatherer;
 import org.jspecify.annotations.Nullable;
 /** The arrays that one column's batches are unpacked into, allocated at first use. Not thread-safe. */
@@ -45,13 +46,18 @@ public final class ColumnBuffers {
     }
     nulls = nulls.length == 0 ? new boolean[CAPACITY] : nulls;
     boolean[] flags = nulls;
-    int[] rows = selection.getRows();
-    int count = selection.getCount();
+    long[] maskWords = selection.maskWords;
     long anyNull = 0;
-    for (int i = 0; i < count; i++) {
-      long bit = (nullWords[rows[i] >>> 6] >>> rows[i]) & 1;
-      flags[i] = bit != 0;
-      anyNull |= bit;
+    int index = 0;
+    for (int word = selection.startWord; word < selection.endWord; word++) {
+      if (maskWords[word] != 0) {
+        long bits = Long.compress(nullWords[word], maskWords[word]);
+        for (int lane = 0; lane < Long.SIZE; lane += IntegerArray.BYTES.length()) {
+          VectorMask.fromLong(IntegerArray.BYTES, bits >>> lane).intoArray(flags, index + lane);
+        }
+        index += Long.bitCount(maskWords[word]);
+        anyNull |= bits;
+      }
     }
     return anyNull == 0 ? null : flags;
   }

@@ -1,5 +1,6 @@
 package io.wharf.exec.cache;
 
+import io.wharf.vector.Batch;
 import java.util.Arrays;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.ContainerPointer;
@@ -17,6 +18,7 @@ public final class RowMask {
   final long[] words = new long[CachedFile.MAX_SEGMENT_ROWS / Long.SIZE];
   int startWord;
   int endWord;
+  private final long[] keptIndexWords = new long[Batch.MAX_ROWS / Long.SIZE + 2];
   private final long[] containerWords = new long[CONTAINER_WORDS];
 
   /** Selects rows [0, rowCount), where {@code rowCount} is positive. */
@@ -100,11 +102,15 @@ public final class RowMask {
     if (count == selection.getCount()) {
       return;
     }
-    int[] rows = selection.getRows();
-    Arrays.fill(words, selection.startWord, selection.endWord, 0);
+    Arrays.fill(keptIndexWords, 0);
     for (int i = 0; i < count; i++) {
-      int row = rows[indexes[i]];
-      words[row >>> 6] |= 1L << row;
+      keptIndexWords[indexes[i] >>> 6] |= 1L << indexes[i];
+    }
+    int index = 0;
+    for (int word = selection.startWord; word < selection.endWord; word++) {
+      long keptBits = keptIndexWords[index >>> 6] >>> index | keptIndexWords[(index >>> 6) + 1] << 1 << ~index;
+      index += Long.bitCount(words[word]);
+      words[word] = Long.expand(keptBits, words[word]);
     }
   }
 

@@ -11,6 +11,9 @@ public final class RowSelection {
   /** {@link #extractBits} writes up to this many elements past its result. */
   private static final int EXTRACTION_STRIDE = 4;
 
+  /** The batch is the set bits of {@code maskWords[startWord, endWord)}. */
+  long[] maskWords = {};
+
   int startWord;
   int endWord;
 
@@ -26,6 +29,7 @@ public final class RowSelection {
 
   /** Positions the selection before the first batch of {@code mask}. */
   public void start(RowMask mask) {
+    maskWords = mask.words;
     endWord = mask.startWord;
   }
 

@@ -9,8 +9,22 @@ sealed interface LongLookup {
   long MAX_BITMAP_BITS_PER_KEY = 512;
   long MAX_BITMAP_BITS = 1L << 30;
 
-  /** Stores the indexes of the members among {@code values[0, count)}, and returns how many there are. */
-  int selectContained(long[] values, int count, int[] selectedRows);
+  /** Returns a bit for each member among {@code values[start, end)}, which are at most 64. */
+  long matchWord(long[] values, int start, int end);
+
+  /**
+   * Stores the indexes of the members among {@code values[0, count)}, and returns how many there
+   * are. Matching a word at a time keeps stores out of the probe loop, so its cache misses overlap.
+   */
+  default int selectContained(long[] values, int count, int[] selectedRows) {
+    int selectedCount = 0;
+    for (int start = 0; start < count; start += Long.SIZE) {
+      for (long bits = matchWord(values, start, Math.min(count, start + Long.SIZE)); bits != 0; bits &= bits - 1) {
+        selectedRows[selectedCount++] = start + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return selectedCount;
+  }
 
   /** Returns a lookup of {@code keys}, which are distinct and ascending. */
   static LongLookup create(long[] keys) {
@@ -40,20 +54,19 @@ sealed interface LongLookup {
     }
 
     @Override
-    public int selectContained(long[] values, int count, int[] selectedRows) {
-      int selectedCount = 0;
+    public long matchWord(long[] values, int start, int end) {
       long lastWord = words.length - 1;
-      for (int row = 0; row < count; row++) {
+      long bits = 0;
+      for (int row = end - 1; row >= start; row--) {
         long offset = values[row] - minimum;
-        selectedRows[selectedCount] = row;
-        selectedCount += (int) (words[(int) Math.min(offset >>> 6, lastWord)] >>> offset) & 1;
+        bits = bits << 1 | ((words[(int) Math.min(offset >>> 6, lastWord)] >>> offset) & 1);
       }
-      return selectedCount;
+      return bits;
     }
   }
 
   /**
-   * A Bloom filter with three bits in one word, at 8 to 16 bits per key so that it stays in the CPU
+   * A Bloom filter with three bits in one word, at 16 to 32 bits per key so that it stays in the CPU
    * cache. The few values that pass are searched in the sorted keys, from a radix directory.
    */
   final class Prefiltered implements LongLookup {
@@ -68,10 +81,10 @@ sealed interface LongLookup {
 
     private Prefiltered(long[] keys, long span) {
       this.keys = keys;
-      int wordBits = Math.max(MIN_WORD_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(keys.length / 8));
+      int wordBits = Math.max(MIN_WORD_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(keys.length / 4));
       filterWords = new long[1 << wordBits];
       filterShift = Long.SIZE - wordBits;
-      bucketShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - wordBits - 1);
+      bucketShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - wordBits);
       bucketStarts = new int[(int) (span >>> bucketShift) + 2];
       for (long key : keys) {
         long hash = key * MULTIPLIER;
@@ -88,21 +101,19 @@ sealed interface LongLookup {
     }
 
     @Override
-    public int selectContained(long[] values, int count, int[] selectedRows) {
-      int candidateCount = 0;
-      for (int row = 0; row < count; row++) {
+    public long matchWord(long[] values, int start, int end) {
+      long bits = 0;
+      for (int row = end - 1; row >= start; row--) {
         long hash = values[row] * MULTIPLIER;
         long missingBits = computeFilterBits(hash) & ~filterWords[(int) (hash >>> filterShift)];
-        selectedRows[candidateCount] = row;
-        candidateCount += missingBits == 0 ? 1 : 0;
+        bits = (bits << 1) | ((Long.bitCount(missingBits) - 1) >>> 31);
       }
-      int selectedCount = 0;
-      for (int i = 0; i < candidateCount; i++) {
-        int row = selectedRows[i];
-        selectedRows[selectedCount] = row;
-        selectedCount += containsKey(values[row]) ? 1 : 0;
+      for (long candidates = bits; candidates != 0; candidates &= candidates - 1) {
+        if (!containsKey(values[start + Long.numberOfTrailingZeros(candidates)])) {
+          bits ^= Long.lowestOneBit(candidates);
+        }
       }
-      return selectedCount;
+      return bits;
     }
 
     private boolean containsKey(long value) {

@@ -1,5 +1,6 @@
 package io.wharf.exec.write;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,8 +44,8 @@ public final class DataFileWriter implements AutoCloseable {
 
   private static final int MIN_IDLE_FILE_ROWS = 1 << 16;
 
-  /** This much is buffered even if the pool refuses it, so that a full pool causes no tiny files. */
-  private static final long UNRESERVED_BYTES = 4L << 20;
+  /** More than the CPU slots, since a file that is being put occupies none. */
+  private static final int MAX_CONCURRENT_FILES = 64;
 
   private final TableDefinition table;
   private final List<Variable> partitionVariables;
@@ -58,12 +59,7 @@ public final class DataFileWriter implements AutoCloseable {
   private final List<Sink> sinks = new CopyOnWriteArrayList<>();
   private final AtomicInteger nextSinkIndex = new AtomicInteger();
   private final Queue<DataFile> files = new ConcurrentLinkedQueue<>();
-  private final AtomicLong bufferedBytes = new AtomicLong();
-
-  // Guarded by this.
-  private final MemoryReservation reservation;
-  private long writingBytes;
-  private boolean closed;
+  private final WriterMemory memory;
 
   /** Rows that have left their partition's buffer. */
   private record PendingFile(List<Value> partitionValues, RowBuffer rows, long bytes) {}
@@ -84,7 +80,7 @@ public final class DataFileWriter implements AutoCloseable {
     this.columnIndexes = stored.stream().mapToInt(inputs::indexOf).toArray();
     this.layout = new RowBuffer.Layout(table, fields);
     this.targetRowCount = table.getProperty(TableProperty.TARGET_FILE_ROWS);
-    this.reservation = context.task().getMemoryPool().createReservation();
+    this.memory = new WriterMemory(context.task().getMemoryPool());
   }
 
   /** Returns a sink for one thread. */
@@ -96,71 +92,54 @@ public final class DataFileWriter implements AutoCloseable {
 
   /** Writes the remaining rows and returns all files. Called once, after every sink has finished. */
   public CompletableFuture<List<DataFile>> finish() {
-    List<PendingFile> pendingFiles = new ArrayList<>();
-    partitions.values().forEach(partition -> partition.detachRows(pendingFiles));
-    pendingFiles.sort(Comparator.comparingLong(PendingFile::bytes).reversed());
-    return CompletableFuture.allOf(
-            pendingFiles.stream()
-                .map(file -> CompletableFuture.runAsync(() -> writeFile(file), context.executor()))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> List.copyOf(files));
+    List<PendingFile> detached = new ArrayList<>();
+    partitions.values().forEach(partition -> partition.detachRows(detached));
+    detached.sort(Comparator.comparingLong(PendingFile::bytes).reversed());
+    Queue<PendingFile> remaining = new ConcurrentLinkedQueue<>(detached);
+    CompletableFuture<?>[] jobs = new CompletableFuture<?>[Math.min(detached.size(), MAX_CONCURRENT_FILES)];
+    Arrays.setAll(jobs, _ -> CompletableFuture.runAsync(() -> writeQueuedFiles(remaining), context.executor()));
+    return CompletableFuture.allOf(jobs).thenApply(_ -> List.copyOf(files));
   }
 
   /** Releases the writer's memory, after success or failure. */
   @Override
-  public synchronized void close() {
-    closed = true;
-    reservation.close();
+  public void close() {
+    memory.close();
+  }
+
+  private void writeQueuedFiles(Queue<PendingFile> queue) {
+    try {
+      for (PendingFile file = queue.poll(); file != null; file = queue.poll()) {
+        writeFile(file);
+      }
+    } finally {
+      // After a failure, the other jobs stop too.
+      queue.clear();
+    }
   }
 
   private void writeFile(PendingFile file) {
-    addWritingBytes(file.bytes());
+    memory.startWrite(file.bytes());
     try {
       DataFileEncoder encoder = new DataFileEncoder(table, fields, file.partitionValues(), targetRowCount, context);
       int[] _ = file.rows().writeSorted(encoder);
       files.addAll(encoder.finish());
     } finally {
-      bufferedBytes.addAndGet(-file.bytes());
-      addWritingBytes(-file.bytes());
+      memory.finishWrite(file.bytes());
     }
-  }
-
-  private synchronized void addWritingBytes(long bytes) {
-    writingBytes += bytes;
-    notifyAll();
-  }
-
-  /** Reserves what the buffered rows need while they are written, up to half of the pool. */
-  private synchronized boolean tryReserveMemory() {
-    long bytes = RowBuffer.WRITE_MEMORY_FACTOR * Math.max(0, bufferedBytes.get() - UNRESERVED_BYTES);
-    return closed || (bytes <= context.task().getMemoryPool().getLimitBytes() / 2 && reservation.tryResize(bytes));
-  }
-
-  /** Waits until a file that is being written releases its memory, or returns false if there is none. */
-  private synchronized boolean awaitWrittenFile() {
-    long initialBytes = writingBytes;
-    try {
-      while (initialBytes > 0 && writingBytes == initialBytes) {
-        wait();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw WharfException.from(e);
-    }
-    return initialBytes > 0;
   }
 
   private void limitMemory() {
     while (true) {
-      boolean reserved = tryReserveMemory();
-      if (reserved && bufferedBytes.get() < STREAMING_THRESHOLD_BYTES) {
+      boolean reserved = memory.tryReserve();
+      if (reserved && memory.getBufferedBytes() < STREAMING_THRESHOLD_BYTES) {
         return;
       }
       context.task().checkCanceled();
       if (writeLargestPartition(partition -> partition.rowCount >= MIN_IDLE_FILE_ROWS && isIdle(partition))) {
         continue;
       }
-      if (reserved || (!MorselScheduler.callBlocking(this::awaitWrittenFile) && !writeLargestPartition(partition -> partition.rowCount > 0))) {
+      if (reserved || (!memory.awaitWrite() && !memory.tryReserve() && !writeLargestPartition(partition -> partition.rowCount > 0))) {
         return;
       }
     }
@@ -205,9 +184,9 @@ public final class DataFileWriter implements AutoCloseable {
       this.values = values;
     }
 
-    /** Returns false, and appends nothing, if the chunk would fill the file. */
+    /** Returns false, and appends nothing, if the file is full or the chunk would fill it. */
     synchronized boolean tryAppendChunk(RowBuffer.Chunk chunk, RowBuffer.Producer producer) {
-      if (chunk.rowCount() >= targetRowCount - rowCount) {
+      if (chunk.rowCount() >= targetRowCount - rowCount || accountedBytes >= memory.getMaxFileBytes()) {
         return false;
       }
       getBuffer().appendChunk(chunk, producer);
@@ -222,7 +201,7 @@ public final class DataFileWriter implements AutoCloseable {
         getBuffer().appendSelected(batch, rows, offset + appendedCount, partCount, producer);
         appendedCount += partCount;
         updateCounts();
-        if (rowCount == targetRowCount) {
+        if (rowCount == targetRowCount || accountedBytes >= memory.getMaxFileBytes()) {
           detachRows(detached);
         }
       }
@@ -244,7 +223,7 @@ public final class DataFileWriter implements AutoCloseable {
 
     private void updateCounts() {
       long bytes = getBuffer().getRetainedBytes();
-      bufferedBytes.addAndGet(bytes - accountedBytes);
+      memory.addBufferedBytes(bytes - accountedBytes);
       accountedBytes = bytes;
       rowCount = getBuffer().getRowCount();
     }

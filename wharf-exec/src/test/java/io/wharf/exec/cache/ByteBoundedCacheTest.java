@@ -1,0 +1,68 @@
+package io.wharf.exec.cache;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+final class ByteBoundedCacheTest {
+  private record TextKey(int id) implements ByteBoundedCache.Key<String> {
+    @Override
+    public Class<String> getValueClass() {
+      return String.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(String text) {
+      return text.length();
+    }
+  }
+
+  private final ByteBoundedCache cache = new ByteBoundedCache(10_000);
+
+  /** Returns what a second thread gets for a key while {@code firstLoader} is loading it. */
+  private CompletableFuture<String> getDuringLoad(Supplier<String> firstLoader) {
+    CompletableFuture<String> result = new CompletableFuture<>();
+    Thread second = new Thread(() -> result.complete(cache.get(new TextKey(1), () -> "second")));
+    CompletableFuture<String> first =
+        CompletableFuture.supplyAsync(
+            () ->
+                cache.get(
+                    new TextKey(1),
+                    () -> {
+                      second.start();
+                      while (second.isAlive() && second.getState() != Thread.State.WAITING) {
+                        Thread.onSpinWait();
+                      }
+                      return firstLoader.get();
+                    }),
+            Runnable::run);
+    assertThat(first).isDone();
+    return result;
+  }
+
+  @Test
+  void sharesConcurrentLoad() {
+    assertThat(getDuringLoad(() -> "first").join()).isEqualTo("first");
+  }
+
+  @Test
+  void doesNotShareFailureOfConcurrentLoad() {
+    CompletableFuture<String> result =
+        getDuringLoad(
+            () -> {
+              throw new CancellationException();
+            });
+
+    assertThat(result.join()).isEqualTo("second");
+  }
+
+  @Test
+  void staysWithinItsLimit() {
+    for (int id = 0; id < 100; id++) {
+      assertThat(cache.get(new TextKey(id), () -> "x".repeat(1000))).hasSize(1000);
+    }
+
+    assertThat(cache.getRetainedBytes()).isBetween(5000L, 10_000L);
+  }
+}

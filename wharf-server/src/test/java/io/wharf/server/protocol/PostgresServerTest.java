@@ -40,6 +40,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import javax.net.ssl.KeyManagerFactory;
@@ -74,7 +75,11 @@ class PostgresServerTest {
     try (Connection connection = connect(options)) {
       for (Map.Entry<Object, TypeKind> entry : values.entrySet()) {
         try (PreparedStatement statement = connection.prepareStatement("SELECT ?, ? AS " + entry.getValue())) {
-          statement.setObject(1, entry.getKey());
+          if (entry.getValue() == TypeKind.REAL || entry.getValue() == TypeKind.INTERVAL) {
+            statement.setObject(1, entry.getKey().toString(), Types.OTHER); // The driver would widen or look up these types.
+          } else {
+            statement.setObject(1, entry.getKey());
+          }
           statement.setObject(2, null);
           ResultSet rows = queryRow(statement);
           Object actual = entry.getKey() instanceof byte[] ? rows.getBytes(1) : rows.getObject(1, entry.getKey().getClass());

@@ -21,6 +21,14 @@ final class Keywords {
           authorization binary collation concurrently cross current_schema freeze full ilike inner is
           isnull join left like natural notnull outer overlaps right similar tablesample verbose""");
 
+  /** Keywords that can name an output column only after AS. */
+  static final Set<String> REQUIRING_AS =
+      splitWords(
+          """
+          array as char character create day except fetch filter for from grant group having hour
+          intersect into isnull limit minute month notnull offset on order over overlaps precision
+          returning second to union varying where window with within without year""");
+
   private Keywords() {}
 
   static Set<String> splitWords(String words) {

@@ -254,7 +254,7 @@ final class QueryParser {
       return new SelectItem(new Expr.Star(List.of(), tokens.next().position()), null);
     }
     Expr expression = expressions.parseExpression();
-    boolean hasAlias = tokens.accept("as") || tokens.peek().isFunctionName();
+    boolean hasAlias = tokens.accept("as") || (tokens.peek().isLabel() && !tokens.peek().isKeywordIn(Keywords.REQUIRING_AS));
     return new SelectItem(expression, hasAlias ? tokens.expectLabel() : null);
   }
 

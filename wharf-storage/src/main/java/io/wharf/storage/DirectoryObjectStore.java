@@ -1,27 +1,28 @@
 package io.wharf.storage;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.Set;
-import io.wharf.error.SqlState;
-import java.util.UUID;
-import io.wharf.error.WharfException;
 import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object store in a directory, which any number of processes may share.
@@ -222,7 +223,9 @@ public final class DirectoryObjectStore implements ObjectStore {
   private Path resolve(String name) {
     if (name.isEmpty() || name.startsWith("/") || name.startsWith(".") || name.contains("/.")) {
       throw new IllegalArgumentException(
-          "object name \"" + name + "\" is empty, absolute or has a component that starts with '.'");
+          "object name \""
+              + name
+              + "\" is empty, absolute or has a component that starts with '.'");
     }
     return root.resolve(name);
   }

@@ -1,22 +1,22 @@
 package io.wharf.storage;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import io.wharf.error.SqlState;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystems;
 import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 
 /** Finds and reads the files that COPY names. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
@@ -69,7 +69,8 @@ public final class ExternalFiles implements AutoCloseable {
   }
 
   private static List<ExternalFile> expandPaths(String pattern) throws IOException {
-    String text = pattern.startsWith(FILE_SCHEME) ? pattern.substring(FILE_SCHEME.length()) : pattern;
+    String text =
+        pattern.startsWith(FILE_SCHEME) ? pattern.substring(FILE_SCHEME.length()) : pattern;
     Path literal = Path.of(text).toAbsolutePath();
     if (Files.isRegularFile(literal)) {
       return List.of(new ExternalFile(literal.toString(), Files.size(literal)));

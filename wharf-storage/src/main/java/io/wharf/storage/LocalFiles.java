@@ -1,11 +1,12 @@
 package io.wharf.storage;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.io.IOException;
-import java.util.List;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+
 /** File operations that the directory store and COPY share. */
 final class LocalFiles {
   /** The JDK stages each transfer in a native buffer of the same size, which the thread keeps. */

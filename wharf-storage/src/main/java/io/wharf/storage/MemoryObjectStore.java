@@ -1,12 +1,12 @@
 package io.wharf.storage;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /** An object store on the heap, for tests and simulation. */
 public final class MemoryObjectStore implements ObjectStore {

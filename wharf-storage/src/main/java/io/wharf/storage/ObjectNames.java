@@ -2,11 +2,11 @@ package io.wharf.storage;
 
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names of table objects: {@code data/<table id>/<start sequence>-<random hex>.<suffix>}.

@@ -1,8 +1,8 @@
 package io.wharf.storage;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,15 @@
 package io.wharf.storage;
 
-import java.util.Arrays;
-import java.io.IOException;
-import java.nio.file.Path;
-import io.wharf.error.SqlState;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
+
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.UUID;
+
 /** Opens object stores by URI, and checks that they can hold a commit log. */
 public final class ObjectStores {
   private static final String CHECK_PREFIX = "checks/";

@@ -1,9 +1,9 @@
 package io.wharf.storage;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.io.EOFException;
 
 /** Operations on byte ranges that all object stores share. */
 public final class Ranges {

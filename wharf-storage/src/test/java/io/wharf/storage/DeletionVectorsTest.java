@@ -1,14 +1,13 @@
 package io.wharf.storage;
 
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
@@ -18,13 +17,20 @@ import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.puffin.BlobMetadata;
 import org.apache.iceberg.puffin.Puffin;
 import org.apache.iceberg.puffin.PuffinReader;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 class DeletionVectorsTest {
   private static final String NAME = "data/1/1-ab.puffin";
   private final ObjectStore store = new MemoryObjectStore();
 
   private List<DeletionVectorReference> write(RoaringBitmap... vectors) throws IOException {
-    return DeletionVectors.write(store, NAME, IntStream.range(0, vectors.length).mapToObj(i -> new DeletionVectors.Entry("file" + i, vectors[i])).toList());
+    return DeletionVectors.write(
+        store,
+        NAME,
+        IntStream.range(0, vectors.length)
+            .mapToObj(i -> new DeletionVectors.Entry("file" + i, vectors[i]))
+            .toList());
   }
 
   @Test
@@ -40,31 +46,48 @@ class DeletionVectorsTest {
       for (int i = 0; i < vectors.length; i++) {
         BlobMetadata blob = puffin.fileMetadata().blobs().get(i);
         assertThat(blob.type()).isEqualTo("deletion-vector-v1");
-        DeleteFile file = FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned()).ofPositionDeletes()
-                .withFormat(FileFormat.PUFFIN).withPath(NAME).withFileSizeInBytes(store.get(NAME).length)
+        DeleteFile file =
+            FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
+                .ofPositionDeletes()
+                .withFormat(FileFormat.PUFFIN)
+                .withPath(NAME)
+                .withFileSizeInBytes(store.get(NAME).length)
                 .withReferencedDataFile(blob.properties().get("referenced-data-file"))
                 .withRecordCount(Long.parseLong(blob.properties().get("cardinality")))
-                .withContentOffset(blob.offset()).withContentSizeInBytes(blob.length()).build();
-        PositionDeleteIndex index = PositionDeleteIndex.deserialize(store.getRange(NAME, blob.offset(), (int) blob.length()), file);
+                .withContentOffset(blob.offset())
+                .withContentSizeInBytes(blob.length())
+                .build();
+        PositionDeleteIndex index =
+            PositionDeleteIndex.deserialize(
+                store.getRange(NAME, blob.offset(), (int) blob.length()), file);
         RoaringBitmap positions = new RoaringBitmap();
         index.forEach(position -> positions.add((int) position));
 
         assertThat(file.referencedDataFile()).isEqualTo("file" + i);
         assertThat(positions.toArray()).isEqualTo(vectors[i].toArray());
-        assertThat(DeletionVectors.read(store, references.get(i)).toArray()).isEqualTo(vectors[i].toArray());
-        assertThat(DeletionVectors.decode(Ranges.concatenate(List.of(index.serialize())), references.get(i)).toArray()).isEqualTo(vectors[i].toArray());
+        assertThat(DeletionVectors.read(store, references.get(i)).toArray())
+            .isEqualTo(vectors[i].toArray());
+        assertThat(
+                DeletionVectors.decode(
+                        Ranges.concatenate(List.of(index.serialize())), references.get(i))
+                    .toArray())
+            .isEqualTo(vectors[i].toArray());
       }
     }
   }
 
   @Test
   void aDeletedSetIsTheUnionOfItsPartsAndMustMatchItsCardinality() throws IOException {
-    List<DeletionVectorReference> references = write(RoaringBitmap.bitmapOf(1), RoaringBitmap.bitmapOf(2, 3));
+    List<DeletionVectorReference> references =
+        write(RoaringBitmap.bitmapOf(1), RoaringBitmap.bitmapOf(2, 3));
     RoaringBitmap inline = RoaringBitmap.bitmapOf(9);
 
-    assertThat(DeletionVectors.read(store, new DeletedSet(4, references, inline)).toArray()).containsExactly(1, 2, 3, 9);
+    assertThat(DeletionVectors.read(store, new DeletedSet(4, references, inline)).toArray())
+        .containsExactly(1, 2, 3, 9);
     assertThat(inline.toArray()).containsExactly(9);
-    assertFailsWith(SqlState.DATA_CORRUPTED, () -> DeletionVectors.read(store, new DeletedSet(5, references, inline)));
+    assertFailsWith(
+        SqlState.DATA_CORRUPTED,
+        () -> DeletionVectors.read(store, new DeletedSet(5, references, inline)));
   }
 
   @Test

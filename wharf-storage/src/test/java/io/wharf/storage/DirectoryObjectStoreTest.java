@@ -1,17 +1,18 @@
 package io.wharf.storage;
 
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.net.URI;
+import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+
+import io.wharf.error.SqlState;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryObjectStoreTest extends ObjectStoreContract {
   @TempDir Path directory;
@@ -39,17 +40,21 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
 
     assertThatThrownBy(() -> store.get("log/1")).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> store.list("log/")).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> store.putIfAbsent("log/1", new byte[1])).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.putIfAbsent("log/1", new byte[1]))
+        .isInstanceOf(IOException.class);
     assertThat(directory.resolve("new/store")).doesNotExist();
   }
 
   @Test
   void refusesNamesOutsideItsDirectory() {
-    assertThatThrownBy(() -> putText("data/../../outside", "x")).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> putText("data/../../outside", "x"))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
   void refusesAnUnknownScheme() {
-    assertFailsWith(SqlState.CONFIG_FILE_ERROR, () -> ObjectStores.open(URI.create("tape:/store"), S3Options.DEFAULT));
+    assertFailsWith(
+        SqlState.CONFIG_FILE_ERROR,
+        () -> ObjectStores.open(URI.create("tape:/store"), S3Options.DEFAULT));
   }
 }

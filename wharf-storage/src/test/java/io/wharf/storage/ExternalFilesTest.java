@@ -1,17 +1,18 @@
 package io.wharf.storage;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+
+import io.wharf.error.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ExternalFilesTest {
   private final ExternalFiles files = new ExternalFiles(S3Options.DEFAULT);
@@ -39,7 +40,8 @@ class ExternalFilesTest {
   void expandsGlobsInNameOrder() throws IOException {
     assertThat(readMatches("*.parquet")).containsExactly("a.parquet", "b.parquet");
     assertThat(readMatches("day=?/*")).containsExactly("day=1/c.parquet");
-    assertThat(readMatches("**/*.parquet")).containsExactly("a.parquet", "b.parquet", "day=1/c.parquet");
+    assertThat(readMatches("**/*.parquet"))
+        .containsExactly("a.parquet", "b.parquet", "day=1/c.parquet");
   }
 
   @Test
@@ -49,7 +51,8 @@ class ExternalFilesTest {
 
   @Test
   void namesAPatternThatIsInvalidOrMatchesNothing() {
-    assertFailsWith(SqlState.UNDEFINED_FILE, () -> readMatches("missing/*.parquet")).hasMessageContaining("missing/*.parquet");
+    assertFailsWith(SqlState.UNDEFINED_FILE, () -> readMatches("missing/*.parquet"))
+        .hasMessageContaining("missing/*.parquet");
     assertFailsWith(SqlState.UNDEFINED_FILE, () -> readMatches("day=1"));
     assertFailsWith(SqlState.INVALID_PARAMETER_VALUE, () -> readMatches("[a"));
   }

@@ -2,5 +2,7 @@ package io.wharf.storage;
 
 class MemoryObjectStoreTest extends ObjectStoreContract {
   @Override
-  ObjectStore openEmptyStore() { return new MemoryObjectStore(); }
+  ObjectStore openEmptyStore() {
+    return new MemoryObjectStore();
+  }
 }

@@ -1,10 +1,11 @@
 package io.wharf.storage;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.storage.ObjectNames.Kind;
 import io.wharf.storage.ObjectNames.ParsedName;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ObjectNamesTest {
   @Test
@@ -13,12 +14,18 @@ class ObjectNamesTest {
 
     assertThat(name).isNotEqualTo(ObjectNames.create(7, Long.MAX_VALUE, Kind.PARQUET));
     assertThat(ObjectNames.parse(name)).isEqualTo(new ParsedName(7, Long.MAX_VALUE, Kind.PARQUET));
-    assertThat(ObjectNames.parse(ObjectNames.getIndexName(name))).isEqualTo(new ParsedName(7, Long.MAX_VALUE, Kind.INDEX));
+    assertThat(ObjectNames.parse(ObjectNames.getIndexName(name)))
+        .isEqualTo(new ParsedName(7, Long.MAX_VALUE, Kind.INDEX));
   }
 
   @Test
   void otherNamesAreNotTableObjects() {
-    assertThat(List.of("log/1", "data/1/notes.txt", "data/1/2-ab.csv", "data/1/9999999999999999999-ab.map"))
+    assertThat(
+            List.of(
+                "log/1",
+                "data/1/notes.txt",
+                "data/1/2-ab.csv",
+                "data/1/9999999999999999999-ab.map"))
         .allSatisfy(name -> assertThat(ObjectNames.parse(name)).isNull());
   }
 }

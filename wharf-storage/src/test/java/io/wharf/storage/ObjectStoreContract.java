@@ -1,26 +1,27 @@
 package io.wharf.storage;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
-import java.util.concurrent.Callable;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.List;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.wharf.storage.ObjectStore.ObjectInfo;
 import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The guarantees of every {@link ObjectStore}. */
 abstract class ObjectStoreContract {
@@ -29,10 +30,14 @@ abstract class ObjectStoreContract {
   abstract ObjectStore openEmptyStore() throws IOException;
 
   @BeforeEach
-  void openStore() throws IOException { store = openEmptyStore(); }
+  void openStore() throws IOException {
+    store = openEmptyStore();
+  }
 
   @AfterEach
-  void closeStore() { store.close(); }
+  void closeStore() {
+    store.close();
+  }
 
   void putText(String name, String text) throws IOException {
     store.put(name, List.of(ByteBuffer.wrap(text.getBytes(UTF_8))));
@@ -56,7 +61,8 @@ abstract class ObjectStoreContract {
         List<Callable<Boolean>> writers = new ArrayList<>();
         for (int writer = 0; writer < writerCount; writer++) {
           byte[] content = ("writer " + writer).repeat(500).getBytes(UTF_8);
-          writers.add(() -> {
+          writers.add(
+              () -> {
                 barrier.await();
                 boolean created = store.putIfAbsent(name, content);
                 byte[] stored = store.get(name);
@@ -87,11 +93,18 @@ abstract class ObjectStoreContract {
   void storesTheRemainingBytesOfLargePartsWithoutConsumingThem() throws IOException {
     byte[] content = new byte[17 * 1024 * 1024];
     new SplittableRandom(1).nextBytes(content);
-    List<ByteBuffer> parts = List.of(ByteBuffer.wrap(content, 0, 7), ByteBuffer.allocate(0), ByteBuffer.wrap(content, 7, content.length - 7).asReadOnlyBuffer());
+    List<ByteBuffer> parts =
+        List.of(
+            ByteBuffer.wrap(content, 0, 7),
+            ByteBuffer.allocate(0),
+            ByteBuffer.wrap(content, 7, content.length - 7).asReadOnlyBuffer());
     store.put("data/large", parts);
 
     assertThat(Arrays.mismatch(store.get("data/large"), content)).isEqualTo(-1);
-    assertThat(Arrays.mismatch(store.getRange("data/large", 5, 600_000), Arrays.copyOfRange(content, 5, 600_005))).isEqualTo(-1);
+    assertThat(
+            Arrays.mismatch(
+                store.getRange("data/large", 5, 600_000), Arrays.copyOfRange(content, 5, 600_005)))
+        .isEqualTo(-1);
     assertThat(Ranges.computeSize(parts)).isEqualTo(content.length);
   }
 
@@ -102,7 +115,8 @@ abstract class ObjectStoreContract {
     assertThat(store.getRange("data/a", 2, 4)).asString(UTF_8).isEqualTo("cdef");
     assertThatThrownBy(() -> store.getRange("data/a", 3, 4)).isInstanceOf(EOFException.class);
     assertThatThrownBy(() -> store.getRange("data/a", 9, 1)).isInstanceOf(EOFException.class);
-    assertThatThrownBy(() -> store.getRange("data/b", 0, 1)).isInstanceOf(NoSuchFileException.class);
+    assertThatThrownBy(() -> store.getRange("data/b", 0, 1))
+        .isInstanceOf(NoSuchFileException.class);
   }
 
   @Test
@@ -114,7 +128,8 @@ abstract class ObjectStoreContract {
     store.delete("data/1/b");
 
     assertThat(store.get("data/1/b")).isNull();
-    assertThat(store.list("data/1")).containsExactly(new ObjectInfo("data/1/a", 8), new ObjectInfo("data/10/b", 9));
+    assertThat(store.list("data/1"))
+        .containsExactly(new ObjectInfo("data/1/a", 8), new ObjectInfo("data/10/b", 9));
     assertThat(store.list("data/1/")).hasSize(1);
     assertThat(store.list("")).hasSize(4);
     assertThat(store.list("missing/")).isEmpty();

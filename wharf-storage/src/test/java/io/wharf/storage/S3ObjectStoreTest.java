@@ -1,22 +1,23 @@
 package io.wharf.storage;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.wharf.storage.ExternalFiles.ExternalFile;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -34,7 +35,11 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   private final String location = "s3://" + BUCKET + "/" + UUID.randomUUID();
 
   static S3Options createOptions(int port) {
-    return new S3Options(URI.create("http://127.0.0.1:" + port), "us-east-1", true, StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)));
+    return new S3Options(
+        URI.create("http://127.0.0.1:" + port),
+        "us-east-1",
+        true,
+        StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)));
   }
 
   @BeforeAll
@@ -44,16 +49,45 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       port = socket.getLocalPort();
     }
     options = createOptions(port);
-    String tools = System.getenv().getOrDefault("WHARF_TOOLS", System.getProperty("wharf.root") + "/.tools");
-    ProcessBuilder command = new ProcessBuilder(tools + "/bin/minio", "server", "--address", "127.0.0.1:" + port, "--certs-dir", directory.resolve("certificates").toString(), directory.resolve("data").toString())
-            .redirectErrorStream(true).redirectOutput(directory.resolve("minio.log").toFile());
-    command.environment().putAll(Map.of("MINIO_ROOT_USER", ACCESS_KEY, "MINIO_ROOT_PASSWORD", SECRET_KEY, "MINIO_UPDATE", "off", "MINIO_BROWSER", "off", "MINIO_CALLHOME_ENABLE", "off"));
+    String tools =
+        System.getenv().getOrDefault("WHARF_TOOLS", System.getProperty("wharf.root") + "/.tools");
+    ProcessBuilder command =
+        new ProcessBuilder(
+                tools + "/bin/minio",
+                "server",
+                "--address",
+                "127.0.0.1:" + port,
+                "--certs-dir",
+                directory.resolve("certificates").toString(),
+                directory.resolve("data").toString())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("minio.log").toFile());
+    command
+        .environment()
+        .putAll(
+            Map.of(
+                "MINIO_ROOT_USER",
+                ACCESS_KEY,
+                "MINIO_ROOT_PASSWORD",
+                SECRET_KEY,
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_BROWSER",
+                "off",
+                "MINIO_CALLHOME_ENABLE",
+                "off"));
     server = command.start();
     createBucket();
   }
 
   private static void createBucket() throws InterruptedException {
-    try (S3Client client = S3Client.builder().endpointOverride(options.endpoint()).region(Region.of(options.region())).credentialsProvider(options.credentials()).forcePathStyle(true).build()) {
+    try (S3Client client =
+        S3Client.builder()
+            .endpointOverride(options.endpoint())
+            .region(Region.of(options.region()))
+            .credentialsProvider(options.credentials())
+            .forcePathStyle(true)
+            .build()) {
       for (int attempt = 1; ; attempt++) {
         try {
           client.createBucket(request -> request.bucket(BUCKET));
@@ -82,7 +116,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   @Test
   void aMissingBucketFailsInsteadOfLookingEmpty() throws IOException {
     try (ObjectStore missing = ObjectStores.open(URI.create("s3://missing"), options)) {
-      assertThatThrownBy(() -> missing.get("log/1")).isInstanceOf(IOException.class).hasMessageContaining("s3://missing/log/1");
+      assertThatThrownBy(() -> missing.get("log/1"))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("s3://missing/log/1");
     }
   }
 

@@ -1,21 +1,22 @@
 package io.wharf.storage;
 
-import java.util.Objects;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.Queue;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
+import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+
 import com.sun.net.httpserver.HttpServer;
+import io.wharf.error.SqlState;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Responses that MinIO does not give, from a scripted server. */
 class S3ResponsesTest {
@@ -26,14 +27,18 @@ class S3ResponsesTest {
   @BeforeEach
   void startServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", exchange -> {
+    server.createContext(
+        "/",
+        exchange -> {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
             exchange.sendResponseHeaders(Objects.requireNonNullElse(statusCodes.poll(), 200), -1);
           }
         });
     server.start();
-    store = new S3ObjectStore("bucket", "", S3ObjectStoreTest.createOptions(server.getAddress().getPort()));
+    store =
+        new S3ObjectStore(
+            "bucket", "", S3ObjectStoreTest.createOptions(server.getAddress().getPort()));
   }
 
   @AfterEach
@@ -54,7 +59,8 @@ class S3ResponsesTest {
   void reportsEndlessConflictsAsAnUnknownOutcome() {
     statusCodes.addAll(Collections.nCopies(100, 409));
 
-    assertThatThrownBy(() -> store.putIfAbsent("log/1", new byte[1])).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.putIfAbsent("log/1", new byte[1]))
+        .isInstanceOf(IOException.class);
   }
 
   @Test

@@ -1,9 +1,10 @@
 package io.wharf.storage;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -11,8 +12,11 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 public final class SqlStateAssertions {
   private SqlStateAssertions() {}
 
-  public static AbstractThrowableAssert<?, ?> assertFailsWith(SqlState expected, ThrowingCallable action) {
+  public static AbstractThrowableAssert<?, ?> assertFailsWith(
+      SqlState expected, ThrowingCallable action) {
     return assertThatThrownBy(action)
-        .isInstanceOfSatisfying(WharfException.class, failure -> assertThat(failure.getSqlState()).as("%s", failure).isEqualTo(expected));
+        .isInstanceOfSatisfying(
+            WharfException.class,
+            failure -> assertThat(failure.getSqlState()).as("%s", failure).isEqualTo(expected));
   }
 }

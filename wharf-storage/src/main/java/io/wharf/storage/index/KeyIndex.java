@@ -1,19 +1,19 @@
 package io.wharf.storage.index;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.RangeReader;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.Hashing;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import io.wharf.vector.ColumnBuilder;
-import io.wharf.storage.DataFile;
-import io.wharf.vector.Hashing;
-import java.io.IOException;
-import io.wharf.storage.RangeReader;
 import org.roaringbitmap.RoaringBitmap;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import java.io.UncheckedIOException;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import java.io.EOFException;
 
 /**
  * Probes the key index of one column of a data file, with two small range reads for each key and

@@ -1,16 +1,17 @@
 package io.wharf.storage.index;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.wharf.schema.Field;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
-import java.util.BitSet;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import io.wharf.vector.ColumnVector;
-import io.wharf.schema.Field;
-import io.wharf.vector.Hashing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import io.wharf.type.Type;
+
 /** Builds the key index of one data file, by a counting sort on hash buckets. Not thread-safe. */
 public final class KeyIndexWriter {
   /** Files with fewer rows get no index, since scanning the column is as cheap. */

@@ -1,17 +1,18 @@
 package io.wharf.storage.parquet;
 
 import io.wharf.text.Utf8;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.wharf.type.ColumnStatistics;
-import io.wharf.vector.ColumnVector;
-import io.wharf.vector.FlatBytesColumn;
-import java.util.List;
-import io.wharf.vector.LongColumn;
 import io.wharf.type.Ordering;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.FlatBytesColumn;
+import io.wharf.vector.LongColumn;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
 /** The minimum and maximum values of statistics: their encoding, truncation and union. */
 final class Bounds {
   private static final int MAX_STRING_BYTES = 32;

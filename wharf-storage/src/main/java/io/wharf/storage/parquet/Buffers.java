@@ -1,12 +1,13 @@
 package io.wharf.storage.parquet;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
-import java.io.IOException;
-import java.lang.invoke.MethodHandles;
 import io.wharf.storage.RangeReader;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /** Little-endian access to byte arrays, and the growth of reused arrays. */
 final class Buffers {
   static final int MAX_BYTES = Integer.MAX_VALUE - 1024;
@@ -84,7 +85,9 @@ final class Buffers {
     return Math.max(requiredLength, (int) Math.min(2L * currentLength, MAX_BYTES));
   }
 
-  /** Reads a range that the file's own metadata names, so a range outside the file is corruption. */
+  /**
+   * Reads a range that the file's own metadata names, so a range outside the file is corruption.
+   */
   static byte[] readRange(RangeReader input, long offset, int length, byte[] buffer) {
     if (offset < 0 || length < 0 || length > MAX_BYTES || offset > input.getSize() - length) {
       throw new MalformedDataException(

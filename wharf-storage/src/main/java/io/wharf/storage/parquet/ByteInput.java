@@ -2,6 +2,7 @@ package io.wharf.storage.parquet;
 
 import java.io.IOException;
 import java.io.InputStream;
+
 /** A bounds-checked cursor over an array. It is a stream, without locks, for the Thrift library. */
 final class ByteInput extends InputStream {
   private final byte[] data;

@@ -1,11 +1,12 @@
 package io.wharf.storage.parquet;
 
-import java.util.Arrays;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.io.IOException;
 import java.io.OutputStream;
-import io.wharf.error.SqlState;
 import java.io.UncheckedIOException;
-import io.wharf.error.WharfException;
+import java.util.Arrays;
+
 /** A growable, reusable array. It is a stream, without locks, for the Thrift library. */
 final class ByteOutput extends OutputStream {
   private static final byte[] EMPTY = {};

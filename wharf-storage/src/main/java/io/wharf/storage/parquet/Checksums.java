@@ -1,7 +1,8 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.error.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.util.zip.CRC32;
 

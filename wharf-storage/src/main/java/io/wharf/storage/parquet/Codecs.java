@@ -1,15 +1,15 @@
 package io.wharf.storage.parquet;
 
-import java.nio.ByteBuffer;
-import java.util.Deque;
-import java.io.IOException;
-import java.io.InputStream;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4Exception;

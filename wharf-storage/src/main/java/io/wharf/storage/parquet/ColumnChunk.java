@@ -1,20 +1,20 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.type.ColumnStatistics;
-import io.wharf.vector.ColumnVector;
-import java.util.List;
-import io.wharf.vector.LongColumn;
-import org.jspecify.annotations.Nullable;
-import io.wharf.storage.RangeReader;
 import io.wharf.error.SqlState;
-import io.wharf.type.Value;
 import io.wharf.error.WharfException;
+import io.wharf.storage.RangeReader;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Value;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
+import java.util.List;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** One column of one row group. Thread-safe. */
 public final class ColumnChunk {

@@ -1,11 +1,10 @@
 package io.wharf.storage.parquet;
 
-import java.math.BigInteger;
 import io.wharf.schema.Field;
-import org.jspecify.annotations.Nullable;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import java.math.BigInteger;
 import java.util.UUID;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
@@ -19,6 +18,7 @@ import org.apache.parquet.format.TimeType;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.UUIDType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a column's values are stored, and the SQL type that they have.

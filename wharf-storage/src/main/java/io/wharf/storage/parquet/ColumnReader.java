@@ -1,13 +1,15 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.vector.ColumnVector;
-import io.wharf.vector.FlatBytesColumn;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.wharf.storage.RangeReader;
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import static java.util.Objects.requireNonNull;
+import io.wharf.storage.RangeReader;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.FlatBytesColumn;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decodes rows of a column chunk. Rows count from the start of the row group, and calls may come in
  * any order, although ascending order is fastest. A result is valid until the next call. Strings

@@ -1,21 +1,20 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.storage.parquet.PageEncoder.EncodedPage;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Value;
+import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.vector.ColumnVector;
 import java.util.EnumSet;
-import io.wharf.schema.Field;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
 import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import io.wharf.storage.parquet.PageEncoder.EncodedPage;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
@@ -26,6 +25,7 @@ import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one column of a file as pages, and its pages as chunks. */
 final class ColumnWriter {

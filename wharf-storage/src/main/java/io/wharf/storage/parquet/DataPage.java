@@ -2,13 +2,13 @@ package io.wharf.storage.parquet;
 
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
-import org.jspecify.annotations.Nullable;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data page that is being read. Loading verifies and decompresses it and decodes its levels;
@@ -59,7 +59,8 @@ final class DataPage {
     valueCount = expectedRowCount;
     ByteInput body = PageContent.readBody(header, input);
     if (header.isSetData_page_header_v2()) {
-      loadVersion2(chunk, header.getData_page_header_v2(), body, header.getUncompressed_page_size());
+      loadVersion2(
+          chunk, header.getData_page_header_v2(), body, header.getUncompressed_page_size());
     } else {
       loadVersion1(chunk, header.getData_page_header(), body, header.getUncompressed_page_size());
     }

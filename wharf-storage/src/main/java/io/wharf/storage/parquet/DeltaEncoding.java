@@ -1,6 +1,7 @@
 package io.wharf.storage.parquet;
 
 import java.util.Arrays;
+
 /** DELTA_BINARY_PACKED: blocks of differences, each bit-packed as an offset from their minimum. */
 final class DeltaEncoding {
   private static final int MINIBLOCK_SIZE = 64;

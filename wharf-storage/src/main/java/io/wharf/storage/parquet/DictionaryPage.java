@@ -1,16 +1,17 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.Gatherer;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** The dictionary of the chunk that is being read. It is empty if the chunk has none. */
 final class DictionaryPage {

@@ -1,8 +1,9 @@
 package io.wharf.storage.parquet;
 
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+
 /** The finished parts of a file, which are never copied into one array. */
 final class FileOutput {
   private final List<ByteBuffer> parts = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.wharf.storage.parquet;
 
 import java.util.Arrays;
+
 /** The hybrid of repeated and bit-packed runs that holds levels, dictionary codes and booleans. */
 final class HybridEncoding {
   private static final int GROUP_SIZE = 8;

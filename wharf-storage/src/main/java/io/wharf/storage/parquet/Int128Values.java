@@ -1,11 +1,11 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.Ordering;
+import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Int128Column;
-import io.wharf.type.Ordering;
-import io.wharf.error.SqlState;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
 import org.apache.parquet.format.Encoding;
 
 /** Wide decimals, UUIDs and intervals, stored as PLAIN big-endian arrays of a fixed length. */

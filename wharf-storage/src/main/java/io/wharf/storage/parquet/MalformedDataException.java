@@ -1,9 +1,9 @@
 package io.wharf.storage.parquet;
 
-import java.util.Locale;
+import com.google.errorprone.annotations.FormatMethod;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import com.google.errorprone.annotations.FormatMethod;
+import java.util.Locale;
 
 /** Bytes that violate the format. Entry points add the file's name and report it as XX001. */
 final class MalformedDataException extends RuntimeException {

@@ -1,12 +1,12 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.PhysicalType;
-import io.wharf.error.SqlState;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
 import org.apache.parquet.format.Encoding;
 
 /** Booleans, integers and floating-point numbers, buffered as their stored bits. */

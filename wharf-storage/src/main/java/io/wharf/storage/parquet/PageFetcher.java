@@ -1,8 +1,9 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.storage.RangeReader;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.RangeReader;
+
 /**
  * Fetches the bytes of one chunk's pages into a reused window. It fetches a small chunk whole, and
  * doubles the window while reads are sequential, so that scans make few requests and a point lookup
@@ -24,7 +25,9 @@ final class PageFetcher {
       return chunk.getPageLocations(input);
     }
     ByteInput bytes = fetch(input, chunk.getStartOffset(), chunk.getEndOffset());
-    return chunk.hasOffsetIndex() ? chunk.getPageLocations(input) : PageLocations.scan(bytes, chunk);
+    return chunk.hasOffsetIndex()
+        ? chunk.getPageLocations(input)
+        : PageLocations.scan(bytes, chunk);
   }
 
   /** Returns the bytes of {@code page}. The caller will also read those up to {@code lastPage}. */

@@ -1,12 +1,12 @@
 package io.wharf.storage.parquet;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import io.wharf.type.ColumnStatistics;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.wharf.storage.Ranges;
+import io.wharf.type.ColumnStatistics;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.parquet.format.ColumnIndex;
+import org.jspecify.annotations.Nullable;
 
 /** The rows and statistics of a chunk's pages. Rows count from the start of the row group. */
 public final class PageIndex {

@@ -1,7 +1,7 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.vector.ColumnVector;
 import io.wharf.type.Value;
+import io.wharf.vector.ColumnVector;
 import org.apache.parquet.format.Encoding;
 
 /**

@@ -1,14 +1,14 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.type.ColumnStatistics;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.error.WharfException;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /** A top-level column of a Parquet file. */
 public final class ParquetColumn {
@@ -74,12 +74,12 @@ public final class ParquetColumn {
   }
 
   WharfException createUnsupportedError() {
-      return WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "Parquet column \"%s\" is not supported: it is a list, a map, a struct or a decimal of"
-              + " more than %d digits",
-          name,
-          Type.MAX_DECIMAL_PRECISION);
+    return WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "Parquet column \"%s\" is not supported: it is a list, a map, a struct or a decimal of"
+            + " more than %d digits",
+        name,
+        Type.MAX_DECIMAL_PRECISION);
   }
 
   /** Decodes statistics, where a null bound or a negative count is unknown. */

@@ -1,17 +1,18 @@
 package io.wharf.storage.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.RangeReader;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import io.wharf.storage.RangeReader;
-import io.wharf.error.SqlState;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.error.WharfException;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** The schema and layout of one Parquet file. Immutable and thread-safe. */
 public final class ParquetFooter {

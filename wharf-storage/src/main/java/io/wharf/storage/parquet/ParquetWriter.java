@@ -1,12 +1,12 @@
 package io.wharf.storage.parquet;
 
-import java.util.ArrayList;
+import io.wharf.schema.Field;
+import io.wharf.storage.parquet.ColumnWriter.WrittenChunk;
+import io.wharf.type.ColumnStatistics;
 import io.wharf.vector.Batch;
 import java.nio.ByteBuffer;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.schema.Field;
+import java.util.ArrayList;
 import java.util.List;
-import io.wharf.storage.parquet.ColumnWriter.WrittenChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;

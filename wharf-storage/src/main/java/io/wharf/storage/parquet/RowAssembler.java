@@ -1,15 +1,16 @@
 package io.wharf.storage.parquet;
 
-import java.util.Arrays;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
-import io.wharf.type.Type;
+
 /**
  * Concatenates rows from the pages of one chunk into reused arrays. The result is a {@code
  * DictionaryColumn} if every piece is one.

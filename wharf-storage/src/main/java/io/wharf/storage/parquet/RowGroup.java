@@ -1,6 +1,7 @@
 package io.wharf.storage.parquet;
 
 import org.jspecify.annotations.Nullable;
+
 /** Consecutive rows of a file, at least one, with one chunk for each column. */
 public final class RowGroup {
   private final long firstRow;

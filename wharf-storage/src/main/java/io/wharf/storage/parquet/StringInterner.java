@@ -1,11 +1,13 @@
 package io.wharf.storage.parquet;
 
-import java.util.Arrays;
 import io.wharf.vector.Hashing;
+import java.util.Arrays;
 import java.util.stream.LongStream;
+
 /**
  * Assigns consecutive codes to distinct byte strings. Each string has a key of two words: its own
- * bytes if they fit, so that short strings are hashed and compared without a loop, or else its hash.
+ * bytes if they fit, so that short strings are hashed and compared without a loop, or else its
+ * hash.
  */
 final class StringInterner {
   private static final int KEY_BYTES = 2 * Long.BYTES;

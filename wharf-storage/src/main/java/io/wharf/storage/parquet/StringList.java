@@ -2,6 +2,7 @@ package io.wharf.storage.parquet;
 
 import io.wharf.vector.BytesColumn;
 import java.util.Arrays;
+
 /** A growable list of byte strings in one array. A word can be loaded at the start of each. */
 final class StringList {
   private final ByteOutput bytes = new ByteOutput();

@@ -1,14 +1,13 @@
 package io.wharf.storage.parquet;
 
-import java.util.Arrays;
+import io.wharf.type.Type;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
-import io.wharf.vector.Hashing;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.Type;
+import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Strings and byte arrays. While the chunk's dictionary is enabled they are buffered as codes, and
@@ -55,7 +54,8 @@ final class StringValues implements PageValues {
       for (int i = 0, row = start; i < count; i++, row++) {
         int inputCode = input.codes()[row];
         if (translatedCodes[inputCode] == 0) {
-          translatedCodes[inputCode] = interner.intern(data, input.getStart(row), input.getEnd(row)) + 1;
+          translatedCodes[inputCode] =
+              interner.intern(data, input.getStart(row), input.getEnd(row)) + 1;
         }
         codes[valueCount + i] = translatedCodes[inputCode] - 1;
       }

@@ -1,12 +1,13 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.type.Intervals;
+import io.wharf.type.PhysicalType;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.Int128Column;
-import io.wharf.type.Intervals;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.PhysicalType;
+
 /**
  * Converts non-null stored values to those of their SQL type. It may overwrite its input, and a
  * result is valid until the next call.

@@ -1,22 +1,16 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.error.WharfException;
+import io.wharf.text.Utf8;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Int128;
-import io.wharf.text.Utf8;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import io.wharf.vector.ColumnVector;
-import io.wharf.vector.FlatBytesColumn;
-import java.util.HexFormat;
-import io.wharf.vector.Int128Column;
 import io.wharf.type.Intervals;
-import io.wharf.vector.LongColumn;
-import io.wharf.type.Ordering;
-import io.wharf.error.SqlState;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.error.WharfException;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.FlatBytesColumn;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
 
 /** Checks that the values in another writer's file satisfy the invariants of their SQL type. */
 final class ValueValidator {

@@ -1,12 +1,13 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.type.Type;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.Type;
+
 /** Small constructions of vectors that decoding needs. */
 final class Vectors {
   private Vectors() {}

@@ -1,37 +1,46 @@
 package io.wharf.storage.index;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.storage.DataFile;
+import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import java.util.HashMap;
-import io.wharf.vector.Hashing;
-import java.util.stream.IntStream;
-import io.wharf.type.Intervals;
-import java.util.List;
-import io.wharf.vector.LongColumn;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.wharf.storage.parquet.RandomTable;
+import io.wharf.storage.DataFile;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.Ranges;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
+import io.wharf.storage.parquet.RandomTable;
+import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
+import io.wharf.vector.Batch;
+import io.wharf.vector.Hashing;
+import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class KeyIndexTest {
-  private static final List<Field> CUSTOMER = List.of(new Field(2, "customer_id", Type.BIGINT, false, null));
+  private static final List<Field> CUSTOMER =
+      List.of(new Field(2, "customer_id", Type.BIGINT, false, null));
 
   private static DataFile describe(List<Field> fields, int rowCount) {
-    return new DataFile(1, "data/1/1-ab.parquet", rowCount, 0, List.of(), List.of(), fields.stream().map(Field::id).toList());
+    return new DataFile(
+        1,
+        "data/1/1-ab.parquet",
+        rowCount,
+        0,
+        List.of(),
+        List.of(),
+        fields.stream().map(Field::id).toList());
   }
 
   private static byte[] build(long[] keys) {
@@ -67,7 +76,9 @@ class KeyIndexTest {
       for (int row = 0; row < table.rowCount(); row++) {
         Value value = table.columns().get(i).get(row);
         if (!value.isNull()) {
-          RoaringBitmap candidates = candidatesByValue.computeIfAbsent(value, _ -> probe(index, KeyIndex.toKey(field.type(), value)));
+          RoaringBitmap candidates =
+              candidatesByValue.computeIfAbsent(
+                  value, _ -> probe(index, KeyIndex.toKey(field.type(), value)));
           assertThat(candidates.contains(row)).as("row %d of %s", row, field).isTrue();
         }
       }
@@ -82,9 +93,18 @@ class KeyIndexTest {
     KeyIndex index = open(content, rowCount);
 
     assertThat(content.length / (double) rowCount).isLessThan(rowCount < 1 << 21 ? 4.6 : 5.6);
-    assertThat(probe(index, -1).contains(RoaringBitmap.bitmapOf(IntStream.range(0, rowCount).filter(row -> keys[row] == -1).toArray()))).isTrue();
+    assertThat(
+            probe(index, -1)
+                .contains(
+                    RoaringBitmap.bitmapOf(
+                        IntStream.range(0, rowCount).filter(row -> keys[row] == -1).toArray())))
+        .isTrue();
     assertThat(probe(index, rowCount - 1).contains(rowCount - 1)).isTrue();
-    assertThat(LongStream.range(rowCount, rowCount + 10_000L).filter(key -> !probe(index, key).isEmpty()).count()).isLessThan(200);
+    assertThat(
+            LongStream.range(rowCount, rowCount + 10_000L)
+                .filter(key -> !probe(index, key).isEmpty())
+                .count())
+        .isLessThan(200);
   }
 
   @Test
@@ -125,11 +145,18 @@ class KeyIndexTest {
   /** Stored indexes would silently miss rows if any of these hashes changed. */
   @Test
   void theHashesOfFormatVersion1NeverChange() {
-    assertThat(List.of(Hashing.mix(42),
+    assertThat(
+            List.of(
+                Hashing.mix(42),
                 KeyIndex.toKey(Type.TEXT, Value.of("tracking-0001")),
                 KeyIndex.toKey(Type.DOUBLE, new Value.DoubleValue(-0.0)),
                 KeyIndex.toKey(Type.UUID, new Value.Int128Value(1, 2)),
                 KeyIndex.toKey(Type.INTERVAL, new Value.Int128Value(Intervals.packHigh(1, 2), 3))))
-        .containsExactly(7199933130570745587L, 6767919182336617443L, 0L, 4717996019076358354L, 4800297459639118882L);
+        .containsExactly(
+            7199933130570745587L,
+            6767919182336617443L,
+            0L,
+            4717996019076358354L,
+            4800297459639118882L);
   }
 }

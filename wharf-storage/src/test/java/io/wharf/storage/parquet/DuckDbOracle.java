@@ -1,19 +1,19 @@
 package io.wharf.storage.parquet;
 
-import java.util.ArrayList;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.nio.file.Path;
-import java.util.Properties;
-import io.wharf.type.Type;
-import java.util.UUID;
-import io.wharf.type.Value;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.UUID;
 
 /** Reads and writes Parquet files with DuckDB. */
 final class DuckDbOracle implements AutoCloseable {
@@ -43,7 +43,9 @@ final class DuckDbOracle implements AutoCloseable {
         };
     List<Value> values = new ArrayList<>();
     try (Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT %s FROM read_parquet('%s')".formatted(expression.formatted(name), path))) {
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT %s FROM read_parquet('%s')".formatted(expression.formatted(name), path))) {
       while (rows.next()) {
         values.add(rows.getObject(1) == null ? Value.NULL : getValue(rows, type));
       }
@@ -55,7 +57,9 @@ final class DuckDbOracle implements AutoCloseable {
     return switch (type.kind()) {
       case REAL -> new Value.DoubleValue(row.getFloat(1));
       case DOUBLE -> new Value.DoubleValue(row.getDouble(1));
-      case DECIMAL -> RandomTable.toDecimal(type, new BigDecimal(row.getString(1)).setScale(type.scale()).unscaledValue());
+      case DECIMAL ->
+          RandomTable.toDecimal(
+              type, new BigDecimal(row.getString(1)).setScale(type.scale()).unscaledValue());
       case TEXT -> Value.of(row.getString(1));
       case BYTEA -> new Value.BytesValue(row.getBytes(1));
       case UUID -> {

@@ -1,23 +1,25 @@
 package io.wharf.storage.parquet;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.vector.ColumnVector;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.schema.Field;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.type.Ordering;
-import java.nio.file.Path;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.Ranges;
-import java.util.SplittableRandom;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
 /** Reads files in each way that scans do, and compares them with expected values. */
 final class ParquetAssertions {
   private ParquetAssertions() {}
@@ -56,42 +58,70 @@ final class ParquetAssertions {
   }
 
   /** Checks sequential, random and sparse reads, and that all statistics cover their rows. */
-  static void assertColumn(RangeReader input, ParquetFooter footer, ParquetColumn column, List<Value> expected, ColumnReader reader) {
-    String description = "%s %s in %s".formatted(column.getName(), column.getType(), input.getName());
+  static void assertColumn(
+      RangeReader input,
+      ParquetFooter footer,
+      ParquetColumn column,
+      List<Value> expected,
+      ColumnReader reader) {
+    String description =
+        "%s %s in %s".formatted(column.getName(), column.getType(), input.getName());
     assertSameValues(description, readColumn(input, footer, column), expected);
     SplittableRandom random = new SplittableRandom(expected.size());
     for (RowGroup group : footer.getRowGroups()) {
       int rowCount = group.getRowCount();
-      List<Value> groupValues = expected.subList((int) group.getFirstRow(), (int) group.getFirstRow() + rowCount);
+      List<Value> groupValues =
+          expected.subList((int) group.getFirstRow(), (int) group.getFirstRow() + rowCount);
       ColumnChunk chunk = group.getChunk(column);
       reader.open(input, chunk);
       for (int attempt = 0; attempt < 3; attempt++) {
-        int[] rows = random.ints(1 + random.nextInt(1 << random.nextInt(12)), 0, rowCount).sorted().toArray();
+        int[] rows =
+            random
+                .ints(1 + random.nextInt(1 << random.nextInt(12)), 0, rowCount)
+                .sorted()
+                .toArray();
         int offset = random.nextInt(rows.length);
-        assertSameValues("a selection of " + description,
+        assertSameValues(
+            "a selection of " + description,
             toValues(reader.readSelected(rows, offset, rows.length - offset), rows.length - offset),
             Arrays.stream(rows, offset, rows.length).mapToObj(groupValues::get).toList());
         int start = random.nextInt(rowCount);
         int count = 1 + random.nextInt(rowCount - start);
-        assertSameValues("a range of " + description, toValues(reader.readRange(start, count), count), groupValues.subList(start, start + count));
+        assertSameValues(
+            "a range of " + description,
+            toValues(reader.readRange(start, count), count),
+            groupValues.subList(start, start + count));
       }
       assertCovers(description, column.getType(), chunk.getStatistics(), groupValues);
       PageIndex pages = chunk.getPageIndex(input);
       for (int page = 0; page < pages.getPageCount(); page++) {
         int start = pages.getFirstRow(page);
-        assertCovers(description, column.getType(), pages.getStatistics(page), groupValues.subList(start, start + pages.getRowCount(page)));
+        assertCovers(
+            description,
+            column.getType(),
+            pages.getStatistics(page),
+            groupValues.subList(start, start + pages.getRowCount(page)));
       }
     }
   }
 
-  static void assertCovers(String description, Type type, ColumnStatistics statistics, List<Value> values) {
+  static void assertCovers(
+      String description, Type type, ColumnStatistics statistics, List<Value> values) {
     long nullCount = values.stream().filter(Value::isNull).count();
     long nanCount = values.stream().filter(ParquetAssertions::isNan).count();
-    assertThat(statistics.nullCount()).as(description).isIn(nullCount, ColumnStatistics.UNKNOWN_COUNT);
-    assertThat(statistics.nanCount()).as(description).isIn(nanCount, ColumnStatistics.UNKNOWN_COUNT);
-    assertThat(values.stream()
+    assertThat(statistics.nullCount())
+        .as(description)
+        .isIn(nullCount, ColumnStatistics.UNKNOWN_COUNT);
+    assertThat(statistics.nanCount())
+        .as(description)
+        .isIn(nanCount, ColumnStatistics.UNKNOWN_COUNT);
+    assertThat(
+            values.stream()
                 .filter(value -> !value.isNull() && !isNan(value))
-                .filter(value -> exceeds(type, statistics.minimum(), value) || exceeds(type, value, statistics.maximum()))
+                .filter(
+                    value ->
+                        exceeds(type, statistics.minimum(), value)
+                            || exceeds(type, value, statistics.maximum()))
                 .findFirst())
         .as("a value of %s outside %s", description, statistics)
         .isEmpty();

@@ -1,120 +1,187 @@
 package io.wharf.storage.parquet;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import io.wharf.schema.Field;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.wharf.type.Intervals;
-import java.util.List;
-import java.nio.file.Path;
-import io.wharf.storage.RangeReader;
-import io.wharf.storage.Ranges;
-import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.wharf.type.Type;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static io.wharf.storage.parquet.ParquetAssertions.assertSameValues;
 import static io.wharf.storage.parquet.ParquetAssertions.load;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.Ranges;
+import io.wharf.type.Intervals;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalInputFile;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetInteroperabilityTest {
   /** Other engines have no lossless interval. */
-  private static final List<Type> PORTABLE_TYPES = RandomTable.TYPES.stream().filter(type -> !type.equals(Type.INTERVAL)).toList();
+  private static final List<Type> PORTABLE_TYPES =
+      RandomTable.TYPES.stream().filter(type -> !type.equals(Type.INTERVAL)).toList();
 
   private static DuckDbOracle duckDb;
   @TempDir Path directory;
 
   @BeforeAll
-  static void openDuckDb() throws SQLException { duckDb = new DuckDbOracle(); }
+  static void openDuckDb() throws SQLException {
+    duckDb = new DuckDbOracle();
+  }
 
   @AfterAll
-  static void closeDuckDb() throws SQLException { duckDb.close(); }
+  static void closeDuckDb() throws SQLException {
+    duckDb.close();
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 40, 700, 9000, 17_000})
   void otherEnginesReadOurFiles(int rowCount) throws Exception {
-    RandomTable table = RandomTable.create(new SplittableRandom(rowCount), RandomTable.TYPES, rowCount);
+    RandomTable table =
+        RandomTable.create(new SplittableRandom(rowCount), RandomTable.TYPES, rowCount);
     Path path = save(table);
 
     ParquetJavaOracle parquetJava = ParquetJavaOracle.read(path);
     for (int i = 0; i < table.fields().size(); i++) {
       Field field = table.fields().get(i);
       assertThat(parquetJava.schema().getType(i).getId().intValue()).isEqualTo(field.id());
-      assertSameValues(field + " in parquet-java", parquetJava.getColumn(field.name(), field.type()), table.columns().get(i));
-      assertSameValues(field + " in DuckDB", duckDb.readColumn(path, field.name(), field.type()), table.columns().get(i));
+      assertSameValues(
+          field + " in parquet-java",
+          parquetJava.getColumn(field.name(), field.type()),
+          table.columns().get(i));
+      assertSameValues(
+          field + " in DuckDB",
+          duckDb.readColumn(path, field.name(), field.type()),
+          table.columns().get(i));
     }
   }
 
   @Test
   void parquetJavaReadsOurStatisticsAndPageIndexes() throws IOException {
-    List<Value> values = IntStream.range(10_000, 20_000).mapToObj(row -> Value.of("v" + row)).toList();
-    Path path = save(new RandomTable(List.of(new Field(1, "name", Type.TEXT, false, null)), List.of(values), values.size()));
+    List<Value> values =
+        IntStream.range(10_000, 20_000).mapToObj(row -> Value.of("v" + row)).toList();
+    Path path =
+        save(
+            new RandomTable(
+                List.of(new Field(1, "name", Type.TEXT, false, null)),
+                List.of(values),
+                values.size()));
 
     try (ParquetFileReader file = ParquetFileReader.open(new LocalInputFile(path))) {
       ColumnChunkMetaData chunk = file.getRowGroups().getFirst().getColumns().getFirst();
       assertThat(chunk.getStatistics().maxAsString()).isEqualTo("v19999");
       assertThat(file.readOffsetIndex(chunk).getFirstRowIndex(1)).isEqualTo(8192);
-      assertThat(UTF_8.decode(file.readColumnIndex(chunk).getMinValues().get(1)).toString()).isEqualTo("v18192");
+      assertThat(UTF_8.decode(file.readColumnIndex(chunk).getMinValues().get(1)).toString())
+          .isEqualTo("v18192");
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"V1, snappy", "V2, zstd", "V1, gzip", "V2, lz4_raw", "V1, brotli", "V2, uncompressed"})
+  @CsvSource({
+    "V1, snappy",
+    "V2, zstd",
+    "V1, gzip",
+    "V2, lz4_raw",
+    "V1, brotli",
+    "V2, uncompressed"
+  })
   void readsDuckDbFiles(String version, String codec) throws Exception {
-    RandomTable table = RandomTable.create(new SplittableRandom(codec.hashCode()), PORTABLE_TYPES, 5000);
+    RandomTable table =
+        RandomTable.create(new SplittableRandom(codec.hashCode()), PORTABLE_TYPES, 5000);
     Path copy = directory.resolve("duckdb.parquet");
-    duckDb.execute("COPY (FROM '%s') TO '%s' (PARQUET_VERSION %s, COMPRESSION '%s', ROW_GROUP_SIZE 2048)".formatted(save(table), copy, version, codec));
+    duckDb.execute(
+        "COPY (FROM '%s') TO '%s' (PARQUET_VERSION %s, COMPRESSION '%s', ROW_GROUP_SIZE 2048)"
+            .formatted(save(table), copy, version, codec));
 
     ParquetFooter footer = ParquetFooter.read(load(copy));
     for (Field field : table.fields()) {
       ParquetColumn column = footer.findColumn(field.name());
       assertThat(column.getType()).isEqualTo(field.type());
       // DuckDB's dictionaries merge the two zeros, so its own reading is the reference.
-      ParquetAssertions.assertColumn(load(copy), footer, column, duckDb.readColumn(copy, field.name(), field.type()), new ColumnReader());
+      ParquetAssertions.assertColumn(
+          load(copy),
+          footer,
+          column,
+          duckDb.readColumn(copy, field.name(), field.type()),
+          new ColumnReader());
     }
   }
 
   @ParameterizedTest
   @CsvSource({"PARQUET_1_0, SNAPPY, false", "PARQUET_2_0, ZSTD, false", "PARQUET_2_0, GZIP, true"})
-  void readsParquetJavaFiles(WriterVersion version, CompressionCodecName codec, boolean byteStreamSplit) throws IOException {
-    RandomTable table = RandomTable.create(new SplittableRandom(codec.ordinal()), PORTABLE_TYPES, 5000);
+  void readsParquetJavaFiles(
+      WriterVersion version, CompressionCodecName codec, boolean byteStreamSplit)
+      throws IOException {
+    RandomTable table =
+        RandomTable.create(new SplittableRandom(codec.ordinal()), PORTABLE_TYPES, 5000);
     Path copy = directory.resolve("parquet-java.parquet");
     ParquetJavaOracle.read(save(table))
-        .write(copy, builder -> builder.withWriterVersion(version).withCompressionCodec(codec).withByteStreamSplitEncoding(byteStreamSplit).withPageRowCountLimit(700).withDictionaryPageSize(2000));
+        .write(
+            copy,
+            builder ->
+                builder
+                    .withWriterVersion(version)
+                    .withCompressionCodec(codec)
+                    .withByteStreamSplitEncoding(byteStreamSplit)
+                    .withPageRowCountLimit(700)
+                    .withDictionaryPageSize(2000));
 
     ParquetAssertions.assertTable(load(copy), table);
   }
 
   @Test
   void convertsForeignTypes() throws Exception {
-    RangeReader input = writeQuery("""
+    RangeReader input =
+        writeQuery(
+            """
             SELECT -5::TINYINT, 255::UTINYINT, 65535::USMALLINT, 4294967295::UINTEGER,
               18446744073709551615::UBIGINT, TIMESTAMP_MS '1970-01-01 00:00:01.5',
               TIMESTAMP_NS '1969-12-31 23:59:59.999999001', INTERVAL '14 months 3 days 2 seconds'
             """);
     ParquetFooter footer = ParquetFooter.read(input);
 
-    assertThat(footer.getColumns()).extracting(ParquetColumn::getType)
-        .containsExactly(Type.SMALLINT, Type.SMALLINT, Type.INTEGER, Type.BIGINT, Type.decimal(20, 0), Type.TIMESTAMP, Type.TIMESTAMP, Type.INTERVAL);
-    List<Value> expected = List.of(Value.of(-5), Value.of(255), Value.of(65535), Value.of(4294967295L), new Value.Int128Value(0, -1), Value.of(1_500_000), Value.of(-1), new Value.Int128Value(Intervals.packHigh(14, 3), 2_000_000));
+    assertThat(footer.getColumns())
+        .extracting(ParquetColumn::getType)
+        .containsExactly(
+            Type.SMALLINT,
+            Type.SMALLINT,
+            Type.INTEGER,
+            Type.BIGINT,
+            Type.decimal(20, 0),
+            Type.TIMESTAMP,
+            Type.TIMESTAMP,
+            Type.INTERVAL);
+    List<Value> expected =
+        List.of(
+            Value.of(-5),
+            Value.of(255),
+            Value.of(65535),
+            Value.of(4294967295L),
+            new Value.Int128Value(0, -1),
+            Value.of(1_500_000),
+            Value.of(-1),
+            new Value.Int128Value(Intervals.packHigh(14, 3), 2_000_000));
     for (int i = 0; i < expected.size(); i++) {
-      ParquetAssertions.assertColumn(input, footer, footer.getColumns().get(i), List.of(expected.get(i)), new ColumnReader());
+      ParquetAssertions.assertColumn(
+          input, footer, footer.getColumns().get(i), List.of(expected.get(i)), new ColumnReader());
     }
   }
 
@@ -123,9 +190,13 @@ class ParquetInteroperabilityTest {
     RangeReader input = writeQuery("SELECT [1, 2] AS tags, {'a': 1, 'b': [2]} AS address, 7 AS id");
     ParquetFooter footer = ParquetFooter.read(input);
 
-    assertFailsWith(SqlState.FEATURE_NOT_SUPPORTED, () -> footer.findColumn("tags").getType()).hasMessageContaining("\"tags\"");
-    assertFailsWith(SqlState.FEATURE_NOT_SUPPORTED, () -> footer.getRowGroups().getFirst().getChunk(footer.findColumn("address")));
-    assertThat(ParquetAssertions.readColumn(input, footer, footer.findColumn("id"))).containsExactly(Value.of(7));
+    assertFailsWith(SqlState.FEATURE_NOT_SUPPORTED, () -> footer.findColumn("tags").getType())
+        .hasMessageContaining("\"tags\"");
+    assertFailsWith(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        () -> footer.getRowGroups().getFirst().getChunk(footer.findColumn("address")));
+    assertThat(ParquetAssertions.readColumn(input, footer, footer.findColumn("id")))
+        .containsExactly(Value.of(7));
   }
 
   @Test
@@ -133,8 +204,13 @@ class ParquetInteroperabilityTest {
     RangeReader input = writeQuery("SELECT DATE 'infinity' AS day, 'a' || chr(0) AS name");
     ParquetFooter footer = ParquetFooter.read(input);
 
-    assertFailsWith(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, () -> ParquetAssertions.readColumn(input, footer, footer.findColumn("day"))).hasMessageContaining("\"day\"");
-    assertFailsWith(SqlState.CHARACTER_NOT_IN_REPERTOIRE, () -> ParquetAssertions.readColumn(input, footer, footer.findColumn("name")));
+    assertFailsWith(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+            () -> ParquetAssertions.readColumn(input, footer, footer.findColumn("day")))
+        .hasMessageContaining("\"day\"");
+    assertFailsWith(
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        () -> ParquetAssertions.readColumn(input, footer, footer.findColumn("name")));
   }
 
   @ParameterizedTest
@@ -142,7 +218,9 @@ class ParquetInteroperabilityTest {
   void damagedFilesWithoutChecksumsFailOnlyWithASqlState(String version) throws Exception {
     SplittableRandom random = new SplittableRandom(3);
     Path copy = directory.resolve("duckdb.parquet");
-    duckDb.execute("COPY (FROM '%s') TO '%s' (PARQUET_VERSION %s, COMPRESSION 'uncompressed')".formatted(save(RandomTable.create(random, PORTABLE_TYPES, 20)), copy, version));
+    duckDb.execute(
+        "COPY (FROM '%s') TO '%s' (PARQUET_VERSION %s, COMPRESSION 'uncompressed')"
+            .formatted(save(RandomTable.create(random, PORTABLE_TYPES, 20)), copy, version));
     byte[] original = Files.readAllBytes(copy);
 
     int errorCount = 0;
@@ -167,6 +245,8 @@ class ParquetInteroperabilityTest {
   }
 
   private Path save(RandomTable table) throws IOException {
-    return Files.write(directory.resolve("wharf.parquet"), Ranges.concatenate(table.write(new SplittableRandom(0)).parts()));
+    return Files.write(
+        directory.resolve("wharf.parquet"),
+        Ranges.concatenate(table.write(new SplittableRandom(0)).parts()));
   }
 }

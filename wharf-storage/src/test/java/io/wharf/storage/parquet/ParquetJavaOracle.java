@@ -1,15 +1,15 @@
 package io.wharf.storage.parquet;
 
-import java.util.ArrayList;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.io.IOException;
-import java.util.List;
 import java.nio.file.Path;
-import io.wharf.type.Type;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
-import io.wharf.type.Value;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.example.data.Group;
@@ -26,11 +26,18 @@ import org.apache.parquet.schema.MessageType;
 record ParquetJavaOracle(MessageType schema, List<Group> rows) {
   static ParquetJavaOracle read(Path path) throws IOException {
     try (ParquetFileReader file =
-        ParquetFileReader.open(new LocalInputFile(path), ParquetReadOptions.builder().usePageChecksumVerification().build())) {
+        ParquetFileReader.open(
+            new LocalInputFile(path),
+            ParquetReadOptions.builder().usePageChecksumVerification().build())) {
       MessageType schema = file.getFileMetaData().getSchema();
       List<Group> rows = new ArrayList<>();
-      for (PageReadStore group = file.readNextRowGroup(); group != null; group = file.readNextRowGroup()) {
-        RecordReader<Group> reader = new ColumnIOFactory().getColumnIO(schema).getRecordReader(group, new GroupRecordConverter(schema));
+      for (PageReadStore group = file.readNextRowGroup();
+          group != null;
+          group = file.readNextRowGroup()) {
+        RecordReader<Group> reader =
+            new ColumnIOFactory()
+                .getColumnIO(schema)
+                .getRecordReader(group, new GroupRecordConverter(schema));
         for (long row = 0; row < group.getRowCount(); row++) {
           rows.add(reader.read());
         }
@@ -40,7 +47,10 @@ record ParquetJavaOracle(MessageType schema, List<Group> rows) {
   }
 
   void write(Path path, UnaryOperator<ExampleParquetWriter.Builder> options) throws IOException {
-    try (var writer = options.apply(ExampleParquetWriter.builder(new LocalOutputFile(path)).withType(schema)).build()) {
+    try (var writer =
+        options
+            .apply(ExampleParquetWriter.builder(new LocalOutputFile(path)).withType(schema))
+            .build()) {
       for (Group row : rows) {
         writer.write(row);
       }
@@ -49,7 +59,11 @@ record ParquetJavaOracle(MessageType schema, List<Group> rows) {
 
   List<Value> getColumn(String name, Type type) {
     int index = schema.getFieldIndex(name);
-    return rows.stream().map(row -> row.getFieldRepetitionCount(index) == 0 ? Value.NULL : getValue(row, index, type)).toList();
+    return rows.stream()
+        .map(
+            row ->
+                row.getFieldRepetitionCount(index) == 0 ? Value.NULL : getValue(row, index, type))
+        .toList();
   }
 
   private Value getValue(Group row, int index, Type type) {
@@ -64,7 +78,10 @@ record ParquetJavaOracle(MessageType schema, List<Group> rows) {
         byte[] bytes = row.getBinary(index, 0).getBytes();
         yield switch (type.kind()) {
           case TEXT, BYTEA -> new Value.BytesValue(bytes);
-          case REAL -> new Value.DoubleValue(Float.float16ToFloat(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getShort()));
+          case REAL ->
+              new Value.DoubleValue(
+                  Float.float16ToFloat(
+                      ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getShort()));
           default -> RandomTable.toDecimal(type, new BigInteger(bytes));
         };
       }

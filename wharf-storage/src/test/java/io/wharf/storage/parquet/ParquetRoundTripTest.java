@@ -1,28 +1,29 @@
 package io.wharf.storage.parquet;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import java.util.Collections;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.vector.Dictionary;
-import io.wharf.vector.DictionaryColumn;
-import io.wharf.schema.Field;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.vector.LongColumn;
-import java.util.stream.LongStream;
-import io.wharf.type.Ordering;
-import io.wharf.storage.RangeReader;
-import io.wharf.storage.Ranges;
-import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
-import io.wharf.type.Type;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.type.Value;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static io.wharf.storage.parquet.ParquetAssertions.load;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.schema.Field;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.Ranges;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Ordering;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,7 +42,12 @@ class ParquetRoundTripTest {
       for (int i = 0; i < table.fields().size(); i++) {
         Field field = table.fields().get(i);
         assertThat(file.statistics().get(i))
-            .isEqualTo(footer.getRowGroups().getFirst().getChunk(footer.findColumn(field.id())).getStatistics());
+            .isEqualTo(
+                footer
+                    .getRowGroups()
+                    .getFirst()
+                    .getChunk(footer.findColumn(field.id()))
+                    .getStatistics());
       }
     }
   }
@@ -50,7 +56,9 @@ class ParquetRoundTripTest {
   void readsBackChunksWhoseDictionaryOverflows() {
     for (int seed = 0; seed < 6; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      RandomTable table = RandomTable.create(random, List.of(Type.TEXT, Type.BYTEA, Type.BIGINT, Type.DOUBLE), 45_000);
+      RandomTable table =
+          RandomTable.create(
+              random, List.of(Type.TEXT, Type.BYTEA, Type.BIGINT, Type.DOUBLE), 45_000);
       ParquetAssertions.assertTable(load(table.write(random)), table);
     }
   }
@@ -58,17 +66,27 @@ class ParquetRoundTripTest {
   @Test
   void splitsRowGroupsAndKeepsOneDictionaryForEachChunk() {
     int rowCount = ParquetWriter.ROW_GROUP_ROWS + 5000;
-    ParquetWriter writer = new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null), new Field(2, "status", Type.TEXT, false, null)));
+    ParquetWriter writer =
+        new ParquetWriter(
+            List.of(
+                new Field(1, "id", Type.BIGINT, false, null),
+                new Field(2, "status", Type.TEXT, false, null)));
     Dictionary statuses = new Dictionary("newsent".getBytes(UTF_8), new int[] {0, 3, 7}, 2);
-    writer.append(new Batch(rowCount,
+    writer.append(
+        new Batch(
+            rowCount,
             new LongColumn(LongStream.range(0, rowCount).toArray(), null),
-            new DictionaryColumn(statuses, IntStream.range(0, rowCount).map(row -> row % 3 % 2).toArray(), null)));
+            new DictionaryColumn(
+                statuses, IntStream.range(0, rowCount).map(row -> row % 3 % 2).toArray(), null)));
     ParquetWriter.WrittenFile file = writer.finish();
     RangeReader input = load(file);
     ParquetFooter footer = ParquetFooter.read(input);
 
-    assertThat(file.statistics().getFirst()).isEqualTo(new ColumnStatistics(1, Value.of(0), Value.of(rowCount - 1), 0, 0));
-    assertThat(footer.getRowGroups()).extracting(RowGroup::getFirstRow).containsExactly(0L, 1L << 20);
+    assertThat(file.statistics().getFirst())
+        .isEqualTo(new ColumnStatistics(1, Value.of(0), Value.of(rowCount - 1), 0, 0));
+    assertThat(footer.getRowGroups())
+        .extracting(RowGroup::getFirstRow)
+        .containsExactly(0L, 1L << 20);
     ColumnReader reader = new ColumnReader();
     for (RowGroup group : footer.getRowGroups()) {
       reader.open(input, group.getChunk(footer.findColumn(1)));
@@ -87,7 +105,8 @@ class ParquetRoundTripTest {
   @Test
   void endsPagesEarlyForLargeValues() {
     byte[] value = new byte[5000];
-    ParquetWriter writer = new ParquetWriter(List.of(new Field(1, "photo", Type.BYTEA, false, null)));
+    ParquetWriter writer =
+        new ParquetWriter(List.of(new Field(1, "photo", Type.BYTEA, false, null)));
     for (int row = 0; row < 2000; row++) {
       Buffers.putInt(value, 0, row);
       writer.append(new Batch(1, Dictionary.of(value).toColumn()));
@@ -95,8 +114,16 @@ class ParquetRoundTripTest {
     RangeReader input = load(writer.finish());
     ParquetFooter footer = ParquetFooter.read(input);
 
-    assertThat(footer.getRowGroups().getFirst().getChunk(footer.findColumn(1)).getPageIndex(input).getPageCount()).isEqualTo(3);
-    assertThat(ParquetAssertions.readColumn(input, footer, footer.findColumn(1)).getLast()).isEqualTo(new Value.BytesValue(value));
+    assertThat(
+            footer
+                .getRowGroups()
+                .getFirst()
+                .getChunk(footer.findColumn(1))
+                .getPageIndex(input)
+                .getPageCount())
+        .isEqualTo(3);
+    assertThat(ParquetAssertions.readColumn(input, footer, footer.findColumn(1)).getLast())
+        .isEqualTo(new Value.BytesValue(value));
   }
 
   @Test
@@ -118,7 +145,12 @@ class ParquetRoundTripTest {
 
   @Test
   void truncatedBoundsOfTextAreValidText() {
-    for (Value value : RandomTable.create(new SplittableRandom(2), Collections.nCopies(30, Type.TEXT), 50).columns().stream().flatMap(List::stream).toList()) {
+    for (Value value :
+        RandomTable.create(new SplittableRandom(2), Collections.nCopies(30, Type.TEXT), 50)
+            .columns()
+            .stream()
+            .flatMap(List::stream)
+            .toList()) {
       if (value instanceof Value.BytesValue(byte[] bytes)) {
         Value minimum = Bounds.truncateMinimum(Type.TEXT, bytes, 0, bytes.length);
         Value maximum = Bounds.truncateMaximum(Type.TEXT, bytes, 0, bytes.length);
@@ -131,7 +163,10 @@ class ParquetRoundTripTest {
 
   @Test
   void writesAFileWithoutRows() {
-    ParquetFooter footer = ParquetFooter.read(load(new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null))).finish()));
+    ParquetFooter footer =
+        ParquetFooter.read(
+            load(
+                new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null))).finish()));
 
     assertThat(footer.getRowGroups()).isEmpty();
     assertThat(footer.findColumn("ID")).isSameAs(footer.findColumn(1)).isNotNull();
@@ -142,6 +177,8 @@ class ParquetRoundTripTest {
   void refusesNullInARequiredField() {
     ParquetWriter writer = new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null)));
 
-    assertFailsWith(SqlState.NOT_NULL_VIOLATION, () -> writer.append(new Batch(1, new LongColumn(new long[1], new boolean[] {true}))));
+    assertFailsWith(
+        SqlState.NOT_NULL_VIOLATION,
+        () -> writer.append(new Batch(1, new LongColumn(new long[1], new boolean[] {true}))));
   }
 }

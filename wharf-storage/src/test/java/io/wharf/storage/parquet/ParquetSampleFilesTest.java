@@ -1,21 +1,22 @@
 package io.wharf.storage.parquet;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import io.wharf.storage.RangeReader;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.wharf.type.Value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.wharf.storage.RangeReader;
+import io.wharf.type.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
 /** Reads the files of apache/parquet-testing, which many different writers produced. */
 class ParquetSampleFilesTest {
-  private static final Path SAMPLE_DIRECTORY = Path.of(System.getProperty("wharf.root"), "..", "shared", "parquet-testing");
+  private static final Path SAMPLE_DIRECTORY =
+      Path.of(System.getProperty("wharf.root"), "..", "shared", "parquet-testing");
 
   /** DuckDB cannot read this file, so parquet-java is its reference. */
   private static final String PARQUET_JAVA_FILE = "byte_stream_split_extended.gzip.parquet";
@@ -29,19 +30,26 @@ class ParquetSampleFilesTest {
   List<DynamicTest> everyFlatColumnEqualsTheReference() throws IOException {
     assumeTrue(Files.isDirectory(SAMPLE_DIRECTORY), SAMPLE_DIRECTORY + " is absent");
     try (Stream<Path> paths = Files.list(SAMPLE_DIRECTORY)) {
-      return paths.filter(path -> path.toString().endsWith(".parquet")).sorted()
-          .map(path -> DynamicTest.dynamicTest(path.getFileName().toString(), () -> assertFile(path))).toList();
+      return paths
+          .filter(path -> path.toString().endsWith(".parquet"))
+          .sorted()
+          .map(
+              path ->
+                  DynamicTest.dynamicTest(path.getFileName().toString(), () -> assertFile(path)))
+          .toList();
     }
   }
 
   private static void assertFile(Path path) throws Exception {
     RangeReader input = ParquetAssertions.load(path);
     ParquetFooter footer = ParquetFooter.read(input);
-    ParquetJavaOracle parquetJava = PARQUET_JAVA_FILE.equals(input.getName()) ? ParquetJavaOracle.read(path) : null;
+    ParquetJavaOracle parquetJava =
+        PARQUET_JAVA_FILE.equals(input.getName()) ? ParquetJavaOracle.read(path) : null;
     try (DuckDbOracle duckDb = new DuckDbOracle()) {
       for (ParquetColumn column : footer.getColumns()) {
         if (column.isSupported()) {
-          List<Value> expected = parquetJava != null
+          List<Value> expected =
+              parquetJava != null
                   ? parquetJava.getColumn(column.getName(), column.getType())
                   : duckDb.readColumn(path, column.getName(), column.getType());
           if (SPARK_FILE.equals(input.getName())) {
@@ -49,7 +57,8 @@ class ParquetSampleFilesTest {
           }
           ParquetAssertions.assertColumn(input, footer, column, expected, new ColumnReader());
         } else {
-          assertThat(input.getName()).as("file with unsupported column %s", column.getName())
+          assertThat(input.getName())
+              .as("file with unsupported column %s", column.getName())
               .containsPattern("list|map|nested|repeated|impala|nulls|datapage_v2");
         }
       }

@@ -1,31 +1,47 @@
 package io.wharf.storage.parquet;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.wharf.schema.Field;
+import io.wharf.type.Intervals;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
-import java.math.BigInteger;
-import java.io.ByteArrayOutputStream;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
-import io.wharf.schema.Field;
 import io.wharf.vector.FlatBytesColumn;
+import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import io.wharf.type.Intervals;
 import java.util.List;
 import java.util.Map;
-import io.wharf.type.PhysicalType;
 import java.util.SplittableRandom;
-import io.wharf.type.Type;
 import java.util.UUID;
-import io.wharf.type.Value;
+
 /** Seeded values of every type, in the distributions that select each encoding. */
 public record RandomTable(List<Field> fields, List<List<Value>> columns, int rowCount) {
   public static final List<Type> TYPES =
-      List.of(Type.BOOLEAN, Type.SMALLINT, Type.INTEGER, Type.BIGINT, Type.REAL, Type.DOUBLE,
-          Type.decimal(9, 3), Type.decimal(18, 2), Type.decimal(19, 0), Type.decimal(38, 10),
-          Type.TEXT, Type.BYTEA, Type.DATE, Type.TIME, Type.TIMESTAMP, Type.TIMESTAMPTZ, Type.UUID,
+      List.of(
+          Type.BOOLEAN,
+          Type.SMALLINT,
+          Type.INTEGER,
+          Type.BIGINT,
+          Type.REAL,
+          Type.DOUBLE,
+          Type.decimal(9, 3),
+          Type.decimal(18, 2),
+          Type.decimal(19, 0),
+          Type.decimal(38, 10),
+          Type.TEXT,
+          Type.BYTEA,
+          Type.DATE,
+          Type.TIME,
+          Type.TIMESTAMP,
+          Type.TIMESTAMPTZ,
+          Type.UUID,
           Type.INTERVAL);
   private static final double[] SPECIAL_DOUBLES = {
     Double.NaN, 0.0, -0.0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY
@@ -34,7 +50,13 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
     'a', 'b', 'z', ' ', 0x7F, 0xE9, 0x7FF, 0x20AC, 0xD7FF, 0xFFFF, 0x1F69A, 0x10FFFF
   };
 
-  private enum Distribution { DISTINCT, CONSTANT, FEW_VALUES, RUNS, FEW_THEN_DISTINCT }
+  private enum Distribution {
+    DISTINCT,
+    CONSTANT,
+    FEW_VALUES,
+    RUNS,
+    FEW_THEN_DISTINCT
+  }
 
   public static RandomTable create(SplittableRandom random, List<Type> types, int rowCount) {
     List<Field> fields = new ArrayList<>();
@@ -47,7 +69,8 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
     return new RandomTable(fields, columns, rowCount);
   }
 
-  private static List<Value> createColumn(SplittableRandom random, Type type, boolean nullable, int rowCount) {
+  private static List<Value> createColumn(
+      SplittableRandom random, Type type, boolean nullable, int rowCount) {
     Distribution distribution = Distribution.values()[random.nextInt(Distribution.values().length)];
     int bitCount = random.nextInt(4) == 0 ? 64 : random.nextInt(1, 65);
     Value[] pool = new Value[1 + random.nextInt(1 << random.nextInt(11))];
@@ -74,7 +97,10 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
 
   private static Value createValue(SplittableRandom random, Type type, int bitCount) {
     long bits = random.nextLong() >> (64 - bitCount);
-    double number = random.nextInt(50) == 0 ? SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)] : bits / 7.0;
+    double number =
+        random.nextInt(50) == 0
+            ? SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)]
+            : bits / 7.0;
     return switch (type.kind()) {
       case BOOLEAN -> Value.of(bits & 1);
       case SMALLINT -> Value.of((short) bits);
@@ -85,7 +111,12 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
       case TIMESTAMP, TIMESTAMPTZ -> Value.of(bits % (1L << 55));
       case REAL -> new Value.DoubleValue((float) number);
       case DOUBLE -> new Value.DoubleValue(number);
-      case DECIMAL -> toDecimal(type, BigInteger.valueOf(bits).multiply(BigInteger.valueOf(random.nextLong())).remainder(BigInteger.TEN.pow(type.precision())));
+      case DECIMAL ->
+          toDecimal(
+              type,
+              BigInteger.valueOf(bits)
+                  .multiply(BigInteger.valueOf(random.nextLong()))
+                  .remainder(BigInteger.TEN.pow(type.precision())));
       case UUID, INTERVAL -> new Value.Int128Value(bits, random.nextLong());
       case BYTEA -> {
         byte[] bytes = new byte[random.nextInt(bitCount + 1)];
@@ -118,8 +149,10 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
       for (int i = 0; i < vectors.length; i++) {
         ColumnBuilder builder = new ColumnBuilder(fields.get(i).type());
         columns.get(i).subList(start, start + count).forEach(builder::appendValue);
-        vectors[i] = builder.getView() instanceof FlatBytesColumn strings && random.nextBoolean()
-                ? toDictionary(strings, count) : builder.getView();
+        vectors[i] =
+            builder.getView() instanceof FlatBytesColumn strings && random.nextBoolean()
+                ? toDictionary(strings, count)
+                : builder.getView();
       }
       batches.add(new Batch(count, vectors));
       start += count;
@@ -134,12 +167,14 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
     int[] codes = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
       if (codesByValue.putIfAbsent(strings.getValue(row), codesByValue.size()) == null) {
-        data.write(strings.data(), strings.getStart(row), strings.getEnd(row) - strings.getStart(row));
+        data.write(
+            strings.data(), strings.getStart(row), strings.getEnd(row) - strings.getStart(row));
         offsets[codesByValue.size()] = data.size();
       }
       codes[row] = codesByValue.get(strings.getValue(row));
     }
-    return new DictionaryColumn(new Dictionary(data.toByteArray(), offsets, codesByValue.size()), codes, strings.nulls());
+    return new DictionaryColumn(
+        new Dictionary(data.toByteArray(), offsets, codesByValue.size()), codes, strings.nulls());
   }
 
   ParquetWriter.WrittenFile write(SplittableRandom random) {

@@ -2,6 +2,7 @@ package io.wharf.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -39,11 +40,7 @@ final class LocalFiles {
       Ranges.forEachBlock(
           parts,
           MAX_TRANSFER_BYTES,
-          block -> {
-            while (block.hasRemaining()) {
-              channel.write(block);
-            }
-          });
+          (block, length) -> Channels.newOutputStream(channel).write(block, 0, length));
       channel.force(false);
     }
   }

@@ -7,9 +7,9 @@ import java.util.List;
 
 /** Operations on byte ranges that all object stores share. */
 public final class Ranges {
-  /** Consumes a block that starts its array, and is valid only during the call. */
+  /** Consumes {@code block[0, length)}, which is valid only during the call. */
   interface BlockConsumer {
-    void accept(ByteBuffer block) throws IOException;
+    void accept(byte[] block, int length) throws IOException;
   }
 
   private Ranges() {}
@@ -42,13 +42,13 @@ public final class Ranges {
         block.put(part.slice(position, length));
         position += length;
         if (!block.hasRemaining()) {
-          consumer.accept(block.flip());
+          consumer.accept(block.array(), block.position());
           block.clear();
         }
       }
     }
     if (block.position() > 0) {
-      consumer.accept(block.flip());
+      consumer.accept(block.array(), block.position());
     }
   }
 

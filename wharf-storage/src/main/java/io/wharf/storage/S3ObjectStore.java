@@ -102,7 +102,7 @@ public final class S3ObjectStore implements ObjectStore {
       Ranges.forEachBlock(
           parts,
           PART_BYTES,
-          block -> {
+          (block, length) -> {
             int partNumber = completed.size() + 1;
             UploadPartRequest request =
                 UploadPartRequest.builder()
@@ -111,8 +111,7 @@ public final class S3ObjectStore implements ObjectStore {
                     .uploadId(uploadId)
                     .partNumber(partNumber)
                     .build();
-            String tag =
-                client.uploadPart(request, toBody(block.array(), block.remaining())).eTag();
+            String tag = client.uploadPart(request, toBody(block, length)).eTag();
             completed.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
           });
       client.completeMultipartUpload(

@@ -58,7 +58,7 @@ record IndexLayout(int rowCount, int bucketBits, int positionBits, int entryByte
   }
 
   /** The checksum also covers what the reader assumed, so an index of another shape fails it. */
-  int computeChecksum(int fieldId, int bucket, byte[] entries, int start, int length) {
+  int computeChecksum(int fieldId, int bucket, ByteBuffer entries) {
     CRC32C checksum = new CRC32C();
     checksum.update(
         ByteBuffer.allocate(4 * Integer.BYTES)
@@ -68,7 +68,7 @@ record IndexLayout(int rowCount, int bucketBits, int positionBits, int entryByte
             .putInt(fieldId)
             .putInt(bucket)
             .flip());
-    checksum.update(entries, start, length);
+    checksum.update(entries.duplicate());
     return (int) checksum.getValue();
   }
 }

@@ -88,7 +88,7 @@ public final class KeyIndex {
             read(
                 sectionOffset + layout.getDirectoryBytes() + (long) start * layout.entryBytes(),
                 length);
-        if (layout.computeChecksum(fieldId, bucket, entries.array(), 0, length) == checksum) {
+        if (layout.computeChecksum(fieldId, bucket, entries) == checksum) {
           return entries;
         }
       }

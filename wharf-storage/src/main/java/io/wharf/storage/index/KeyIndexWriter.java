@@ -105,7 +105,7 @@ public final class KeyIndexWriter {
       directory
           .putInt(start)
           .putInt(
-              layout.computeChecksum(fieldId, bucket, entries.array(), start * entryBytes, length));
+              layout.computeChecksum(fieldId, bucket, entries.slice(start * entryBytes, length)));
       start = cursors[bucket];
     }
     return List.of(directory.putInt(start).flip(), entries);

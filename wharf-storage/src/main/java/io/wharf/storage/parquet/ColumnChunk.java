@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.RangeReader;
@@ -8,6 +10,7 @@ import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
 import java.util.List;
+import java.util.Objects;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -62,8 +65,9 @@ public final class ColumnChunk {
     this.column = column;
     this.rowCount = rowCount;
     this.writtenByWharf = writtenByWharf;
-    codec = metadata.getCodec();
-    encodingMask = writtenByWharf ? computeEncodingMask(metadata.getEncodings()) : -1;
+    codec = requireNonNull(metadata.getCodec());
+    encodingMask =
+        writtenByWharf ? computeEncodingMask(requireNonNull(metadata.getEncodings())) : -1;
     // Some writers store 0 as the offset of a dictionary that does not exist.
     long dictionaryOffset = metadata.getDictionary_page_offset();
     long dataOffset = metadata.getData_page_offset();
@@ -80,7 +84,7 @@ public final class ColumnChunk {
     columnIndexOffset = chunk.getColumn_index_offset();
     columnIndexLength = chunk.getColumn_index_length();
     // The deprecated min and max are ignored, since writers compared them as signed bytes.
-    Statistics stored = metadata.isSetStatistics() ? metadata.getStatistics() : new Statistics();
+    Statistics stored = Objects.requireNonNullElseGet(metadata.getStatistics(), Statistics::new);
     statistics =
         column.createStatistics(
             stored.getMin_value(),

@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.schema.Field;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
@@ -167,10 +169,10 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
     if (logical.isSetDATE()) {
       type = Type.DATE;
     } else if (logical.isSetTIME()) {
-      conversion = findConversion(logical.getTIME().getUnit());
+      conversion = findConversion(requireNonNull(logical.getTIME().getUnit()));
       type = Type.TIME;
     } else if (logical.isSetTIMESTAMP()) {
-      conversion = findConversion(logical.getTIMESTAMP().getUnit());
+      conversion = findConversion(requireNonNull(logical.getTIMESTAMP().getUnit()));
       type = logical.getTIMESTAMP().isIsAdjustedToUTC() ? Type.TIMESTAMPTZ : Type.TIMESTAMP;
     } else if (logical.isSetINTEGER()) {
       IntType integer = logical.getINTEGER();
@@ -219,8 +221,9 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
 
   /** Returns the logical type or its legacy equivalent. No member is set if there is neither. */
   private static LogicalType getLogicalType(SchemaElement element) {
-    if (element.isSetLogicalType() && element.getLogicalType().isSet()) {
-      return element.getLogicalType();
+    LogicalType declared = element.getLogicalType();
+    if (declared != null && declared.isSet()) {
+      return declared;
     }
     return switch (element.getConverted_type()) {
       case UTF8, ENUM, JSON -> LogicalTypes.UTF8;

@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
 import org.apache.parquet.format.CompressionCodec;
@@ -43,9 +45,11 @@ final class DataPage {
   /** Returns the row count of a data page, or -1 for another kind of page. */
   static int getRowCount(PageHeader header) {
     if (header.isSetData_page_header_v2()) {
-      return header.getData_page_header_v2().getNum_values();
+      return requireNonNull(header.getData_page_header_v2()).getNum_values();
     }
-    return header.isSetData_page_header() ? header.getData_page_header().getNum_values() : -1;
+    return header.isSetData_page_header()
+        ? requireNonNull(header.getData_page_header()).getNum_values()
+        : -1;
   }
 
   void load(ColumnChunk chunk, ByteInput input, int expectedRowCount) {
@@ -60,9 +64,16 @@ final class DataPage {
     ByteInput body = PageContent.readBody(header, input);
     if (header.isSetData_page_header_v2()) {
       loadVersion2(
-          chunk, header.getData_page_header_v2(), body, header.getUncompressed_page_size());
+          chunk,
+          requireNonNull(header.getData_page_header_v2()),
+          body,
+          header.getUncompressed_page_size());
     } else {
-      loadVersion1(chunk, header.getData_page_header(), body, header.getUncompressed_page_size());
+      loadVersion1(
+          chunk,
+          requireNonNull(header.getData_page_header()),
+          body,
+          header.getUncompressed_page_size());
     }
     if (!chunk.allowsEncoding(encoding)) {
       throw new MalformedDataException("the footer does not list encoding %s", encoding);
@@ -70,7 +81,7 @@ final class DataPage {
   }
 
   private void loadVersion1(ColumnChunk chunk, DataPageHeader header, ByteInput body, int length) {
-    encoding = header.getEncoding();
+    encoding = requireNonNull(header.getEncoding());
     encodedValues = content.decompress(chunk, chunk.getCodec(), body, length);
     if (!chunk.isNullable()) {
       return;
@@ -90,7 +101,7 @@ final class DataPage {
 
   private void loadVersion2(
       ColumnChunk chunk, DataPageHeaderV2 header, ByteInput body, int length) {
-    encoding = header.getEncoding();
+    encoding = requireNonNull(header.getEncoding());
     int bodyStart = body.getPosition();
     ByteInput repetitionLevels = body.readSlice(header.getRepetition_levels_byte_length());
     ByteInput definitionLevels = body.readSlice(header.getDefinition_levels_byte_length());

@@ -122,7 +122,7 @@ final class NumberValues implements PageValues {
     for (int i = 0; i < valueCount; i++) {
       int slot = findSlot(values[i]);
       if (slots[slot] != 0) {
-        values[i] = slots[slot] - 1;
+        values[i] = slots[slot] - 1L;
       } else if (entryCount < entryLimit) {
         values[i] = addEntry(values[i], slot);
       } else {

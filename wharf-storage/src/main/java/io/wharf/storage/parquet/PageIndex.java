@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.storage.Ranges;
 import io.wharf.type.ColumnStatistics;
 import java.nio.ByteBuffer;
@@ -31,11 +33,11 @@ public final class PageIndex {
       long nullCount = getCount(index.getNull_counts(), page);
       long nanCount = getCount(index.getNan_counts(), page);
       statistics.add(
-          index.getNull_pages().get(page)
+          requireNonNull(index.getNull_pages()).get(page)
               ? column.createStatistics(null, null, nullCount, nanCount)
               : column.createStatistics(
-                  toArray(index.getMin_values().get(page)),
-                  toArray(index.getMax_values().get(page)),
+                  toArray(requireNonNull(index.getMin_values()).get(page)),
+                  toArray(requireNonNull(index.getMax_values()).get(page)),
                   nullCount,
                   nanCount));
     }

@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.OffsetIndex;
@@ -16,7 +18,7 @@ record PageLocations(int[] firstRows, long[] offsets) {
   private static final int MAX_PAGE_ROWS = 1 << 26;
 
   static PageLocations of(OffsetIndex index, ColumnChunk chunk) {
-    List<PageLocation> pages = index.getPage_locations();
+    List<PageLocation> pages = requireNonNull(index.getPage_locations());
     int[] firstRows = new int[pages.size() + 1];
     long[] offsets = new long[pages.size() + 1];
     for (int i = 0; i < pages.size(); i++) {

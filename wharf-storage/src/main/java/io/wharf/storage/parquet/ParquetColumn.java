@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.ColumnStatistics;
@@ -26,7 +28,7 @@ public final class ParquetColumn {
 
   /** {@code hasColumnOrder} is whether the file defines the order of the column's bounds. */
   ParquetColumn(SchemaElement element, int index, boolean hasColumnOrder, boolean writtenByWharf) {
-    this.name = element.getName();
+    this.name = requireNonNull(element.getName());
     this.fieldId = element.isSetField_id() ? element.getField_id() : NO_FIELD_ID;
     this.index = index;
     this.nullable = element.getRepetition_type() != FieldRepetitionType.REQUIRED;

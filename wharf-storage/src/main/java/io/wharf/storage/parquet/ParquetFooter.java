@@ -1,6 +1,7 @@
 package io.wharf.storage.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -33,7 +34,7 @@ public final class ParquetFooter {
   private final long rowCount;
 
   private ParquetFooter(FileMetaData metadata, long fileSize, boolean writtenByWharf) {
-    List<SchemaElement> schema = metadata.getSchema();
+    List<SchemaElement> schema = requireNonNull(metadata.getSchema());
     int[] leafIndexes = new int[schema.size() + 1];
     List<ParquetColumn> topLevelColumns = new ArrayList<>();
     for (int start = 1; start < schema.size(); ) {
@@ -56,7 +57,7 @@ public final class ParquetFooter {
 
     List<RowGroup> groups = new ArrayList<>();
     long firstRow = 0;
-    for (var group : metadata.getRow_groups()) {
+    for (var group : requireNonNull(metadata.getRow_groups())) {
       if (group.getNum_rows() < 0
           || group.getNum_rows() > Integer.MAX_VALUE
           || group.getColumnsSize() != leafIndexes[columns.size()]) {
@@ -69,7 +70,7 @@ public final class ParquetFooter {
         @Nullable ColumnChunk[] chunks = new @Nullable ColumnChunk[columns.size()];
         for (int i = 0; i < chunks.length; i++) {
           if (columns.get(i).isSupported()) {
-            var chunk = group.getColumns().get(leafIndexes[i]);
+            var chunk = requireNonNull(group.getColumns()).get(leafIndexes[i]);
             chunks[i] =
                 new ColumnChunk(columns.get(i), chunk, groupRowCount, fileSize, writtenByWharf);
           }
@@ -86,7 +87,7 @@ public final class ParquetFooter {
     if (leafIndex >= metadata.getColumn_ordersSize()) {
       return false;
     }
-    ColumnOrder order = metadata.getColumn_orders().get(leafIndex);
+    ColumnOrder order = requireNonNull(metadata.getColumn_orders()).get(leafIndex);
     return order.isSetTYPE_ORDER() || order.isSetIEEE_754_TOTAL_ORDER();
   }
 

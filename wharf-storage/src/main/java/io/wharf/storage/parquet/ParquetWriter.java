@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.schema.Field;
 import io.wharf.storage.parquet.ColumnWriter.WrittenChunk;
 import io.wharf.type.ColumnStatistics;
@@ -123,7 +125,8 @@ public final class ParquetWriter {
       WrittenChunk chunk = column.finishChunk(file);
       chunks.add(chunk);
       group.addToColumns(chunk.description());
-      uncompressedBytes += chunk.description().getMeta_data().getTotal_uncompressed_size();
+      uncompressedBytes +=
+          requireNonNull(chunk.description().getMeta_data()).getTotal_uncompressed_size();
     }
     metadata.addToRow_groups(
         group

@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.apache.parquet.format.SchemaElement;
 
@@ -21,11 +23,11 @@ enum StoredType {
   private static final List<StoredType> BY_THRIFT_VALUE = List.of(values());
 
   static StoredType of(SchemaElement element) {
-    return BY_THRIFT_VALUE.get(element.getType().getValue());
+    return BY_THRIFT_VALUE.get(requireNonNull(element.getType()).getValue());
   }
 
   org.apache.parquet.format.Type toThrift() {
-    return org.apache.parquet.format.Type.findByValue(ordinal());
+    return requireNonNull(org.apache.parquet.format.Type.findByValue(ordinal()));
   }
 
   boolean isBinary() {

@@ -57,7 +57,7 @@ final class StringValues implements PageValues {
           translatedCodes[inputCode] =
               interner.intern(data, input.getStart(row), input.getEnd(row)) + 1;
         }
-        codes[valueCount + i] = translatedCodes[inputCode] - 1;
+        codes[valueCount + i] = translatedCodes[inputCode] - 1L;
       }
     } else {
       for (int i = 0, row = start; i < count; i++, row++) {
@@ -114,7 +114,7 @@ final class StringValues implements PageValues {
     } else {
       encoding = Encoding.DELTA_LENGTH_BYTE_ARRAY;
       for (int i = 0; i < valueCount; i++) {
-        codes[i] = flatValues.getEnd(i) - flatValues.getStart(i);
+        codes[i] = (long) flatValues.getEnd(i) - flatValues.getStart(i);
       }
       encoder.writeDeltas(codes, valueCount, Integer.SIZE);
       output.write(flatValues.getData(), 0, flatValues.getByteCount());

@@ -104,7 +104,7 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
     return switch (type.kind()) {
       case BOOLEAN -> Value.of(bits & 1);
       case SMALLINT -> Value.of((short) bits);
-      case INTEGER -> Value.of((int) bits);
+      case INTEGER -> Value.of((bits << 32) >> 32);
       case BIGINT -> Value.of(bits);
       case DATE -> Value.of(bits % 500_000);
       case TIME -> Value.of(Math.floorMod(bits, Intervals.MICROSECONDS_PER_DAY));

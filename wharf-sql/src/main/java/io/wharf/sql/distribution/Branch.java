@@ -1,19 +1,20 @@
 package io.wharf.sql.distribution;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.OptionalInt;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Fragment.Distribution;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.Project;
-import io.wharf.sql.plan.Fragment.Distribution;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The operators of a fragment that is still being built.
@@ -36,7 +37,12 @@ record Branch(PlanNode root, Distribution distribution, List<Set<Variable>> part
     if (partitioning.isEmpty() || operator instanceof Expand) {
       return new Branch(newRoot, distribution);
     }
-    return new Branch(newRoot, distribution, operator instanceof Project project ? mapAll(partitioning, columns -> addAliases(columns, project)) : partitioning);
+    return new Branch(
+        newRoot,
+        distribution,
+        operator instanceof Project project
+            ? mapAll(partitioning, columns -> addAliases(columns, project))
+            : partitioning);
   }
 
   /** Returns whether rows with equal {@code keys} are on one task. */
@@ -48,7 +54,10 @@ record Branch(PlanNode root, Distribution distribution, List<Set<Variable>> part
   List<Integer> findPartitionKeyIndexes(List<Variable> keys) {
     List<Integer> indexes = new ArrayList<>();
     for (Set<Variable> columns : partitioning) {
-      OptionalInt index = IntStream.range(0, keys.size()).filter(candidate -> columns.contains(keys.get(candidate))).findFirst();
+      OptionalInt index =
+          IntStream.range(0, keys.size())
+              .filter(candidate -> columns.contains(keys.get(candidate)))
+              .findFirst();
       if (index.isEmpty()) {
         return List.of();
       }

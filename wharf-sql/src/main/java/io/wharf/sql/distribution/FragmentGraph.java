@@ -1,25 +1,26 @@
 package io.wharf.sql.distribution;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Exchange;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.plan.Fragment;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
-import io.wharf.sql.expression.Variable;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
 import static java.util.Objects.requireNonNull;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.Fragment.Destination;
+import io.wharf.sql.plan.Fragment.Distribution;
+import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.Fragment.ToExchanges;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.UnionAll;
-import io.wharf.sql.plan.Fragment.Distribution;
-import io.wharf.sql.plan.Fragment.KeySource;
-import io.wharf.sql.plan.Fragment.Destination;
-import io.wharf.sql.plan.Fragment.ToExchanges;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** The finished fragments of a statement, and the exchanges and key sets between them. */
 final class FragmentGraph {
@@ -27,7 +28,9 @@ final class FragmentGraph {
   private final Map<Integer, Producer> producersByFilterId = new HashMap<>();
   private final List<Fragment> fragments = new ArrayList<>();
 
-  /** A fragment that writes exchanges. Consumers may be added until a sink that depends on it is. */
+  /**
+   * A fragment that writes exchanges. Consumers may be added until a sink that depends on it is.
+   */
   final class Producer {
     private final Branch branch;
     private final List<Exchange> exchanges = new ArrayList<>();
@@ -43,7 +46,8 @@ final class FragmentGraph {
     }
 
     /** Returns the leaf that reads the new exchange, with {@code columns} as its outputs. */
-    ExchangeInput addExchange(Exchange.Kind kind, Expression filter, List<Variable> columns, List<Variable> keys) {
+    ExchangeInput addExchange(
+        Exchange.Kind kind, Expression filter, List<Variable> columns, List<Variable> keys) {
       int id = producersByExchangeId.size();
       producersByExchangeId.put(id, this);
       exchanges.add(new Exchange(id, kind, filter, columns, keys));
@@ -72,30 +76,43 @@ final class FragmentGraph {
   }
 
   Branch repartition(List<Branch> branches, List<Variable> keys) {
-    return new Branch(exchange(branches, Exchange.Kind.HASH, keys), Distribution.EXCHANGE, mapAll(keys, Set::of));
+    return new Branch(
+        exchange(branches, Exchange.Kind.HASH, keys), Distribution.EXCHANGE, mapAll(keys, Set::of));
   }
 
   /** Returns the rows of {@code branches} in one fragment, divided in any way. */
   Branch merge(List<Branch> branches) {
-    return branches.size() == 1 ? branches.getFirst() : new Branch(exchange(branches, Exchange.Kind.ARBITRARY, List.of()), Distribution.EXCHANGE);
+    return branches.size() == 1
+        ? branches.getFirst()
+        : new Branch(exchange(branches, Exchange.Kind.ARBITRARY, List.of()), Distribution.EXCHANGE);
   }
 
-  /** Finishes {@code branches}, which have equal outputs, and returns the node that reads them all. */
+  /**
+   * Finishes {@code branches}, which have equal outputs, and returns the node that reads them all.
+   */
   PlanNode exchange(List<Branch> branches, Exchange.Kind kind, List<Variable> keys) {
     List<PlanNode> inputs = mapAll(branches, branch -> addProducer(branch).addExchange(kind, keys));
-    return inputs.size() == 1 ? inputs.getFirst() : new UnionAll(inputs, inputs.getFirst().outputs());
+    return inputs.size() == 1
+        ? inputs.getFirst()
+        : new UnionAll(inputs, inputs.getFirst().outputs());
   }
 
   /** Adds a fragment after every producer that it depends on. */
   void emit(Branch branch, Destination destination) {
-    PlanNodes.visitAll(branch.root(), node -> {
-      if (node instanceof ExchangeInput input) {
-        emitProducer(requireNonNull(producersByExchangeId.get(input.exchangeId())));
-      } else if (node instanceof Scan scan) {
-        scan.keyFilters().forEach(filter -> emitProducer(requireNonNull(producersByFilterId.get(filter.filterId()))));
-      }
-    });
-    fragments.add(new Fragment(fragments.size(), branch.root(), branch.distribution(), destination));
+    PlanNodes.visitAll(
+        branch.root(),
+        node -> {
+          if (node instanceof ExchangeInput input) {
+            emitProducer(requireNonNull(producersByExchangeId.get(input.exchangeId())));
+          } else if (node instanceof Scan scan) {
+            scan.keyFilters()
+                .forEach(
+                    filter ->
+                        emitProducer(requireNonNull(producersByFilterId.get(filter.filterId()))));
+          }
+        });
+    fragments.add(
+        new Fragment(fragments.size(), branch.root(), branch.distribution(), destination));
   }
 
   List<Fragment> getFragments() {
@@ -105,7 +122,9 @@ final class FragmentGraph {
   private void emitProducer(Producer producer) {
     if (!producer.emitted) {
       producer.emitted = true;
-      emit(producer.branch, new ToExchanges(List.copyOf(producer.exchanges), List.copyOf(producer.keySources)));
+      emit(
+          producer.branch,
+          new ToExchanges(List.copyOf(producer.exchanges), List.copyOf(producer.keySources)));
     }
   }
 }

@@ -1,21 +1,17 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.sql.optimizer.ProjectionMerger;
-import io.wharf.sql.plan.AggregateCall;
-import java.util.ArrayList;
-import io.wharf.sql.plan.Exchange;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Expression;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.optimizer.OptimizerContext;
-import java.util.OptionalInt;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.optimizer.Plans;
-import io.wharf.sql.optimizer.RowLimit;
-import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.OptimizerContext;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.optimizer.ProjectionMerger;
+import io.wharf.sql.optimizer.RowLimit;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment.Distribution;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -32,12 +28,17 @@ import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.plan.Fragment.Distribution;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 
 /**
- * Assigns operators to fragments bottom-up, and adds an exchange wherever an operator needs its rows
- * divided differently from how they are.
+ * Assigns operators to fragments bottom-up, and adds an exchange wherever an operator needs its
+ * rows divided differently from how they are.
  */
 final class Fragmenter {
   /** The most partial groups, from all workers together, that the coordinator merges by itself. */
@@ -52,7 +53,8 @@ final class Fragmenter {
   private final int workerCount;
   private final Map<Integer, FragmentGraph.Producer> sharedProducers = new HashMap<>();
 
-  Fragmenter(OptimizerContext context, FragmentGraph graph, OptionalInt targetScanId, int workerCount) {
+  Fragmenter(
+      OptimizerContext context, FragmentGraph graph, OptionalInt targetScanId, int workerCount) {
     this.context = context;
     this.graph = graph;
     this.workerCount = workerCount;
@@ -66,20 +68,35 @@ final class Fragmenter {
    */
   List<Branch> distribute(PlanNode node) {
     return switch (node) {
-      case Scan scan -> List.of(new Branch(keyFilters.finishScan(scan, false), Distribution.SOURCE));
-      case ExternalInput input -> List.of(new Branch(input, input.distributed() ? Distribution.SOURCE : Distribution.SINGLE));
+      case Scan scan ->
+          List.of(new Branch(keyFilters.finishScan(scan, false), Distribution.SOURCE));
+      case ExternalInput input ->
+          List.of(
+              new Branch(input, input.distributed() ? Distribution.SOURCE : Distribution.SINGLE));
       case Values _ -> List.of(new Branch(node, Distribution.SINGLE));
       case Series series when isPartitionable(series) ->
-          List.of(new Branch(new Series(series.input(), series.start(), series.stop(), series.step(), series.value(), true), Distribution.SOURCE));
-      case Series _, Filter _, Project _, Expand _ -> appendToAll(distribute(PlanNodes.getChildren(node).getFirst()), node);
+          List.of(
+              new Branch(
+                  new Series(
+                      series.input(),
+                      series.start(),
+                      series.stop(),
+                      series.step(),
+                      series.value(),
+                      true),
+                  Distribution.SOURCE));
+      case Series _, Filter _, Project _, Expand _ ->
+          appendToAll(distribute(PlanNodes.getChildren(node).getFirst()), node);
       case Aggregate aggregate -> List.of(distributeAggregate(aggregate));
       case Join join -> List.of(joins.distribute(join));
       case Sort sort -> List.of(graph.gather(distribute(sort.input())).append(sort));
       case Limit limit -> List.of(distributeLimit(limit));
-      case Window window -> List.of(groupRows(distribute(window.input()), window.partitionKeys()).append(window));
+      case Window window ->
+          List.of(groupRows(distribute(window.input()), window.partitionKeys()).append(window));
       case UnionAll union -> distributeUnion(union);
       case CteReference reference -> List.of(readSharedPlan(reference));
-      case ExchangeInput _ -> throw new IllegalArgumentException("the plan is already distributed: " + node);
+      case ExchangeInput _ ->
+          throw new IllegalArgumentException("the plan is already distributed: " + node);
     };
   }
 
@@ -92,30 +109,63 @@ final class Fragmenter {
   private Branch distributeAggregate(Aggregate aggregate) {
     List<Branch> inputs = distribute(aggregate.input());
     List<Variable> keys = aggregate.keys();
-    if (isGroupedBy(inputs, keys) || !aggregate.calls().stream().allMatch(call -> call.function().isDecomposable(call.argumentTypes(), call.distinct()))) {
+    if (isGroupedBy(inputs, keys)
+        || !aggregate.calls().stream()
+            .allMatch(
+                call -> call.function().isDecomposable(call.argumentTypes(), call.distinct()))) {
       return groupRows(inputs, keys).append(aggregate);
     }
     List<AggregateCall> partialCalls = new ArrayList<>();
     List<AggregateCall> finalCalls = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
-      Variable state = context.allocate(call.output().name() + "_state", call.function().getStateType(call.argumentTypes(), call.distinct()));
-      partialCalls.add(new AggregateCall(state, call.function(), call.arguments(), call.argumentTypes(), call.distinct(), call.filter(), call.ordering()));
-      finalCalls.add(new AggregateCall(call.output(), call.function(), List.of(state), call.argumentTypes(), call.distinct(), null, call.ordering()));
+      Variable state =
+          context.allocate(
+              call.output().name() + "_state",
+              call.function().getStateType(call.argumentTypes(), call.distinct()));
+      partialCalls.add(
+          new AggregateCall(
+              state,
+              call.function(),
+              call.arguments(),
+              call.argumentTypes(),
+              call.distinct(),
+              call.filter(),
+              call.ordering()));
+      finalCalls.add(
+          new AggregateCall(
+              call.output(),
+              call.function(),
+              List.of(state),
+              call.argumentTypes(),
+              call.distinct(),
+              null,
+              call.ordering()));
     }
-    List<Branch> partials = appendToAll(inputs, new Aggregate(aggregate.input(), keys, partialCalls, Step.PARTIAL));
-    boolean gathers = keys.isEmpty() || context.getEstimator().estimateRowCount(aggregate) * workerCount <= MAX_GATHERED_GROUP_COUNT;
-    return (gathers ? graph.gather(partials) : graph.repartition(partials, keys)).append(new Aggregate(aggregate.input(), keys, finalCalls, Step.FINAL));
+    List<Branch> partials =
+        appendToAll(inputs, new Aggregate(aggregate.input(), keys, partialCalls, Step.PARTIAL));
+    boolean gathers =
+        keys.isEmpty()
+            || context.getEstimator().estimateRowCount(aggregate) * workerCount
+                <= MAX_GATHERED_GROUP_COUNT;
+    return (gathers ? graph.gather(partials) : graph.repartition(partials, keys))
+        .append(new Aggregate(aggregate.input(), keys, finalCalls, Step.FINAL));
   }
 
   private Branch distributeLimit(Limit limit) {
     List<SortKey> ordering = limit.input() instanceof Sort sort ? sort.keys() : List.of();
-    List<Branch> inputs = distribute(limit.input() instanceof Sort sort ? sort.input() : limit.input());
+    List<Branch> inputs =
+        distribute(limit.input() instanceof Sort sort ? sort.input() : limit.input());
     long rowCount = RowLimit.of(limit).getInputRowCount();
     Branch gathered =
         graph.gather(
             isGroupedBy(inputs, List.of())
                 ? inputs
-                : mapAll(inputs, input -> new Branch(RowLimit.keepFirstRows(input.root(), ordering, rowCount), input.distribution())));
+                : mapAll(
+                    inputs,
+                    input ->
+                        new Branch(
+                            RowLimit.keepFirstRows(input.root(), ordering, rowCount),
+                            input.distribution())));
     return (ordering.isEmpty() ? gathered : gathered.append(limit.input())).append(limit);
   }
 
@@ -127,8 +177,12 @@ final class Fragmenter {
         if (branch.isSingle()) {
           singleInputs.add(branch.root());
         } else {
-          Project renaming = new Project(branch.root(), Plans.assignAll(union.outputs(), input.outputs()));
-          branches.add(new Branch(ProjectionMerger.merge(renaming, context.getSimplifier()), branch.distribution()));
+          Project renaming =
+              new Project(branch.root(), Plans.assignAll(union.outputs(), input.outputs()));
+          branches.add(
+              new Branch(
+                  ProjectionMerger.merge(renaming, context.getSimplifier()),
+                  branch.distribution()));
         }
       }
     }
@@ -141,12 +195,19 @@ final class Fragmenter {
   private Branch readSharedPlan(CteReference reference) {
     FragmentGraph.Producer producer = sharedProducers.get(reference.cteId());
     if (producer == null) {
-      producer = graph.addProducer(graph.merge(distribute(context.getSharedPlans().get(reference.cteId()))));
+      producer =
+          graph.addProducer(
+              graph.merge(distribute(context.getSharedPlans().get(reference.cteId()))));
       sharedProducers.put(reference.cteId(), producer);
     }
     Exchange.Kind kind = producer.isSingle() ? Exchange.Kind.BROADCAST : Exchange.Kind.ARBITRARY;
-    int exchangeId = producer.addExchange(kind, Expression.TRUE, reference.plan().outputs(), List.of()).exchangeId();
-    return new Branch(new ExchangeInput(exchangeId, reference.outputs()), producer.isSingle() ? Distribution.SINGLE : Distribution.EXCHANGE);
+    int exchangeId =
+        producer
+            .addExchange(kind, Expression.TRUE, reference.plan().outputs(), List.of())
+            .exchangeId();
+    return new Branch(
+        new ExchangeInput(exchangeId, reference.outputs()),
+        producer.isSingle() ? Distribution.SINGLE : Distribution.EXCHANGE);
   }
 
   /** Returns a branch in which rows with equal {@code keys} are on one task. */

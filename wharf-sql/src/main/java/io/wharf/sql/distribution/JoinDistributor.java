@@ -1,24 +1,25 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.sql.optimizer.CardinalityEstimator;
-import java.util.EnumSet;
-import io.wharf.sql.plan.Exchange;
-import java.util.HashSet;
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.optimizer.Plans;
-import java.util.Set;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.CardinalityEstimator;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
-import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNode.JoinKey;
+import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Values;
-import io.wharf.sql.plan.Fragment.KeySource;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Chooses how the rows of a join's build side reach the tasks that probe them. */
 final class JoinDistributor {
@@ -26,7 +27,8 @@ final class JoinDistributor {
   private static final int MAX_REPLICATED_VALUES_ROW_COUNT = 1000;
   private static final double SMALL_BUILD_ROW_COUNT = 100_000;
   private static final double MAX_BROADCAST_ROW_COUNT = 10_000_000;
-  private static final Set<JoinKind> KINDS_THAT_TRACK_BUILD_MATCHES = EnumSet.of(JoinKind.RIGHT, JoinKind.FULL, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI);
+  private static final Set<JoinKind> KINDS_THAT_TRACK_BUILD_MATCHES =
+      EnumSet.of(JoinKind.RIGHT, JoinKind.FULL, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI);
 
   private final Fragmenter fragmenter;
   private final FragmentGraph graph;
@@ -34,7 +36,12 @@ final class JoinDistributor {
   private final CardinalityEstimator estimator;
   private final int workerCount;
 
-  JoinDistributor(Fragmenter fragmenter, FragmentGraph graph, KeyFilterPlanner keyFilters, CardinalityEstimator estimator, int workerCount) {
+  JoinDistributor(
+      Fragmenter fragmenter,
+      FragmentGraph graph,
+      KeyFilterPlanner keyFilters,
+      CardinalityEstimator estimator,
+      int workerCount) {
     this.fragmenter = fragmenter;
     this.graph = graph;
     this.keyFilters = keyFilters;
@@ -57,7 +64,11 @@ final class JoinDistributor {
     }
     if (join.keys().isEmpty() || (allowsCopies && prefersBroadcast(join, probes, singleProbe))) {
       Branch probe = allowsCopies ? graph.merge(probes) : graph.gather(probes);
-      return attachBuild(join, probe, exchangeBuild(builds, Exchange.Kind.BROADCAST, List.of(), keySources), List.of());
+      return attachBuild(
+          join,
+          probe,
+          exchangeBuild(builds, Exchange.Kind.BROADCAST, List.of(), keySources),
+          List.of());
     }
     return partitionInputs(join, probes, builds, keySources);
   }
@@ -73,12 +84,19 @@ final class JoinDistributor {
         && buildRowCount * workerCount <= estimator.estimateRowCount(join.left());
   }
 
-  private Branch partitionInputs(Join join, List<Branch> probes, List<Branch> builds, List<KeySource> keySources) {
+  private Branch partitionInputs(
+      Join join, List<Branch> probes, List<Branch> builds, List<KeySource> keySources) {
     List<Integer> probeIndexes = findReusableKeys(probes, mapAll(join.keys(), JoinKey::left));
-    List<Integer> buildIndexes = keySources.isEmpty() ? findReusableKeys(builds, mapAll(join.keys(), JoinKey::right)) : List.of();
+    List<Integer> buildIndexes =
+        keySources.isEmpty()
+            ? findReusableKeys(builds, mapAll(join.keys(), JoinKey::right))
+            : List.of();
     List<Integer> indexes = probeIndexes.isEmpty() ? buildIndexes : probeIndexes;
     List<JoinKey> keys = indexes.isEmpty() ? join.keys() : mapAll(indexes, join.keys()::get);
-    Branch probe = probeIndexes.isEmpty() ? graph.repartition(probes, mapAll(keys, JoinKey::left)) : probes.getFirst();
+    Branch probe =
+        probeIndexes.isEmpty()
+            ? graph.repartition(probes, mapAll(keys, JoinKey::left))
+            : probes.getFirst();
     PlanNode build =
         !indexes.isEmpty() && indexes.equals(buildIndexes)
             ? builds.getFirst().root()
@@ -91,7 +109,8 @@ final class JoinDistributor {
   }
 
   /** The key sets and the exchange come from one evaluation of the build side, so they agree. */
-  private PlanNode exchangeBuild(List<Branch> builds, Exchange.Kind kind, List<Variable> keys, List<KeySource> keySources) {
+  private PlanNode exchangeBuild(
+      List<Branch> builds, Exchange.Kind kind, List<Variable> keys, List<KeySource> keySources) {
     if (keySources.isEmpty()) {
       return graph.exchange(builds, kind, keys);
     }
@@ -100,7 +119,8 @@ final class JoinDistributor {
     return producer.addExchange(kind, keys);
   }
 
-  private static Branch attachBuild(Join join, Branch probe, PlanNode build, List<Set<Variable>> buildPartitioning) {
+  private static Branch attachBuild(
+      Join join, Branch probe, PlanNode build, List<Set<Variable>> buildPartitioning) {
     List<Set<Variable>> partitioning =
         switch (join.kind()) {
           case INNER -> mapAll(probe.partitioning(), columns -> addEqualColumns(columns, join));
@@ -108,27 +128,45 @@ final class JoinDistributor {
           case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> buildPartitioning;
           case FULL -> List.of();
         };
-    return new Branch(new Join(join.kind(), probe.root(), build, join.keys(), join.condition(), join.mark(), join.outputs()), probe.distribution(), partitioning);
+    return new Branch(
+        new Join(
+            join.kind(),
+            probe.root(),
+            build,
+            join.keys(),
+            join.condition(),
+            join.mark(),
+            join.outputs()),
+        probe.distribution(),
+        partitioning);
   }
 
   private static Set<Variable> addEqualColumns(Set<Variable> columns, Join join) {
     Set<Variable> equal = new HashSet<>(columns);
-    join.keys().stream().filter(key -> columns.contains(key.left())).forEach(key -> equal.add(key.right()));
+    join.keys().stream()
+        .filter(key -> columns.contains(key.left()))
+        .forEach(key -> equal.add(key.right()));
     return equal;
   }
 
   /** Returns whether every task can cheaply compute the same rows of {@code node} by itself. */
   private boolean isReplicable(PlanNode node) {
-    return !PlanNodes.containsMatch(node, descendant -> switch (descendant) {
-          case Scan scan -> estimator.estimateScannedRowCount(scan) > MAX_REPLICATED_ROW_COUNT;
-          case Values values -> values.rows().size() > MAX_REPLICATED_VALUES_ROW_COUNT;
-          case Filter _, Project _ -> false;
-          default -> true;
-        })
+    return !PlanNodes.containsMatch(
+            node,
+            descendant ->
+                switch (descendant) {
+                  case Scan scan ->
+                      estimator.estimateScannedRowCount(scan) > MAX_REPLICATED_ROW_COUNT;
+                  case Values values -> values.rows().size() > MAX_REPLICATED_VALUES_ROW_COUNT;
+                  case Filter _, Project _ -> false;
+                  default -> true;
+                })
         && Plans.isRepeatable(node);
   }
 
   private PlanNode replicate(PlanNode node) {
-    return node instanceof Scan scan ? keyFilters.finishScan(scan, true) : PlanNodes.mapChildren(node, this::replicate);
+    return node instanceof Scan scan
+        ? keyFilters.finishScan(scan, true)
+        : PlanNodes.mapChildren(node, this::replicate);
   }
 }

@@ -1,20 +1,14 @@
 package io.wharf.sql.distribution;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import io.wharf.sql.optimizer.CardinalityEstimator;
-import java.util.EnumSet;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Expression;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalInt;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.optimizer.Plans;
-import java.util.Set;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.CardinalityEstimator;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -22,8 +16,8 @@ import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
-import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNode.JoinKey;
+import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNode.KeyFilter;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Project;
@@ -33,8 +27,15 @@ import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.plan.Fragment.KeySource;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * Decides which scans under the probe side of a join are filtered by the keys of its build side.
@@ -44,7 +45,8 @@ import static io.wharf.sql.plan.PlanNodes.mapAll;
  */
 final class KeyFilterPlanner {
   private static final Set<JoinKind> KINDS_THAT_DROP_UNMATCHED_PROBE_ROWS =
-      EnumSet.of(JoinKind.INNER, JoinKind.SEMI, JoinKind.RIGHT, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI);
+      EnumSet.of(
+          JoinKind.INNER, JoinKind.SEMI, JoinKind.RIGHT, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI);
 
   /** Below this, a scan costs less than waiting for a key set. */
   private static final double MIN_SCANNED_ROW_COUNT = 1_000_000;
@@ -66,18 +68,27 @@ final class KeyFilterPlanner {
     this.targetScanId = targetScanId;
   }
 
-  /** Returns the key sets that the build side must produce. Call it before planning the probe side. */
+  /**
+   * Returns the key sets that the build side must produce. Call it before planning the probe side.
+   */
   List<KeySource> planKeySources(Join join) {
     if (!KINDS_THAT_DROP_UNMATCHED_PROBE_ROWS.contains(join.kind())) {
       return List.of();
     }
     List<Candidate> candidates = new ArrayList<>();
-    findCandidates(join.left(), join.keys().stream().filter(key -> !key.nullsEqual()).toList(), candidates);
+    findCandidates(
+        join.left(), join.keys().stream().filter(key -> !key.nullsEqual()).toList(), candidates);
     Map<List<Variable>, KeySource> sources = new LinkedHashMap<>();
     for (Candidate candidate : candidates) {
-      if (targetScanId.equals(OptionalInt.of(candidate.scan().scanId())) || isProfitable(join, candidate)) {
-        KeySource source = sources.computeIfAbsent(mapAll(candidate.keys(), JoinKey::right), keys -> new KeySource(nextFilterId++, keys));
-        filtersByScanId.computeIfAbsent(candidate.scan().scanId(), _ -> new ArrayList<>()).add(new KeyFilter(source.filterId(), mapAll(candidate.keys(), JoinKey::left)));
+      if (targetScanId.equals(OptionalInt.of(candidate.scan().scanId()))
+          || isProfitable(join, candidate)) {
+        KeySource source =
+            sources.computeIfAbsent(
+                mapAll(candidate.keys(), JoinKey::right),
+                keys -> new KeySource(nextFilterId++, keys));
+        filtersByScanId
+            .computeIfAbsent(candidate.scan().scanId(), _ -> new ArrayList<>())
+            .add(new KeyFilter(source.filterId(), mapAll(candidate.keys(), JoinKey::left)));
       }
     }
     return List.copyOf(sources.values());
@@ -86,7 +97,16 @@ final class KeyFilterPlanner {
   /** Returns {@code scan} with the key filters that the joins above it have planned. */
   Scan finishScan(Scan scan, boolean replicated) {
     List<KeyFilter> filters = List.copyOf(filtersByScanId.getOrDefault(scan.scanId(), List.of()));
-    return new Scan(scan.scanId(), scan.tableId(), scan.tableName(), scan.version(), scan.columns(), scan.filter(), filters, replicated, scan.outputs());
+    return new Scan(
+        scan.scanId(),
+        scan.tableId(),
+        scan.tableName(),
+        scan.version(),
+        scan.columns(),
+        scan.filter(),
+        filters,
+        replicated,
+        scan.outputs());
   }
 
   private boolean isProfitable(Join join, Candidate candidate) {
@@ -94,30 +114,51 @@ final class KeyFilterPlanner {
     double scannedRowCount = estimator.estimateScannedRowCount(candidate.scan());
     return keyCount <= MAX_KEY_COUNT
         && scannedRowCount >= Math.max(MIN_SCANNED_ROW_COUNT, keyCount * MIN_SCANNED_ROWS_PER_KEY)
-        && estimator.estimateMatchedFraction(candidate.scan(), join.right(), candidate.keys()) <= MAX_MATCHED_FRACTION;
+        && estimator.estimateMatchedFraction(candidate.scan(), join.right(), candidate.keys())
+            <= MAX_MATCHED_FRACTION;
   }
 
   /** Follows the left columns of {@code allKeys} down to the scans that they are copied from. */
-  private static void findCandidates(PlanNode node, List<JoinKey> allKeys, List<Candidate> candidates) {
+  private static void findCandidates(
+      PlanNode node, List<JoinKey> allKeys, List<Candidate> candidates) {
     List<JoinKey> keys = retainKeys(allKeys, node.outputs());
     if (keys.isEmpty()) {
       return;
     }
     switch (node) {
       case Scan scan -> candidates.add(new Candidate(scan, keys));
-      case Filter _, Sort _, Series _, Aggregate _ -> findCandidates(PlanNodes.getChildren(node).getFirst(), keys, candidates);
-      case Window window -> findCandidates(window.input(), retainKeys(keys, window.partitionKeys()), candidates);
-      case Project project -> findCandidates(project.input(), renameKeys(keys, project.assignments()), candidates);
+      case Filter _, Sort _, Series _, Aggregate _ ->
+          findCandidates(PlanNodes.getChildren(node).getFirst(), keys, candidates);
+      case Window window ->
+          findCandidates(window.input(), retainKeys(keys, window.partitionKeys()), candidates);
+      case Project project ->
+          findCandidates(project.input(), renameKeys(keys, project.assignments()), candidates);
       case UnionAll union ->
-          union.inputs().forEach(input -> findCandidates(input, renameKeys(keys, Plans.assignAll(union.outputs(), input.outputs())), candidates));
+          union
+              .inputs()
+              .forEach(
+                  input ->
+                      findCandidates(
+                          input,
+                          renameKeys(keys, Plans.assignAll(union.outputs(), input.outputs())),
+                          candidates));
       case Join join -> {
-        boolean equatesKeys = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI || join.kind() == JoinKind.RIGHT_SEMI;
+        boolean equatesKeys =
+            join.kind() == JoinKind.INNER
+                || join.kind() == JoinKind.SEMI
+                || join.kind() == JoinKind.RIGHT_SEMI;
         List<JoinKey> equalities = equatesKeys ? join.keys() : List.of();
         if (join.kind() != JoinKind.FULL && join.kind() != JoinKind.RIGHT) {
-          findCandidates(join.left(), renameKeys(keys, mapAll(equalities, key -> new Assignment(key.right(), key.left()))), candidates);
+          findCandidates(
+              join.left(),
+              renameKeys(keys, mapAll(equalities, key -> new Assignment(key.right(), key.left()))),
+              candidates);
         }
         if (equatesKeys || join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.RIGHT_ANTI) {
-          findCandidates(join.right(), renameKeys(keys, mapAll(equalities, key -> new Assignment(key.left(), key.right()))), candidates);
+          findCandidates(
+              join.right(),
+              renameKeys(keys, mapAll(equalities, key -> new Assignment(key.left(), key.right()))),
+              candidates);
         }
       }
       case Limit _, Expand _, Values _, ExternalInput _, CteReference _, ExchangeInput _ -> {}
@@ -130,6 +171,11 @@ final class KeyFilterPlanner {
 
   private static List<JoinKey> renameKeys(List<JoinKey> keys, List<Assignment> assignments) {
     Map<Variable, Expression> definitions = Plans.indexByVariable(assignments);
-    return mapAll(keys, key -> definitions.get(key.left()) instanceof Variable source ? new JoinKey(source, key.right(), false) : key);
+    return mapAll(
+        keys,
+        key ->
+            definitions.get(key.left()) instanceof Variable source
+                ? new JoinKey(source, key.right(), false)
+                : key);
   }
 }

@@ -1,40 +1,43 @@
 package io.wharf.sql.distribution;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Exchange;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import static io.wharf.sql.optimizer.Plans.concatenate;
+import static io.wharf.sql.optimizer.Plans.selectColumns;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Expression;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.optimizer.OptimizerContext;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.optimizer.Plans;
-import io.wharf.sql.plan.RowOperation;
-import java.util.Set;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.InList;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.OptimizerContext;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment.Destination;
+import io.wharf.sql.plan.Fragment.Distribution;
+import io.wharf.sql.plan.Fragment.ToClient;
+import io.wharf.sql.plan.Fragment.ToDataFiles;
+import io.wharf.sql.plan.Fragment.ToMarkers;
+import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
+import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.LogicalStatement.RowColumns;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Values;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.InList;
-import io.wharf.sql.plan.Fragment.Distribution;
-import io.wharf.sql.plan.Fragment.Destination;
-import io.wharf.sql.plan.Fragment.ToClient;
-import io.wharf.sql.plan.Fragment.ToDataFiles;
-import io.wharf.sql.plan.Fragment.ToMarkers;
-import io.wharf.sql.plan.LogicalStatement.Modification;
-import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
-import io.wharf.sql.plan.LogicalStatement.RowColumns;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
-import static io.wharf.sql.optimizer.Plans.selectColumns;
-import static io.wharf.sql.optimizer.Plans.concatenate;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.RowOperation;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** Adds the fragments that write the markers and new rows of a modification, and return its rows. */
+/**
+ * Adds the fragments that write the markers and new rows of a modification, and return its rows.
+ */
 final class ModificationPlanner {
   private static final double MAX_COORDINATOR_WRITTEN_ROW_COUNT = 100_000;
   private static final double MIN_UNSHUFFLED_ROW_COUNT = 1_000_000;
@@ -44,7 +47,8 @@ final class ModificationPlanner {
   private final OptimizerContext context;
   private final FragmentGraph graph;
 
-  ModificationPlanner(Modification statement, PlanNode root, OptimizerContext context, FragmentGraph graph) {
+  ModificationPlanner(
+      Modification statement, PlanNode root, OptimizerContext context, FragmentGraph graph) {
     this.statement = statement;
     this.root = root;
     this.context = context;
@@ -69,7 +73,11 @@ final class ModificationPlanner {
     MarkerColumns markers = statement.markers();
     RowColumns newRows = statement.newRows();
     Expression writesRow = selectOperations(RowOperation.INSERT, RowOperation.UPDATE);
-    if (markers == null && newRows != null && statement.returning().isEmpty() && writesRow.equals(Expression.TRUE) && canWriteInPlace(changes, newRows)) {
+    if (markers == null
+        && newRows != null
+        && statement.returning().isEmpty()
+        && writesRow.equals(Expression.TRUE)
+        && canWriteInPlace(changes, newRows)) {
       graph.emit(changes, new ToDataFiles(statement.table(), newRows));
       return;
     }
@@ -78,40 +86,64 @@ final class ModificationPlanner {
     List<Map.Entry<PlanNode, Destination>> consumers = new ArrayList<>();
     if (markers != null) {
       PlanNode input =
-          producer.addExchange(Exchange.Kind.HASH, selectOperations(RowOperation.NONE, RowOperation.UPDATE, RowOperation.DELETE),
-              List.of(statement.operation(), markers.fileId(), markers.position()), List.of(markers.fileId()));
-      consumers.add(Map.entry(input, new ToMarkers(statement.table(), statement.operation(), markers.fileId(), markers.position())));
+          producer.addExchange(
+              Exchange.Kind.HASH,
+              selectOperations(RowOperation.NONE, RowOperation.UPDATE, RowOperation.DELETE),
+              List.of(statement.operation(), markers.fileId(), markers.position()),
+              List.of(markers.fileId()));
+      consumers.add(
+          Map.entry(
+              input,
+              new ToMarkers(
+                  statement.table(), statement.operation(), markers.fileId(), markers.position())));
     }
     if (newRows != null) {
-      Exchange.Kind kind = newRows.partitionValues().isEmpty() ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH;
-      PlanNode input = producer.addExchange(kind, writesRow, collectColumns(newRows), newRows.partitionValues());
+      Exchange.Kind kind =
+          newRows.partitionValues().isEmpty() ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH;
+      PlanNode input =
+          producer.addExchange(kind, writesRow, collectColumns(newRows), newRows.partitionValues());
       consumers.add(Map.entry(input, new ToDataFiles(statement.table(), newRows)));
     }
     if (!statement.returning().isEmpty()) {
       PlanNode input =
-          producer.addExchange(Exchange.Kind.ARBITRARY, selectOperations(RowOperation.INSERT, RowOperation.UPDATE, RowOperation.DELETE),
-              statement.returning().stream().distinct().toList(), List.of());
+          producer.addExchange(
+              Exchange.Kind.ARBITRARY,
+              selectOperations(RowOperation.INSERT, RowOperation.UPDATE, RowOperation.DELETE),
+              statement.returning().stream().distinct().toList(),
+              List.of());
       consumers.add(Map.entry(selectColumns(input, statement.returning()), new ToClient()));
     }
-    consumers.forEach(consumer -> graph.emit(new Branch(consumer.getKey(), Distribution.EXCHANGE), consumer.getValue()));
+    consumers.forEach(
+        consumer ->
+            graph.emit(new Branch(consumer.getKey(), Distribution.EXCHANGE), consumer.getValue()));
   }
 
-  /** Returns whether inserting without a shuffle neither fragments the table nor loads the coordinator. */
+  /**
+   * Returns whether inserting without a shuffle neither fragments the table nor loads the
+   * coordinator.
+   */
   private boolean canWriteInPlace(Branch changes, RowColumns newRows) {
     List<ExternalInput> externalInputs = PlanNodes.collect(changes.root(), ExternalInput.class);
     if (!externalInputs.isEmpty()) {
       return changes.distribution() == Distribution.SOURCE;
     }
     double rowCount = context.getEstimator().estimateRowCount(root);
-    return changes.isSingle() ? rowCount <= MAX_COORDINATOR_WRITTEN_ROW_COUNT : newRows.partitionValues().isEmpty() && rowCount >= MIN_UNSHUFFLED_ROW_COUNT;
+    return changes.isSingle()
+        ? rowCount <= MAX_COORDINATOR_WRITTEN_ROW_COUNT
+        : newRows.partitionValues().isEmpty() && rowCount >= MIN_UNSHUFFLED_ROW_COUNT;
   }
 
   /** Returns the exchange filter for {@code operations}, which is constant if the operation is. */
   private Expression selectOperations(RowOperation... operations) {
     Variable operation = statement.operation();
-    List<Expression> codes = mapAll(List.of(operations), selected -> new Constant(operation.type(), Value.of(selected.getCode())));
+    List<Expression> codes =
+        mapAll(
+            List.of(operations),
+            selected -> new Constant(operation.type(), Value.of(selected.getCode())));
     return findDefinition(root, operation) instanceof Constant constant
-        ? new Constant(Type.BOOLEAN, Value.of(codes.contains(new Constant(operation.type(), constant.value()))))
+        ? new Constant(
+            Type.BOOLEAN,
+            Value.of(codes.contains(new Constant(operation.type(), constant.value()))))
         : new InList(operation, codes);
   }
 
@@ -120,16 +152,20 @@ final class ModificationPlanner {
     return switch (node) {
       case Project project -> {
         Expression definition = substitute(column, Plans.indexByVariable(project.assignments()));
-        yield definition instanceof Variable source ? findDefinition(project.input(), source) : definition;
+        yield definition instanceof Variable source
+            ? findDefinition(project.input(), source)
+            : definition;
       }
       case Filter filter -> findDefinition(filter.input(), column);
-      case Values values when values.rows().size() == 1 -> values.rows().getFirst().get(values.outputs().indexOf(column));
+      case Values values when values.rows().size() == 1 ->
+          values.rows().getFirst().get(values.outputs().indexOf(column));
       default -> column;
     };
   }
 
   private static List<Variable> collectColumns(RowColumns newRows) {
-    Set<Variable> columns = new LinkedHashSet<>(concatenate(newRows.values(), newRows.partitionValues()));
+    Set<Variable> columns =
+        new LinkedHashSet<>(concatenate(newRows.values(), newRows.partitionValues()));
     if (newRows.rowId() != null) {
       columns.add(newRows.rowId());
     }

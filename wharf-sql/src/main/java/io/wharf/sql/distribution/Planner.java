@@ -1,38 +1,51 @@
 package io.wharf.sql.distribution;
 
 import io.wharf.sql.expression.ConstantEvaluator;
-import io.wharf.sql.plan.DistributedPlan;
-import io.wharf.sql.plan.Fragment;
-import java.util.List;
-import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.Optimizer;
 import io.wharf.sql.optimizer.OptimizerContext;
-import java.util.OptionalInt;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.Fragment.ToClient;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.Fragment.ToClient;
-import io.wharf.sql.plan.LogicalStatement.Modification;
+import java.util.List;
+import java.util.OptionalInt;
 
 /** Turns a bound statement into an executable one. Equal inputs give equal plans. */
 public final class Planner {
   private Planner() {}
 
   /** {@code parameters} are in the representation of the types that the binder inferred. */
-  public static DistributedPlan plan(LogicalStatement statement, List<Value> parameters, ConstantEvaluator evaluator, Statistics statistics) {
-    OptimizerContext context = new OptimizerContext(statement.nextVariableId(), parameters, evaluator, statistics);
-    List<Variable> outputs = statement instanceof Modification modification ? ModificationPlanner.collectColumns(modification) : statement.root().outputs();
+  public static DistributedPlan plan(
+      LogicalStatement statement,
+      List<Value> parameters,
+      ConstantEvaluator evaluator,
+      Statistics statistics) {
+    OptimizerContext context =
+        new OptimizerContext(statement.nextVariableId(), parameters, evaluator, statistics);
+    List<Variable> outputs =
+        statement instanceof Modification modification
+            ? ModificationPlanner.collectColumns(modification)
+            : statement.root().outputs();
     PlanNode root = Optimizer.optimize(statement, outputs, context);
 
     OptionalInt targetScanId = Optimizer.findTargetScanId(statement);
     FragmentGraph graph = new FragmentGraph();
-    Branch result = graph.merge(new Fragmenter(context, graph, targetScanId, Math.max(1, statistics.getWorkerCount())).distribute(root));
+    Branch result =
+        graph.merge(
+            new Fragmenter(context, graph, targetScanId, Math.max(1, statistics.getWorkerCount()))
+                .distribute(root));
     switch (statement) {
       case LogicalStatement.Query _ -> graph.emit(result, new ToClient());
-      case Modification modification -> new ModificationPlanner(modification, root, context, graph).emitFragments(result);
+      case Modification modification ->
+          new ModificationPlanner(modification, root, context, graph).emitFragments(result);
     }
     List<Fragment> fragments = graph.getFragments();
-    return new DistributedPlan(fragments, ReadSets.collect(fragments, root, targetScanId, context.getSimplifier()));
+    return new DistributedPlan(
+        fragments, ReadSets.collect(fragments, root, targetScanId, context.getSimplifier()));
   }
 }

@@ -1,39 +1,46 @@
 package io.wharf.sql.distribution;
 
-import java.util.ArrayList;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.optimizer.ExpressionSimplifier;
+import io.wharf.sql.expression.Expression.And;
+import io.wharf.sql.expression.Expression.IsNull;
 import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.plan.Fragment;
-import java.util.List;
-import java.util.OptionalInt;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.ExpressionSimplifier;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.plan.DistributedPlan.TableRead;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKey;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
-import io.wharf.sql.expression.Expression.And;
-import io.wharf.sql.expression.Expression.IsNull;
-import io.wharf.sql.plan.DistributedPlan.TableRead;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
 
 /** Derives the read set of a statement from the scans that its fragments execute. */
 final class ReadSets {
   private ReadSets() {}
 
   /** {@code root} is the optimized plan that {@code fragments} were cut from. */
-  static List<TableRead> collect(List<Fragment> fragments, PlanNode root, OptionalInt targetScanId, ExpressionSimplifier simplifier) {
+  static List<TableRead> collect(
+      List<Fragment> fragments,
+      PlanNode root,
+      OptionalInt targetScanId,
+      ExpressionSimplifier simplifier) {
     List<TableRead> reads = new ArrayList<>();
     for (Fragment fragment : fragments) {
       for (Scan scan : PlanNodes.collect(fragment.root(), Scan.class)) {
         if (scan.version() == Scan.CURRENT_VERSION) {
           boolean isTarget = targetScanId.equals(OptionalInt.of(scan.scanId()));
-          reads.add(new TableRead(scan, isTarget && keepsAllRows(root, Expression.TRUE, scan, simplifier)));
+          reads.add(
+              new TableRead(
+                  scan, isTarget && keepsAllRows(root, Expression.TRUE, scan, simplifier)));
         }
       }
     }
@@ -44,11 +51,23 @@ final class ReadSets {
    * Returns true only if each row of {@code target}, with its key filters applied, gives a row of
    * {@code node} that satisfies {@code predicate}.
    */
-  private static boolean keepsAllRows(PlanNode node, Expression predicate, Scan target, ExpressionSimplifier simplifier) {
+  private static boolean keepsAllRows(
+      PlanNode node, Expression predicate, Scan target, ExpressionSimplifier simplifier) {
     return switch (node) {
-      case Scan scan -> scan.scanId() == target.scanId() && simplifier.simplifyPredicate(assumeNotNull(predicate, scan)).equals(Expression.TRUE);
-      case Project project -> keepsAllRows(project.input(), substitute(predicate, Plans.indexByVariable(project.assignments())), target, simplifier);
-      case Filter filter -> keepsAllRows(filter.input(), new And(List.of(predicate, filter.predicate())), target, simplifier);
+      case Scan scan ->
+          scan.scanId() == target.scanId()
+              && simplifier
+                  .simplifyPredicate(assumeNotNull(predicate, scan))
+                  .equals(Expression.TRUE);
+      case Project project ->
+          keepsAllRows(
+              project.input(),
+              substitute(predicate, Plans.indexByVariable(project.assignments())),
+              target,
+              simplifier);
+      case Filter filter ->
+          keepsAllRows(
+              filter.input(), new And(List.of(predicate, filter.predicate())), target, simplifier);
       case Join join -> {
         boolean onLeft = Plans.containsScan(join.left(), target.scanId());
         boolean keepsSide =
@@ -59,7 +78,8 @@ final class ReadSets {
               case INNER, SEMI -> onLeft && isMatchedByKeyFilter(join, target);
               case ANTI, RIGHT_SEMI, RIGHT_ANTI -> false;
             };
-        yield keepsSide && keepsAllRows(onLeft ? join.left() : join.right(), predicate, target, simplifier);
+        yield keepsSide
+            && keepsAllRows(onLeft ? join.left() : join.right(), predicate, target, simplifier);
       }
       default -> false;
     };
@@ -80,7 +100,8 @@ final class ReadSets {
 
   private static Expression assumeNotNull(Expression expression, Scan scan) {
     if (expression instanceof IsNull(Variable variable)
-        && scan.columns().stream().anyMatch(column -> column.variable().equals(variable) && !column.field().nullable())) {
+        && scan.columns().stream()
+            .anyMatch(column -> column.variable().equals(variable) && !column.field().nullable())) {
       return Expression.FALSE;
     }
     return Expressions.mapChildren(expression, child -> assumeNotNull(child, scan));

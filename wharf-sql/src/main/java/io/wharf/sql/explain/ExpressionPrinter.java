@@ -1,16 +1,6 @@
 package io.wharf.sql.explain;
 
-import io.wharf.text.TextCodec;
-import io.wharf.type.Type;
-import java.time.ZoneOffset;
 import io.wharf.sql.expression.Expression;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.StringJoiner;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Case;
@@ -25,6 +15,16 @@ import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Expression.Parameter;
 import io.wharf.sql.expression.Expression.Subquery;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.text.TextCodec;
+import io.wharf.type.Type;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
 
 /** Renders expressions for people. A variable's id is shown only if its name is ambiguous. */
 final class ExpressionPrinter {
@@ -45,20 +45,34 @@ final class ExpressionPrinter {
       case Constant constant -> printConstant(constant);
       case Parameter parameter -> "$" + (parameter.index() + 1);
       case Call call when call.function().isOperator() ->
-          (call.arguments().size() == 1 ? "" : printOperand(call.arguments().getFirst()) + " ") + call.function().getSqlName() + " " + printOperand(call.arguments().getLast());
+          (call.arguments().size() == 1 ? "" : printOperand(call.arguments().getFirst()) + " ")
+              + call.function().getSqlName()
+              + " "
+              + printOperand(call.arguments().getLast());
       case Call call -> call.function().getSqlName() + "(" + printAll(call.arguments()) + ")";
       case Cast cast -> printOperand(cast.operand()) + "::" + cast.type();
-      case Comparison(var operator, var left, var right) -> printOperand(left) + " " + operator.getSymbol() + " " + printOperand(right);
+      case Comparison(var operator, var left, var right) ->
+          printOperand(left) + " " + operator.getSymbol() + " " + printOperand(right);
       case And(var operands) -> printConnective(" AND ", operands);
       case Or(var operands) -> printConnective(" OR ", operands);
       case Not(IsNull(var operand)) -> printOperand(operand) + " IS NOT NULL";
       case Not(var operand) -> "NOT " + printOperand(operand);
       case IsNull(var operand) -> printOperand(operand) + " IS NULL";
       case InList(var operand, var elements) ->
-          printOperand(operand) + " IN (" + (elements.size() > MAX_PRINTED_ELEMENTS ? elements.size() + " elements" : printAll(elements)) + ")";
+          printOperand(operand)
+              + " IN ("
+              + (elements.size() > MAX_PRINTED_ELEMENTS
+                  ? elements.size() + " elements"
+                  : printAll(elements))
+              + ")";
       case Case searched -> {
         StringJoiner text = new StringJoiner(" ", "CASE ", " END");
-        searched.branches().forEach(branch -> text.add("WHEN " + print(branch.condition()) + " THEN " + print(branch.result())));
+        searched
+            .branches()
+            .forEach(
+                branch ->
+                    text.add(
+                        "WHEN " + print(branch.condition()) + " THEN " + print(branch.result())));
         yield text.add("ELSE " + print(searched.otherwise())).toString();
       }
       case Coalesce coalesce -> "coalesce(" + printAll(coalesce.operands()) + ")";
@@ -72,7 +86,14 @@ final class ExpressionPrinter {
   }
 
   private String printConnective(String separator, List<Expression> operands) {
-    return String.join(separator, PlanNodes.mapAll(operands, operand -> operand instanceof And || operand instanceof Or ? printOperand(operand) : print(operand)));
+    return String.join(
+        separator,
+        PlanNodes.mapAll(
+            operands,
+            operand ->
+                operand instanceof And || operand instanceof Or
+                    ? printOperand(operand)
+                    : print(operand)));
   }
 
   private String printOperand(Expression operand) {
@@ -84,7 +105,11 @@ final class ExpressionPrinter {
   }
 
   private static String printConstant(Constant constant) {
-    return constant.value().isNull() ? "NULL" : quote(constant.type(), new TextCodec(ZoneOffset.UTC).format(constant.type(), constant.value()));
+    return constant.value().isNull()
+        ? "NULL"
+        : quote(
+            constant.type(),
+            new TextCodec(ZoneOffset.UTC).format(constant.type(), constant.value()));
   }
 
   private static String quote(Type type, String text) {

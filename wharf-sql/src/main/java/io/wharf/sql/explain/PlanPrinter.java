@@ -1,22 +1,16 @@
 package io.wharf.sql.explain;
 
-import io.wharf.sql.plan.AggregateCall;
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.plan.DistributedPlan;
-import io.wharf.sql.plan.Exchange;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.plan.Fragment;
-import java.util.function.Function;
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.SortKey;
-import io.wharf.sql.plan.WindowCall;
 import static io.wharf.sql.explain.ExpressionPrinter.toLowerCase;
 import static io.wharf.sql.plan.PlanNodes.mapAll;
 
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -32,6 +26,12 @@ import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /** Renders a plan as the lines of EXPLAIN: its fragments in execution order, each as a tree. */
 public final class PlanPrinter {
@@ -47,10 +47,12 @@ public final class PlanPrinter {
   }
 
   /** Prints the lines that {@code runtimeFigures} returns for a fragment under its header. */
-  public static List<String> print(DistributedPlan plan, Function<Fragment, List<String>> runtimeFigures) {
+  public static List<String> print(
+      DistributedPlan plan, Function<Fragment, List<String>> runtimeFigures) {
     PlanPrinter printer = new PlanPrinter();
     for (Fragment fragment : plan.fragments()) {
-      printer.lines.add("Fragment " + fragment.id() + " [" + toLowerCase(fragment.distribution()) + "]");
+      printer.lines.add(
+          "Fragment " + fragment.id() + " [" + toLowerCase(fragment.distribution()) + "]");
       runtimeFigures.apply(fragment).forEach(line -> printer.lines.add(INDENT + line));
       printer.describeDestination(fragment).forEach(line -> printer.lines.add(INDENT + line));
       printer.appendTree(fragment.root(), 2);
@@ -60,20 +62,32 @@ public final class PlanPrinter {
 
   private List<String> describeDestination(Fragment fragment) {
     return switch (fragment.destination()) {
-      case Fragment.ToClient _ -> List.of("To client: " + expressions.printAll(fragment.root().outputs()));
+      case Fragment.ToClient _ ->
+          List.of("To client: " + expressions.printAll(fragment.root().outputs()));
       case Fragment.ToDataFiles files -> List.of("To data files of " + files.table().name());
-      case Fragment.ToMarkers markers -> List.of("To deletion vectors of " + markers.table().name());
+      case Fragment.ToMarkers markers ->
+          List.of("To deletion vectors of " + markers.table().name());
       case Fragment.ToExchanges(var exchanges, var keySources) -> {
         List<String> destinations = mapAll(exchanges, this::describeExchange);
-        keySources.forEach(source -> destinations.add("To key set " + source.filterId() + ": " + expressions.printAll(source.keys())));
+        keySources.forEach(
+            source ->
+                destinations.add(
+                    "To key set "
+                        + source.filterId()
+                        + ": "
+                        + expressions.printAll(source.keys())));
         yield destinations;
       }
     };
   }
 
   private String describeExchange(Exchange exchange) {
-    return "To exchange " + exchange.id() + " [" + toLowerCase(exchange.kind())
-        + formatClause(" by ", expressions.printAll(exchange.keys())) + "]"
+    return "To exchange "
+        + exchange.id()
+        + " ["
+        + toLowerCase(exchange.kind())
+        + formatClause(" by ", expressions.printAll(exchange.keys()))
+        + "]"
         + formatClause(": ", expressions.printAll(exchange.columns()))
         + describePredicate(exchange.filter());
   }
@@ -86,55 +100,102 @@ public final class PlanPrinter {
   private String describeNode(PlanNode node) {
     return switch (node) {
       case Scan scan -> describeScan(scan);
-      case ExternalInput input -> "ExternalInput " + input.sourceName() + formatClause(": ", expressions.printAll(input.outputs()));
-      case Values values -> "Values [rows=" + values.rows().size() + "]" + formatClause(": ", expressions.printAll(values.outputs()));
+      case ExternalInput input ->
+          "ExternalInput "
+              + input.sourceName()
+              + formatClause(": ", expressions.printAll(input.outputs()));
+      case Values values ->
+          "Values [rows="
+              + values.rows().size()
+              + "]"
+              + formatClause(": ", expressions.printAll(values.outputs()));
       case Series series ->
-          "Series" + (series.partitioned() ? " [partitioned]" : "") + ": " + expressions.print(series.value())
-              + " := generate_series(" + expressions.printAll(List.of(series.start(), series.stop(), series.step())) + ")";
+          "Series"
+              + (series.partitioned() ? " [partitioned]" : "")
+              + ": "
+              + expressions.print(series.value())
+              + " := generate_series("
+              + expressions.printAll(List.of(series.start(), series.stop(), series.step()))
+              + ")";
       case Filter filter -> "Filter: " + expressions.print(filter.predicate());
-      case Project project -> "Project" + formatClause(": ", join(project.assignments(), this::describeAssignment));
+      case Project project ->
+          "Project" + formatClause(": ", join(project.assignments(), this::describeAssignment));
       case Aggregate aggregate ->
-          "Aggregate [" + toLowerCase(aggregate.step()) + "]" + formatClause(" by ", expressions.printAll(aggregate.keys()))
+          "Aggregate ["
+              + toLowerCase(aggregate.step())
+              + "]"
+              + formatClause(" by ", expressions.printAll(aggregate.keys()))
               + formatClause(": ", join(aggregate.calls(), this::describeCall));
-      case Expand expand -> "Expand [projections=" + expand.projections().size() + "]: " + expressions.printAll(expand.outputs());
+      case Expand expand ->
+          "Expand [projections="
+              + expand.projections().size()
+              + "]: "
+              + expressions.printAll(expand.outputs());
       case Join join ->
-          "Join [" + toLowerCase(join.kind()) + "]" + formatClause(" on ", join(join.keys(), this::describeKey))
-              + describePredicate(join.condition()) + (join.mark() == null ? "" : " as " + expressions.print(join.mark()));
+          "Join ["
+              + toLowerCase(join.kind())
+              + "]"
+              + formatClause(" on ", join(join.keys(), this::describeKey))
+              + describePredicate(join.condition())
+              + (join.mark() == null ? "" : " as " + expressions.print(join.mark()));
       case Sort sort -> "Sort: " + join(sort.keys(), this::describeSortKey);
-      case Limit limit -> "Limit" + describeBound(" ", limit.count()) + describeBound(" offset ", limit.offset());
+      case Limit limit ->
+          "Limit" + describeBound(" ", limit.count()) + describeBound(" offset ", limit.offset());
       case Window window ->
-          "Window" + formatClause(" partition by ", expressions.printAll(window.partitionKeys()))
+          "Window"
+              + formatClause(" partition by ", expressions.printAll(window.partitionKeys()))
               + formatClause(" order by ", join(window.ordering(), this::describeSortKey))
-              + ": " + join(window.calls(), this::describeWindowCall);
+              + ": "
+              + join(window.calls(), this::describeWindowCall);
       case UnionAll union -> "UnionAll" + formatClause(": ", expressions.printAll(union.outputs()));
       case CteReference reference -> "CteReference " + reference.cteId();
-      case ExchangeInput input -> "Exchange " + input.exchangeId() + formatClause(": ", expressions.printAll(input.outputs()));
+      case ExchangeInput input ->
+          "Exchange "
+              + input.exchangeId()
+              + formatClause(": ", expressions.printAll(input.outputs()));
     };
   }
 
   private String describeScan(Scan scan) {
-    return "Scan " + scan.tableName()
+    return "Scan "
+        + scan.tableName()
         + (scan.version() == Scan.CURRENT_VERSION ? "" : " [version " + scan.version() + "]")
         + (scan.replicated() ? " [replicated]" : "")
         + formatClause(": ", expressions.printAll(scan.outputs()))
         + describePredicate(scan.filter())
-        + formatClause(" with ", join(scan.keyFilters(), filter -> "(" + expressions.printAll(filter.keys()) + ") in key set " + filter.filterId()));
+        + formatClause(
+            " with ",
+            join(
+                scan.keyFilters(),
+                filter ->
+                    "("
+                        + expressions.printAll(filter.keys())
+                        + ") in key set "
+                        + filter.filterId()));
   }
 
   private String describeAssignment(Assignment assignment) {
     String name = expressions.print(assignment.variable());
-    return assignment.expression().equals(assignment.variable()) ? name : name + " := " + expressions.print(assignment.expression());
+    return assignment.expression().equals(assignment.variable())
+        ? name
+        : name + " := " + expressions.print(assignment.expression());
   }
 
   private String describeKey(PlanNode.JoinKey key) {
-    ComparisonOperator operator = key.nullsEqual() ? ComparisonOperator.NOT_DISTINCT : ComparisonOperator.EQUAL;
+    ComparisonOperator operator =
+        key.nullsEqual() ? ComparisonOperator.NOT_DISTINCT : ComparisonOperator.EQUAL;
     return expressions.print(new Expression.Comparison(operator, key.left(), key.right()));
   }
 
   private String describeCall(AggregateCall call) {
-    return expressions.print(call.output()) + " := " + toLowerCase(call.function()) + "(" + (call.distinct() ? "DISTINCT " : "")
+    return expressions.print(call.output())
+        + " := "
+        + toLowerCase(call.function())
+        + "("
+        + (call.distinct() ? "DISTINCT " : "")
         + (call.arguments().isEmpty() ? "*" : expressions.printAll(call.arguments()))
-        + formatClause(" ORDER BY ", join(call.ordering(), this::describeSortKey)) + ")"
+        + formatClause(" ORDER BY ", join(call.ordering(), this::describeSortKey))
+        + ")"
         + (call.filter() == null ? "" : " FILTER (" + expressions.print(call.filter()) + ")");
   }
 
@@ -142,17 +203,26 @@ public final class PlanPrinter {
     return switch (call) {
       case WindowCall.Aggregated aggregated -> describeCall(aggregated.call());
       case WindowCall.Builtin builtin ->
-          expressions.print(builtin.output()) + " := " + toLowerCase(builtin.function()) + "(" + expressions.printAll(builtin.arguments()) + ")";
+          expressions.print(builtin.output())
+              + " := "
+              + toLowerCase(builtin.function())
+              + "("
+              + expressions.printAll(builtin.arguments())
+              + ")";
     };
   }
 
   private String describeSortKey(SortKey key) {
     String nullOrder = key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
-    return expressions.print(key.variable()) + (key.descending() ? " DESC" : "") + (key.nullsFirst() == key.descending() ? "" : nullOrder);
+    return expressions.print(key.variable())
+        + (key.descending() ? " DESC" : "")
+        + (key.nullsFirst() == key.descending() ? "" : nullOrder);
   }
 
   private String describeBound(String prefix, Expression bound) {
-    return bound instanceof Expression.Constant constant && constant.value().isNull() ? "" : prefix + expressions.print(bound);
+    return bound instanceof Expression.Constant constant && constant.value().isNull()
+        ? ""
+        : prefix + expressions.print(bound);
   }
 
   private String describePredicate(Expression predicate) {

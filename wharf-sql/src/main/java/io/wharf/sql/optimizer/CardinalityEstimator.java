@@ -1,27 +1,23 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import java.util.Collection;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.type.Domain;
-import io.wharf.sql.expression.Expression;
-import io.wharf.schema.Field;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import io.wharf.type.Intervals;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.Statistics;
-import java.util.function.Supplier;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
+import static io.wharf.sql.expression.Expressions.collectVariables;
+import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import static io.wharf.sql.expression.Expressions.splitConjuncts;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
 import static java.util.Objects.requireNonNull;
+
+import io.wharf.schema.Field;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.IsNull;
+import io.wharf.sql.expression.Expression.Not;
+import io.wharf.sql.expression.Expression.Or;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -39,17 +35,22 @@ import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.IsNull;
-import io.wharf.sql.expression.Expression.Not;
-import io.wharf.sql.expression.Expression.Or;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Statistics;
+import io.wharf.type.Domain;
+import io.wharf.type.Intervals;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import io.wharf.type.Value.LongValue;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
-import static io.wharf.sql.expression.Expressions.collectVariables;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Estimates row counts from the row counts and column bounds of tables. Estimates choose between
@@ -92,10 +93,14 @@ public final class CardinalityEstimator {
     return estimateScan(scan).scannedRowCount();
   }
 
-  /** Returns the fraction of the rows of {@code left} that have a row of {@code right} with equal {@code keys}. */
+  /**
+   * Returns the fraction of the rows of {@code left} that have a row of {@code right} with equal
+   * {@code keys}.
+   */
   public double estimateMatchedFraction(PlanNode left, PlanNode right, List<JoinKey> keys) {
     double rightRowCount = estimateRowCount(right);
-    return Math.min(1, rightRowCount * estimateKeySelectivity(keys, estimateRowCount(left), rightRowCount));
+    return Math.min(
+        1, rightRowCount * estimateKeySelectivity(keys, estimateRowCount(left), rightRowCount));
   }
 
   /**
@@ -107,13 +112,23 @@ public final class CardinalityEstimator {
     for (JoinKey key : keys) {
       ColumnEstimate left = getColumn(key.left());
       ColumnEstimate right = getColumn(key.right());
-      double leftCount = Double.isInfinite(left.distinctCount()) ? leftRowCount : left.distinctCount();
-      double rightCount = Double.isInfinite(right.distinctCount()) ? rightRowCount : right.distinctCount();
+      double leftCount =
+          Double.isInfinite(left.distinctCount()) ? leftRowCount : left.distinctCount();
+      double rightCount =
+          Double.isInfinite(right.distinctCount()) ? rightRowCount : right.distinctCount();
       // The smaller table is taken to hold the key that the other one references.
-      double referencedCount = left.sourceRowCount() <= right.sourceRowCount() ? Math.min(leftCount, leftRowCount) : Math.min(rightCount, rightRowCount);
+      double referencedCount =
+          left.sourceRowCount() <= right.sourceRowCount()
+              ? Math.min(leftCount, leftRowCount)
+              : Math.min(rightCount, rightRowCount);
       double valueCount = Math.max(Math.min(leftCount, rightCount), referencedCount);
-      double limit = Math.min(left.sourceId() < 0 ? leftRowCount : left.sourceRowCount(), right.sourceId() < 0 ? rightRowCount : right.sourceRowCount());
-      valueCountsByTables.merge(List.of(left.sourceId(), right.sourceId()), valueCount,
+      double limit =
+          Math.min(
+              left.sourceId() < 0 ? leftRowCount : left.sourceRowCount(),
+              right.sourceId() < 0 ? rightRowCount : right.sourceRowCount());
+      valueCountsByTables.merge(
+          List.of(left.sourceId(), right.sourceId()),
+          valueCount,
           (first, second) -> Math.max(Math.max(first, second), Math.min(first * second, limit)));
     }
     double selectivity = 1;
@@ -168,26 +183,42 @@ public final class CardinalityEstimator {
         defineColumns(Plans.assignAll(reference.outputs(), reference.plan().outputs()));
         yield inputRowCount;
       }
-      case ExchangeInput sharedColumns -> estimateRowCount(sharedPlans.get(sharedColumns.exchangeId()));
+      case ExchangeInput sharedColumns ->
+          estimateRowCount(sharedPlans.get(sharedColumns.exchangeId()));
     };
   }
 
   private ScanEstimate estimateScan(Scan scan) {
-    return scansById.computeIfAbsent(scan.scanId(), _ -> {
-      double tableRowCount = (double) Math.max(1, statistics.estimateRowCount(scan, Map.of()));
-      Map<Integer, Domain> domains = DomainExtractor.extract(scan);
-      Map<Variable, Supplier<ColumnEstimate>> unfiltered = new HashMap<>();
-      for (ScanColumn column : scan.columns()) {
-        Field field = column.field();
-        Supplier<ColumnEstimate> source = () -> ColumnEstimate.of(field.type(), statistics.findColumnStatistics(scan, field.id()), scan.scanId(), tableRowCount);
-        Domain domain = domains.get(field.id());
-        unfiltered.put(column.variable(), source);
-        columnSources.put(column.variable(), domain == null ? source : () -> source.get().restrict(domain));
-      }
-      double scannedRowCount = domains.isEmpty() ? tableRowCount : (double) statistics.estimateRowCount(scan, domains);
-      double selectivity = estimateSelectivity(scan.filter(), variable -> requireNonNull(unfiltered.get(variable)).get());
-      return new ScanEstimate(scannedRowCount, Math.min(scannedRowCount, tableRowCount * selectivity));
-    });
+    return scansById.computeIfAbsent(
+        scan.scanId(),
+        _ -> {
+          double tableRowCount = (double) Math.max(1, statistics.estimateRowCount(scan, Map.of()));
+          Map<Integer, Domain> domains = DomainExtractor.extract(scan);
+          Map<Variable, Supplier<ColumnEstimate>> unfiltered = new HashMap<>();
+          for (ScanColumn column : scan.columns()) {
+            Field field = column.field();
+            Supplier<ColumnEstimate> source =
+                () ->
+                    ColumnEstimate.of(
+                        field.type(),
+                        statistics.findColumnStatistics(scan, field.id()),
+                        scan.scanId(),
+                        tableRowCount);
+            Domain domain = domains.get(field.id());
+            unfiltered.put(column.variable(), source);
+            columnSources.put(
+                column.variable(), domain == null ? source : () -> source.get().restrict(domain));
+          }
+          double scannedRowCount =
+              domains.isEmpty()
+                  ? tableRowCount
+                  : (double) statistics.estimateRowCount(scan, domains);
+          double selectivity =
+              estimateSelectivity(
+                  scan.filter(), variable -> requireNonNull(unfiltered.get(variable)).get());
+          return new ScanEstimate(
+              scannedRowCount, Math.min(scannedRowCount, tableRowCount * selectivity));
+        });
   }
 
   private double estimateJoin(Join join) {
@@ -197,13 +228,18 @@ public final class CardinalityEstimator {
     List<Expression> residual = new ArrayList<>();
     List<Variable> leftColumns = join.left().outputs();
     for (Expression conjunct : splitConjuncts(join.condition())) {
-      if (ExpressionAnalysis.findEquality(conjunct, leftColumns) instanceof Comparison(var _, Variable left, Variable right)) {
+      if (ExpressionAnalysis.findEquality(conjunct, leftColumns)
+          instanceof Comparison(var _, Variable left, Variable right)) {
         keys.add(new JoinKey(left, right, false));
       } else {
         residual.add(conjunct);
       }
     }
-    double pairCount = leftRowCount * rightRowCount * estimateKeySelectivity(keys, leftRowCount, rightRowCount) * estimateSelectivity(combineConjuncts(residual));
+    double pairCount =
+        leftRowCount
+            * rightRowCount
+            * estimateKeySelectivity(keys, leftRowCount, rightRowCount)
+            * estimateSelectivity(combineConjuncts(residual));
     return switch (join.kind()) {
       case INNER -> pairCount;
       case LEFT -> Math.max(pairCount, leftRowCount);
@@ -212,14 +248,16 @@ public final class CardinalityEstimator {
       case SEMI -> Math.min(pairCount, leftRowCount);
       case RIGHT_SEMI -> Math.min(pairCount, rightRowCount);
       case ANTI -> Math.max(leftRowCount - pairCount, leftRowCount * MIN_ANTI_JOIN_SELECTIVITY);
-      case RIGHT_ANTI -> Math.max(rightRowCount - pairCount, rightRowCount * MIN_ANTI_JOIN_SELECTIVITY);
+      case RIGHT_ANTI ->
+          Math.max(rightRowCount - pairCount, rightRowCount * MIN_ANTI_JOIN_SELECTIVITY);
       case SINGLE, MARK -> leftRowCount;
     };
   }
 
   private static double estimateSeriesLength(Series series) {
     if (series.input() instanceof Values values && values.rows().size() == 1) {
-      Map<Variable, Expression> arguments = Plans.indexByVariable(Plans.assignAll(values.outputs(), values.rows().getFirst()));
+      Map<Variable, Expression> arguments =
+          Plans.indexByVariable(Plans.assignAll(values.outputs(), values.rows().getFirst()));
       if (arguments.get(series.start()) instanceof Constant(var _, LongValue(long start))
           && arguments.get(series.stop()) instanceof Constant(var _, LongValue(long stop))
           && arguments.get(series.step()) instanceof Constant(var _, Value step)) {
@@ -227,7 +265,8 @@ public final class CardinalityEstimator {
             switch (step) {
               case LongValue(long size) -> (double) size;
               case Value.Int128Value(long high, long low) ->
-                  (double) Intervals.normalizeHigh(high, low) * Intervals.MICROSECONDS_PER_DAY + (double) Intervals.normalizeLow(low);
+                  (double) Intervals.normalizeHigh(high, low) * Intervals.MICROSECONDS_PER_DAY
+                      + (double) Intervals.normalizeLow(low);
               default -> 0;
             };
         return stepSize == 0 ? 1 : ((double) stop - (double) start) / stepSize + 1;
@@ -252,7 +291,9 @@ public final class CardinalityEstimator {
     if (expression.type().kind() == TypeKind.BOOLEAN) {
       return ColumnEstimate.ofDistinctCount(2);
     }
-    return isVolatile(expression) ? ColumnEstimate.UNKNOWN : ColumnEstimate.ofDistinctCount(multiplyDistinctCounts(collectVariables(expression)));
+    return isVolatile(expression)
+        ? ColumnEstimate.UNKNOWN
+        : ColumnEstimate.ofDistinctCount(multiplyDistinctCounts(collectVariables(expression)));
   }
 
   private double multiplyDistinctCounts(Collection<Variable> variables) {
@@ -263,8 +304,12 @@ public final class CardinalityEstimator {
     return product;
   }
 
-  /** Conjuncts on one column are estimated together through its domain. The rest count as independent. */
-  private static double estimateSelectivity(Expression predicate, Function<Variable, ColumnEstimate> columnLookup) {
+  /**
+   * Conjuncts on one column are estimated together through its domain. The rest count as
+   * independent.
+   */
+  private static double estimateSelectivity(
+      Expression predicate, Function<Variable, ColumnEstimate> columnLookup) {
     List<Expression> restrictions = new ArrayList<>();
     double selectivity = 1;
     for (Expression conjunct : splitConjuncts(predicate)) {
@@ -273,16 +318,25 @@ public final class CardinalityEstimator {
       } else {
         selectivity *=
             switch (conjunct) {
-              case Or(var operands) -> Math.min(1, operands.stream().mapToDouble(operand -> estimateSelectivity(operand, columnLookup)).sum());
+              case Or(var operands) ->
+                  Math.min(
+                      1,
+                      operands.stream()
+                          .mapToDouble(operand -> estimateSelectivity(operand, columnLookup))
+                          .sum());
               case Not(var operand) -> 1 - estimateSelectivity(operand, columnLookup);
-              case Comparison comparison when comparison.operator() == ComparisonOperator.NOT_EQUAL -> 1 - PATTERN_SELECTIVITY;
-              case Comparison comparison when comparison.operator() == ComparisonOperator.EQUAL -> PATTERN_SELECTIVITY;
+              case Comparison comparison
+                  when comparison.operator() == ComparisonOperator.NOT_EQUAL ->
+                  1 - PATTERN_SELECTIVITY;
+              case Comparison comparison when comparison.operator() == ComparisonOperator.EQUAL ->
+                  PATTERN_SELECTIVITY;
               case Call _, IsNull _ -> PATTERN_SELECTIVITY;
               default -> DEFAULT_SELECTIVITY;
             };
       }
     }
-    for (Map.Entry<Variable, Domain> entry : DomainExtractor.extract(combineConjuncts(restrictions)).entrySet()) {
+    for (Map.Entry<Variable, Domain> entry :
+        DomainExtractor.extract(combineConjuncts(restrictions)).entrySet()) {
       selectivity *= columnLookup.apply(entry.getKey()).estimateSelectivity(entry.getValue());
     }
     return selectivity;

@@ -1,17 +1,9 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import io.wharf.type.Intervals;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.Ordering;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import java.util.function.UnaryOperator;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Cast;
 import io.wharf.sql.expression.Expression.Comparison;
@@ -19,10 +11,23 @@ import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.InList;
 import io.wharf.sql.expression.Expression.IsNull;
 import io.wharf.sql.expression.Expression.Not;
+import io.wharf.sql.expression.Variable;
+import io.wharf.type.Intervals;
+import io.wharf.type.Ordering;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import io.wharf.type.Value.LongValue;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Removes casts around the operands of comparisons, so that scans see {@code column op constant}. */
+/**
+ * Removes casts around the operands of comparisons, so that scans see {@code column op constant}.
+ */
 final class CastUnwrapper {
   private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
   private static final long MAX_TIMESTAMP_DAYS = 100_000_000;
@@ -39,11 +44,17 @@ final class CastUnwrapper {
     Type source = cast.operand().type();
     Type target = cast.type();
     if (isExact(source) && isExact(target)) {
-      return target.scale() >= source.scale() && getIntegerDigits(target) >= getIntegerDigits(source)
-          && !(target.isInteger() && !source.isInteger() && getIntegerDigits(target) == getIntegerDigits(source));
+      return target.scale() >= source.scale()
+          && getIntegerDigits(target) >= getIntegerDigits(source)
+          && !(target.isInteger()
+              && !source.isInteger()
+              && getIntegerDigits(target) == getIntegerDigits(source));
     }
     return switch (target.kind()) {
-      case DOUBLE -> source.kind() == TypeKind.REAL || (isExact(source) && getIntegerDigits(source) + source.scale() <= MAX_EXACT_DOUBLE_DIGITS);
+      case DOUBLE ->
+          source.kind() == TypeKind.REAL
+              || (isExact(source)
+                  && getIntegerDigits(source) + source.scale() <= MAX_EXACT_DOUBLE_DIGITS);
       case TIMESTAMP, TIMESTAMPTZ -> source.kind() == TypeKind.DATE;
       case TEXT, VARCHAR -> source.isString() && target.precision() == 0;
       default -> false;
@@ -61,16 +72,23 @@ final class CastUnwrapper {
 
   /** Returns {@code operand} without the casts that a comparison does not need. */
   static Expression stripCasts(Expression operand) {
-    return operand instanceof Cast cast && preservesRepresentation(cast) ? stripCasts(cast.operand()) : operand;
+    return operand instanceof Cast cast && preservesRepresentation(cast)
+        ? stripCasts(cast.operand())
+        : operand;
   }
 
-  /** Returns an equivalent of {@code cast operator constant} without the cast, or null if none is known. */
+  /**
+   * Returns an equivalent of {@code cast operator constant} without the cast, or null if none is
+   * known.
+   */
   @Nullable Expression unwrapComparison(ComparisonOperator operator, Cast cast, Constant constant) {
     Expression operand = cast.operand();
     if (operator == ComparisonOperator.NOT_DISTINCT || isVolatile(operand)) {
       return null;
     }
-    if (operand instanceof Variable && operand.type().kind() == TypeKind.TIMESTAMP && cast.type().kind() == TypeKind.DATE) {
+    if (operand instanceof Variable
+        && operand.type().kind() == TypeKind.TIMESTAMP
+        && cast.type().kind() == TypeKind.DATE) {
       return compareWithDay(operator, operand, ((LongValue) constant.value()).value());
     }
     Neighbor neighbor = findNeighbor(cast, constant);
@@ -83,22 +101,30 @@ final class CastUnwrapper {
     boolean below = neighbor.order() < 0;
     ComparisonOperator adjusted =
         switch (operator) {
-          case LESS, LESS_OR_EQUAL -> below ? ComparisonOperator.LESS_OR_EQUAL : ComparisonOperator.LESS;
-          case GREATER, GREATER_OR_EQUAL -> below ? ComparisonOperator.GREATER : ComparisonOperator.GREATER_OR_EQUAL;
+          case LESS, LESS_OR_EQUAL ->
+              below ? ComparisonOperator.LESS_OR_EQUAL : ComparisonOperator.LESS;
+          case GREATER, GREATER_OR_EQUAL ->
+              below ? ComparisonOperator.GREATER : ComparisonOperator.GREATER_OR_EQUAL;
           case EQUAL, NOT_EQUAL, NOT_DISTINCT -> null;
         };
     if (adjusted != null) {
       return new Comparison(adjusted, operand, neighbor.constant());
     }
-    Expression falseUnlessNull = new And(List.of(new IsNull(operand), ExpressionSimplifier.UNKNOWN));
+    Expression falseUnlessNull =
+        new And(List.of(new IsNull(operand), ExpressionSimplifier.UNKNOWN));
     return operator == ComparisonOperator.EQUAL ? falseUnlessNull : new Not(falseUnlessNull);
   }
 
-  /** Returns an equivalent of {@code cast IN (elements)} without the cast, or null if none is known. */
+  /**
+   * Returns an equivalent of {@code cast IN (elements)} without the cast, or null if none is known.
+   */
   @Nullable Expression unwrapInList(Cast cast, List<Expression> elements) {
     List<Expression> narrowed = new ArrayList<>();
     for (Expression element : elements) {
-      Neighbor neighbor = element instanceof Constant constant && !constant.value().isNull() ? findNeighbor(cast, constant) : null;
+      Neighbor neighbor =
+          element instanceof Constant constant && !constant.value().isNull()
+              ? findNeighbor(cast, constant)
+              : null;
       if (neighbor == null) {
         return null;
       }
@@ -116,29 +142,61 @@ final class CastUnwrapper {
    */
   private record Neighbor(Constant constant, int order) {}
 
-  /** Returns null if {@code cast} is not widening, or {@code constant} is outside its source type. */
+  /**
+   * Returns null if {@code cast} does not preserve the order, or {@code constant} is outside its
+   * source type.
+   */
   private @Nullable Neighbor findNeighbor(Cast cast, Constant constant) {
     // The constant has the representation of the cast's type, but may have a wider type.
-    if (isWidening(cast)
-        && folder.apply(new Cast(constant, cast.operand().type(), true)) instanceof Constant narrowed
+    if ((isWidening(cast) || hasFixedOffsetNear(cast, constant))
+        && folder.apply(new Cast(constant, cast.operand().type(), true))
+            instanceof Constant narrowed
         && folder.apply(new Cast(narrowed, cast.type(), true)) instanceof Constant restored) {
-      return new Neighbor(narrowed, Ordering.compare(cast.type(), restored.value(), constant.value()));
+      return new Neighbor(
+          narrowed, Ordering.compare(cast.type(), restored.value(), constant.value()));
     }
     return null;
   }
 
-  private static @Nullable Expression compareWithDay(ComparisonOperator operator, Expression timestamp, long day) {
+  /**
+   * A cast from timestamp to timestamptz preserves the order except near a change of the zone's
+   * offset.
+   */
+  private boolean hasFixedOffsetNear(Cast cast, Constant constant) {
+    if (cast.operand().type().kind() != TypeKind.TIMESTAMP
+        || cast.type().kind() != TypeKind.TIMESTAMPTZ) {
+      return false;
+    }
+    Set<Long> offsets = new HashSet<>();
+    for (int days = -2; days <= 2; days += 2) {
+      long instant = ((LongValue) constant.value()).value() + days * Intervals.MICROSECONDS_PER_DAY;
+      if (!(folder.apply(
+              new Cast(new Constant(Type.TIMESTAMPTZ, Value.of(instant)), Type.TIMESTAMP, true))
+          instanceof Constant(var _, LongValue(long local)))) {
+        return false;
+      }
+      offsets.add(local - instant);
+    }
+    return offsets.size() == 1;
+  }
+
+  private static @Nullable Expression compareWithDay(
+      ComparisonOperator operator, Expression timestamp, long day) {
     if (day < -MAX_TIMESTAMP_DAYS || day > MAX_TIMESTAMP_DAYS) {
       return null;
     }
     Constant start = new Constant(Type.TIMESTAMP, Value.of(day * Intervals.MICROSECONDS_PER_DAY));
-    Constant end = new Constant(Type.TIMESTAMP, Value.of((day + 1) * Intervals.MICROSECONDS_PER_DAY));
+    Constant end =
+        new Constant(Type.TIMESTAMP, Value.of((day + 1) * Intervals.MICROSECONDS_PER_DAY));
     return switch (operator) {
       case LESS, GREATER_OR_EQUAL -> new Comparison(operator, timestamp, start);
       case LESS_OR_EQUAL -> new Comparison(ComparisonOperator.LESS, timestamp, end);
       case GREATER -> new Comparison(ComparisonOperator.GREATER_OR_EQUAL, timestamp, end);
       case EQUAL ->
-          new And(List.of(new Comparison(ComparisonOperator.GREATER_OR_EQUAL, timestamp, start), new Comparison(ComparisonOperator.LESS, timestamp, end)));
+          new And(
+              List.of(
+                  new Comparison(ComparisonOperator.GREATER_OR_EQUAL, timestamp, start),
+                  new Comparison(ComparisonOperator.LESS, timestamp, end)));
       case NOT_EQUAL, NOT_DISTINCT -> null;
     };
   }

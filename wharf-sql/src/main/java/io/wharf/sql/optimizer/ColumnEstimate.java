@@ -2,49 +2,85 @@ package io.wharf.sql.optimizer;
 
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
-import org.jspecify.annotations.Nullable;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.type.Value.LongValue;
 import io.wharf.type.Value.DoubleValue;
+import io.wharf.type.Value.LongValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is estimated about the values of one column.
  *
  * @param distinctCount an upper estimate: the width of the range, or the table's row count
  * @param minimum NaN unless the bounds are known numbers
- * @param sourceId the same for the columns of one scan
+ * @param sourceId the same for the columns of one scan; negative for a computed column
  * @param sourceRowCount the rows of the table before any filter
  */
-record ColumnEstimate(double distinctCount, double minimum, double maximum, double nullFraction, int sourceId, double sourceRowCount) {
+record ColumnEstimate(
+    double distinctCount,
+    double minimum,
+    double maximum,
+    double nullFraction,
+    int sourceId,
+    double sourceRowCount) {
   static final ColumnEstimate UNKNOWN =
-      new ColumnEstimate(Double.POSITIVE_INFINITY, Double.NaN, Double.NaN, 0.1, -1, Double.POSITIVE_INFINITY);
+      new ColumnEstimate(
+          Double.POSITIVE_INFINITY, Double.NaN, Double.NaN, 0.1, -1, Double.POSITIVE_INFINITY);
 
   private static final double UNKNOWN_POINT_SELECTIVITY = 0.05;
   private static final double UNKNOWN_RANGE_SELECTIVITY = 0.5;
 
+  /** A range on a computed column is usually a HAVING threshold or a bound on a rank. */
+  private static final double COMPUTED_RANGE_SELECTIVITY = 0.1;
+
+  /** A string column whose bounds are single characters is taken to be a flag. */
+  private static final double FLAG_DISTINCT_COUNT = 3;
+
   /** {@code statistics} is null if the table has none for the column. */
-  static ColumnEstimate of(Type type, @Nullable ColumnStatistics statistics, int scanId, double rowCount) {
+  static ColumnEstimate of(
+      Type type, @Nullable ColumnStatistics statistics, int scanId, double rowCount) {
     if (statistics == null) {
-      return new ColumnEstimate(rowCount, Double.NaN, Double.NaN, UNKNOWN.nullFraction, scanId, rowCount);
+      return new ColumnEstimate(
+          rowCount, Double.NaN, Double.NaN, UNKNOWN.nullFraction, scanId, rowCount);
+    }
+    if (isSingleCharacter(statistics.minimum()) && isSingleCharacter(statistics.maximum())) {
+      return new ColumnEstimate(
+          Math.min(rowCount, FLAG_DISTINCT_COUNT), Double.NaN, Double.NaN, 0, scanId, rowCount);
     }
     double minimum = toNumber(statistics.minimum(), Double.NaN);
     double maximum = toNumber(statistics.maximum(), Double.NaN);
     boolean discrete = type.getPhysicalType() == PhysicalType.LONG && maximum >= minimum;
-    double nullFraction = statistics.nullCount() < 0 ? UNKNOWN.nullFraction : Math.min(1, statistics.nullCount() / rowCount);
-    return new ColumnEstimate(discrete ? Math.min(rowCount, maximum - minimum + 1) : rowCount, minimum, maximum, nullFraction, scanId, rowCount);
+    double nullFraction =
+        statistics.nullCount() < 0
+            ? UNKNOWN.nullFraction
+            : Math.min(1, statistics.nullCount() / rowCount);
+    return new ColumnEstimate(
+        discrete ? Math.min(rowCount, maximum - minimum + 1) : rowCount,
+        minimum,
+        maximum,
+        nullFraction,
+        scanId,
+        rowCount);
   }
 
   static ColumnEstimate ofDistinctCount(double distinctCount) {
-    return new ColumnEstimate(distinctCount, Double.NaN, Double.NaN, UNKNOWN.nullFraction, -1, Double.POSITIVE_INFINITY);
+    return new ColumnEstimate(
+        distinctCount, Double.NaN, Double.NaN, UNKNOWN.nullFraction, -1, Double.POSITIVE_INFINITY);
   }
 
   /** Returns the estimate for the rows that lie in {@code domain}. */
   ColumnEstimate restrict(Domain domain) {
     boolean onlyPoints = domain.ranges().stream().allMatch(ColumnEstimate::isPoint);
-    double remaining = onlyPoints ? domain.ranges().size() : distinctCount * estimateSelectivity(domain);
-    return new ColumnEstimate(Math.max(1, Math.min(distinctCount, remaining)), minimum, maximum, nullFraction, sourceId, sourceRowCount);
+    double remaining =
+        onlyPoints ? domain.ranges().size() : distinctCount * estimateSelectivity(domain);
+    return new ColumnEstimate(
+        Math.max(1, Math.min(distinctCount, remaining)),
+        minimum,
+        maximum,
+        nullFraction,
+        sourceId,
+        sourceRowCount);
   }
 
   double estimateSelectivity(Domain domain) {
@@ -52,17 +88,29 @@ record ColumnEstimate(double distinctCount, double minimum, double maximum, doub
     double fraction = 0;
     for (Domain.Range range : domain.ranges()) {
       if (isPoint(range)) {
-        fraction += bounded ? 1 / distinctCount : Math.max(UNKNOWN_POINT_SELECTIVITY, 1 / distinctCount);
+        fraction +=
+            bounded ? 1 / distinctCount : Math.max(UNKNOWN_POINT_SELECTIVITY, 1 / distinctCount);
       } else if (range.equals(Domain.Range.ALL)) {
         fraction += 1;
       } else if (bounded && maximum > minimum) {
-        double width = Math.min(maximum, toNumber(range.high(), maximum)) - Math.max(minimum, toNumber(range.low(), minimum));
+        double width =
+            Math.min(maximum, toNumber(range.high(), maximum))
+                - Math.max(minimum, toNumber(range.low(), minimum));
         fraction += width >= 0 ? width / (maximum - minimum) + 1 / distinctCount : 0;
+      } else if (sourceId < 0) {
+        fraction += COMPUTED_RANGE_SELECTIVITY;
       } else {
-        fraction += range.low().isNull() || range.high().isNull() ? UNKNOWN_RANGE_SELECTIVITY : UNKNOWN_RANGE_SELECTIVITY / 2;
+        fraction +=
+            range.low().isNull() || range.high().isNull()
+                ? UNKNOWN_RANGE_SELECTIVITY
+                : UNKNOWN_RANGE_SELECTIVITY / 2;
       }
     }
     return Math.min(1, fraction) * (1 - nullFraction) + (domain.nullAllowed() ? nullFraction : 0);
+  }
+
+  private static boolean isSingleCharacter(Value value) {
+    return value instanceof Value.BytesValue(byte[] bytes) && bytes.length == 1;
   }
 
   private static boolean isPoint(Domain.Range range) {

@@ -1,17 +1,13 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.plan.AggregateCall;
-import java.util.ArrayList;
+import static io.wharf.sql.expression.Expressions.collectVariables;
+import static io.wharf.sql.optimizer.Plans.selectColumns;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Expression;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -28,9 +24,14 @@ import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.expression.Expressions.collectVariables;
-import static io.wharf.sql.optimizer.Plans.selectColumns;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Removes the columns, and the computations, that nothing uses. */
 final class ColumnPruner {
@@ -56,36 +57,80 @@ final class ColumnPruner {
     return switch (node) {
       case Scan scan -> {
         Set<Variable> filterColumns = collectVariables(scan.filter());
-        List<ScanColumn> columns = scan.columns().stream().filter(column -> required.contains(column.variable()) || filterColumns.contains(column.variable())).toList();
-        yield new Scan(scan.scanId(), scan.tableId(), scan.tableName(), scan.version(), columns, scan.filter(), List.of(), false, retain(scan.outputs(), required));
+        List<ScanColumn> columns =
+            scan.columns().stream()
+                .filter(
+                    column ->
+                        required.contains(column.variable())
+                            || filterColumns.contains(column.variable()))
+                .toList();
+        yield new Scan(
+            scan.scanId(),
+            scan.tableId(),
+            scan.tableName(),
+            scan.version(),
+            columns,
+            scan.filter(),
+            List.of(),
+            false,
+            retain(scan.outputs(), required));
       }
       // COPY validates the columns that it reads, so a discarded one must still be read.
       case ExternalInput _, ExchangeInput _ -> node;
-      case Values(var rows, var outputs) -> new Values(pruneRows(rows, outputs, required), retain(outputs, required));
+      case Values(var rows, var outputs) ->
+          new Values(pruneRows(rows, outputs, required), retain(outputs, required));
       case Project(var input, var assignments) ->
-          pruneChildren(new Project(input, assignments.stream().filter(assignment -> required.contains(assignment.variable())).toList()), Set.of());
+          pruneChildren(
+              new Project(
+                  input,
+                  assignments.stream()
+                      .filter(assignment -> required.contains(assignment.variable()))
+                      .toList()),
+              Set.of());
       case Aggregate(var input, var keys, var calls, var step) -> {
-        List<AggregateCall> usedCalls = calls.stream().filter(call -> required.contains(call.output())).toList();
-        yield keys.isEmpty() && usedCalls.isEmpty() ? Plans.ONE_ROW : pruneChildren(new Aggregate(input, keys, usedCalls, step), Set.of());
+        List<AggregateCall> usedCalls =
+            calls.stream().filter(call -> required.contains(call.output())).toList();
+        yield keys.isEmpty() && usedCalls.isEmpty()
+            ? Plans.ONE_ROW
+            : pruneChildren(new Aggregate(input, keys, usedCalls, step), Set.of());
       }
       case Expand(var input, var projections, var outputs) ->
-          pruneChildren(new Expand(input, pruneRows(projections, outputs, required), retain(outputs, required)), Set.of());
-      case Join join when join.mark() != null && !required.contains(join.mark()) -> pruneNode(join.left(), required);
+          pruneChildren(
+              new Expand(
+                  input, pruneRows(projections, outputs, required), retain(outputs, required)),
+              Set.of());
+      case Join join when join.mark() != null && !required.contains(join.mark()) ->
+          pruneNode(join.left(), required);
       case Join join ->
-          pruneChildren(new Join(join.kind(), join.left(), join.right(), join.keys(), join.condition(), join.mark(), retain(join.outputs(), required)), required);
+          pruneChildren(
+              new Join(
+                  join.kind(),
+                  join.left(),
+                  join.right(),
+                  join.keys(),
+                  join.condition(),
+                  join.mark(),
+                  retain(join.outputs(), required)),
+              required);
       case Window(var input, var partitionKeys, var ordering, var calls) -> {
-        List<WindowCall> usedCalls = calls.stream().filter(call -> required.contains(call.output())).toList();
-        yield usedCalls.isEmpty() ? pruneNode(input, required) : pruneChildren(new Window(input, partitionKeys, ordering, usedCalls), required);
+        List<WindowCall> usedCalls =
+            calls.stream().filter(call -> required.contains(call.output())).toList();
+        yield usedCalls.isEmpty()
+            ? pruneNode(input, required)
+            : pruneChildren(new Window(input, partitionKeys, ordering, usedCalls), required);
       }
       case UnionAll(var inputs, var outputs) -> {
         List<Integer> indexes = findIndexes(outputs, required);
-        yield new UnionAll(mapAll(inputs, input -> prune(input, mapAll(indexes, input.outputs()::get))), mapAll(indexes, outputs::get));
+        yield new UnionAll(
+            mapAll(inputs, input -> prune(input, mapAll(indexes, input.outputs()::get))),
+            mapAll(indexes, outputs::get));
       }
       case CteReference(int index, PlanNode sharedColumns, var outputs) -> {
         List<Integer> indexes = findIndexes(outputs, required);
         List<Variable> columns = mapAll(indexes, sharedColumns.outputs()::get);
         usedColumnsBySharedPlan.computeIfAbsent(index, _ -> new HashSet<>()).addAll(columns);
-        yield new CteReference(index, new ExchangeInput(index, columns), mapAll(indexes, outputs::get));
+        yield new CteReference(
+            index, new ExchangeInput(index, columns), mapAll(indexes, outputs::get));
       }
       // No projection may come between a Limit and its Sort.
       case Limit _ -> PlanNodes.mapChildren(node, child -> pruneNode(child, required));
@@ -99,7 +144,8 @@ final class ColumnPruner {
     return PlanNodes.mapChildren(node, child -> pruneInput(child, required));
   }
 
-  private static List<List<Expression>> pruneRows(List<List<Expression>> rows, List<Variable> outputs, Set<Variable> required) {
+  private static List<List<Expression>> pruneRows(
+      List<List<Expression>> rows, List<Variable> outputs, Set<Variable> required) {
     List<Integer> indexes = findIndexes(outputs, required);
     return indexes.size() == outputs.size() ? rows : mapAll(rows, row -> mapAll(indexes, row::get));
   }

@@ -1,34 +1,39 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
+import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import static io.wharf.sql.expression.Expressions.splitConjuncts;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
+import static io.wharf.sql.optimizer.Plans.concatenate;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Comparison;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.Fail;
 import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expression.Or;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
-import static io.wharf.sql.optimizer.Plans.concatenate;
+import io.wharf.sql.expression.Variable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
-/** Builds AND, OR and NOT in normal form: flat, without redundant operands, and with NOT innermost. */
+/**
+ * Builds AND, OR and NOT in normal form: flat, without redundant operands, and with NOT innermost.
+ */
 final class Connectives {
   private Connectives() {}
 
   static Expression conjoin(List<Expression> operands) {
     List<Expression> flattened = new ArrayList<>();
     operands.forEach(operand -> flattened.addAll(splitConjuncts(operand)));
-    return flattened.contains(Expression.FALSE) ? Expression.FALSE : combineConjuncts(removeDuplicates(flattened));
+    return flattened.contains(Expression.FALSE)
+        ? Expression.FALSE
+        : combineConjuncts(removeDuplicates(flattened));
   }
 
   /** Also moves the conjuncts that all operands share out of the disjunction. */
@@ -54,7 +59,8 @@ final class Connectives {
 
   static Expression negate(Expression operand) {
     return switch (operand) {
-      case Constant constant when !constant.value().isNull() -> constant.equals(Expression.TRUE) ? Expression.FALSE : Expression.TRUE;
+      case Constant constant when !constant.value().isNull() ->
+          constant.equals(Expression.TRUE) ? Expression.FALSE : Expression.TRUE;
       case Constant _, Fail _ -> operand;
       case Not(var negated) -> negated;
       case And(var operands) -> disjoin(mapAll(operands, Connectives::negate));
@@ -73,12 +79,18 @@ final class Connectives {
     };
   }
 
-  /** Returns a predicate on {@code variables} alone that {@code predicate} implies and that cannot fail. */
+  /**
+   * Returns a predicate on {@code variables} alone that {@code predicate} implies and that cannot
+   * fail.
+   */
   static Expression findImplied(Expression predicate, Set<Variable> variables) {
     return switch (predicate) {
-      case And(var operands) -> conjoin(mapAll(operands, operand -> findImplied(operand, variables)));
-      case Or(var operands) -> disjoin(mapAll(operands, operand -> findImplied(operand, variables)));
-      default -> usesOnly(predicate, variables) && !mayFail(predicate) ? predicate : Expression.TRUE;
+      case And(var operands) ->
+          conjoin(mapAll(operands, operand -> findImplied(operand, variables)));
+      case Or(var operands) ->
+          disjoin(mapAll(operands, operand -> findImplied(operand, variables)));
+      default ->
+          usesOnly(predicate, variables) && !mayFail(predicate) ? predicate : Expression.TRUE;
     };
   }
 
@@ -110,7 +122,14 @@ final class Connectives {
       return new Or(alternatives);
     }
     Expression remainder =
-        disjoin(mapAll(alternatives, alternative -> combineConjuncts(splitConjuncts(alternative).stream().filter(conjunct -> !common.contains(conjunct)).toList())));
+        disjoin(
+            mapAll(
+                alternatives,
+                alternative ->
+                    combineConjuncts(
+                        splitConjuncts(alternative).stream()
+                            .filter(conjunct -> !common.contains(conjunct))
+                            .toList())));
     return conjoin(concatenate(common, List.of(remainder)));
   }
 }

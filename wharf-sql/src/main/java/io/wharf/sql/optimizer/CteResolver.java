@@ -1,20 +1,20 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expressions;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.function.UnaryOperator;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
-import io.wharf.sql.expression.Expression.Subquery;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Inlines each common table expression that is used once, cheap or correlated, and registers the
@@ -34,7 +34,8 @@ final class CteResolver {
   }
 
   /** Also reserves the statement's scan ids. {@code normalizer} prepares a plan for sharing. */
-  static PlanNode rewrite(PlanNode root, OptimizerContext context, UnaryOperator<PlanNode> normalizer) {
+  static PlanNode rewrite(
+      PlanNode root, OptimizerContext context, UnaryOperator<PlanNode> normalizer) {
     CteResolver resolver = new CteResolver(context, normalizer);
     resolver.countUses(root);
     return resolver.useCounts.isEmpty() ? root : resolver.resolve(root);
@@ -44,19 +45,23 @@ final class CteResolver {
     if (node instanceof Scan scan) {
       context.reserveScanId(scan.scanId());
     }
-    if (!(node instanceof CteReference reference) || useCounts.merge(reference.cteId(), 1, Integer::sum) == 1) {
+    if (!(node instanceof CteReference reference)
+        || useCounts.merge(reference.cteId(), 1, Integer::sum) == 1) {
       PlanVariables.getSubplans(node).forEach(this::countUses);
     }
   }
 
   private PlanNode resolve(PlanNode node) {
     if (!(node instanceof CteReference reference)) {
-      return PlanNodes.mapExpressions(PlanNodes.mapChildren(node, this::resolve), this::resolveSubqueries);
+      return PlanNodes.mapExpressions(
+          PlanNodes.mapChildren(node, this::resolve), this::resolveSubqueries);
     }
     PlanNode plan = resolvedPlans.get(reference.cteId());
     if (plan == null) {
       plan = resolve(reference.plan());
-      if (useCounts.getOrDefault(reference.cteId(), 0) > 1 && !isCheap(plan) && PlanVariables.collectFree(plan).isEmpty()) {
+      if (useCounts.getOrDefault(reference.cteId(), 0) > 1
+          && !isCheap(plan)
+          && PlanVariables.collectFree(plan).isEmpty()) {
         plan = context.share(normalizer.apply(plan));
       }
       resolvedPlans.put(reference.cteId(), plan);
@@ -67,7 +72,9 @@ final class CteResolver {
 
   private Expression resolveSubqueries(Expression expression) {
     Expression mapped = Expressions.mapChildren(expression, this::resolveSubqueries);
-    return mapped instanceof Subquery(var kind, var plan, var test, var type) ? new Subquery(kind, resolve(plan), test, type) : mapped;
+    return mapped instanceof Subquery(var kind, var plan, var test, var type)
+        ? new Subquery(kind, resolve(plan), test, type)
+        : mapped;
   }
 
   private static boolean isCheap(PlanNode plan) {

@@ -1,26 +1,33 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.plan.AggregateCall;
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import java.util.Collections;
+import static io.wharf.sql.expression.Expressions.collectVariables;
+import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import static io.wharf.sql.expression.Expressions.splitConjuncts;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.usesAny;
+import static io.wharf.sql.optimizer.Plans.addFilter;
+import static io.wharf.sql.optimizer.Plans.appendColumns;
+import static io.wharf.sql.optimizer.Plans.concatenate;
+import static io.wharf.sql.optimizer.Plans.createJoin;
+import static io.wharf.sql.optimizer.Plans.selectColumns;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.function.ScalarFunction;
-import java.util.Set;
-import io.wharf.sql.plan.SortKey;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
+import io.wharf.sql.expression.Expression.And;
+import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.expression.Expression.Coalesce;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.IsNull;
+import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -38,25 +45,19 @@ import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.expression.Expression.And;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Coalesce;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.IsNull;
-import io.wharf.sql.expression.Expression.Or;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
-import static io.wharf.sql.expression.Expressions.collectVariables;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.usesAny;
-import static io.wharf.sql.optimizer.Plans.createJoin;
-import static io.wharf.sql.optimizer.Plans.addFilter;
-import static io.wharf.sql.optimizer.Plans.selectColumns;
-import static io.wharf.sql.optimizer.Plans.appendColumns;
-import static io.wharf.sql.optimizer.Plans.concatenate;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins an outer plan with an inner plan that refers to its variables, by a plan that has no such
@@ -80,7 +81,11 @@ final class DependentJoin {
    *     has not been joined with the domain
    * @param ordering the order that a Limit above would observe
    */
-  private record Unnested(PlanNode plan, List<Expression> predicates, Map<Variable, Variable> domain, List<SortKey> ordering) {
+  private record Unnested(
+      PlanNode plan,
+      List<Expression> predicates,
+      Map<Variable, Variable> domain,
+      List<SortKey> ordering) {
     Unnested withPlan(PlanNode newPlan) {
       return new Unnested(newPlan, predicates, domain, ordering);
     }
@@ -102,7 +107,8 @@ final class DependentJoin {
     this.outer = outer;
     this.inner = inner;
     Set<Variable> free = PlanVariables.collectFree(inner);
-    this.correlatedVariables = free.isEmpty() ? List.of() : free.stream().filter(outer.outputs()::contains).toList();
+    this.correlatedVariables =
+        free.isEmpty() ? List.of() : free.stream().filter(outer.outputs()::contains).toList();
   }
 
   static boolean hasExactlyOneRow(PlanNode node) {
@@ -129,8 +135,12 @@ final class DependentJoin {
             PlanNode source = new DependentJoin(outer, input, context).joinInner(Expression.TRUE);
             yield new Project(source, concatenate(Plans.passThrough(outer.outputs()), assignments));
           }
-          case Filter(var input, var predicate) -> new DependentJoin(outer, input, context).joinInner(predicate);
-          case Series series -> PlanNodes.mapChildren(series, input -> new DependentJoin(outer, input, context).joinInner(Expression.TRUE));
+          case Filter(var input, var predicate) ->
+              new DependentJoin(outer, input, context).joinInner(predicate);
+          case Series series ->
+              PlanNodes.mapChildren(
+                  series,
+                  input -> new DependentJoin(outer, input, context).joinInner(Expression.TRUE));
           case Aggregate aggregate when aggregate.keys().isEmpty() -> {
             Unnested input = unnestByKeys(aggregate.input());
             yield joinGlobalAggregate(outer, Map.of(), aggregate, input);
@@ -140,18 +150,27 @@ final class DependentJoin {
     return addFilter(joined, splitConjuncts(condition));
   }
 
-  /** Returns the join of a kind that preserves no inner row. {@code mark} is null unless it is MARK. */
+  /**
+   * Returns the join of a kind that preserves no inner row. {@code mark} is null unless it is MARK.
+   */
   PlanNode join(JoinKind kind, Expression condition, @Nullable Variable mark) {
     if (!isCorrelated()) {
       return createJoin(kind, outer, inner, condition, mark);
     }
     Unnested unnested = unnest(inner);
-    return createJoin(kind, outer, unnested.plan(), Connectives.conjoin(concatenate(unnested.predicates(), List.of(condition))), mark);
+    return createJoin(
+        kind,
+        outer,
+        unnested.plan(),
+        Connectives.conjoin(concatenate(unnested.predicates(), List.of(condition))),
+        mark);
   }
 
   private Unnested unnest(PlanNode node) {
-    boolean carriesOrder = node instanceof Sort || node instanceof Project || node instanceof Filter;
-    if (!carriesOrder && Collections.disjoint(PlanVariables.collectFree(node), correlatedVariables)) {
+    boolean carriesOrder =
+        node instanceof Sort || node instanceof Project || node instanceof Filter;
+    if (!carriesOrder
+        && Collections.disjoint(PlanVariables.collectFree(node), correlatedVariables)) {
       return new Unnested(node, List.of(), Map.of(), findOrdering(node));
     }
     return switch (node) {
@@ -163,7 +182,12 @@ final class DependentJoin {
       case Aggregate aggregate -> unnestAggregate(aggregate);
       case Window window -> {
         Unnested input = unnestByKeys(window.input());
-        yield input.withPlan(new Window(input.plan(), unite(window.partitionKeys(), input.getKeys()), window.ordering(), window.calls()));
+        yield input.withPlan(
+            new Window(
+                input.plan(),
+                unite(window.partitionKeys(), input.getKeys()),
+                window.ordering(),
+                window.calls()));
       }
       case Series series -> {
         Unnested input = unnest(series.input());
@@ -172,7 +196,8 @@ final class DependentJoin {
       case Values(var rows, var outputs) -> unnest(new Expand(Plans.ONE_ROW, rows, outputs));
       case Expand expand -> unnestExpand(expand);
       case UnionAll union -> unnestUnion(union);
-      case Scan _, ExternalInput _, CteReference _, ExchangeInput _ -> throw new IllegalStateException("correlated leaf: " + node);
+      case Scan _, ExternalInput _, CteReference _, ExchangeInput _ ->
+          throw new IllegalStateException("correlated leaf: " + node);
     };
   }
 
@@ -181,13 +206,17 @@ final class DependentJoin {
     return switch (node) {
       case Sort sort -> sort.keys();
       case Limit _, Project _ ->
-          findOrdering(PlanNodes.getChildren(node).getFirst()).stream().takeWhile(key -> node.outputs().contains(key.variable())).toList();
+          findOrdering(PlanNodes.getChildren(node).getFirst()).stream()
+              .takeWhile(key -> node.outputs().contains(key.variable()))
+              .toList();
       default -> List.of();
     };
   }
 
   private Unnested applyPredicate(Unnested unnested, Expression predicate) {
-    boolean isRowDependent = isVolatile(predicate) && (usesAny(predicate, correlatedVariables) || !unnested.predicates().isEmpty());
+    boolean isRowDependent =
+        isVolatile(predicate)
+            && (usesAny(predicate, correlatedVariables) || !unnested.predicates().isEmpty());
     Unnested input = isRowDependent ? bindDomain(unnested) : unnested;
     List<Expression> local = new ArrayList<>();
     List<Expression> pulled = new ArrayList<>(input.predicates());
@@ -201,8 +230,12 @@ final class DependentJoin {
     Unnested input = unnestInput(project, project.input());
     List<Variable> hidden = unite(input.getKeys(), mapAll(input.ordering(), SortKey::variable));
     hidden.removeAll(project.outputs());
-    List<Assignment> assignments = mapAll(project.assignments(), old -> new Assignment(old.variable(), substitute(old.expression(), input.domain())));
-    return input.withPlan(new Project(input.plan(), concatenate(assignments, Plans.passThrough(hidden))));
+    List<Assignment> assignments =
+        mapAll(
+            project.assignments(),
+            old -> new Assignment(old.variable(), substitute(old.expression(), input.domain())));
+    return input.withPlan(
+        new Project(input.plan(), concatenate(assignments, Plans.passThrough(hidden))));
   }
 
   private Unnested unnestExpand(Expand expand) {
@@ -210,58 +243,103 @@ final class DependentJoin {
     List<Variable> hidden = new ArrayList<>(input.getKeys());
     hidden.removeAll(expand.outputs());
     List<List<Expression>> projections =
-        mapAll(expand.projections(), row -> concatenate(mapAll(row, (Expression value) -> substitute(value, input.domain())), hidden));
-    return input.withPlan(new Expand(input.plan(), projections, concatenate(expand.outputs(), hidden))).withOrdering(List.of());
+        mapAll(
+            expand.projections(),
+            row ->
+                concatenate(
+                    mapAll(row, (Expression value) -> substitute(value, input.domain())), hidden));
+    return input
+        .withPlan(new Expand(input.plan(), projections, concatenate(expand.outputs(), hidden)))
+        .withOrdering(List.of());
   }
 
   /** Unnests {@code input}, with the domain if the expressions of {@code parent} are correlated. */
   private Unnested unnestInput(PlanNode parent, PlanNode input) {
     Unnested unnested = unnest(input);
-    return Collections.disjoint(PlanVariables.collectUsed(parent), correlatedVariables) ? unnested : bindDomain(unnested);
+    return Collections.disjoint(PlanVariables.collectUsed(parent), correlatedVariables)
+        ? unnested
+        : bindDomain(unnested);
   }
 
   private Unnested unnestAggregate(Aggregate aggregate) {
     Unnested input = unnestByKeys(aggregate.input());
     if (!aggregate.keys().isEmpty()) {
-      return input.withPlan(new Aggregate(input.plan(), unite(aggregate.keys(), input.getKeys()), aggregate.calls(), Step.SINGLE)).withOrdering(List.of());
+      return input
+          .withPlan(
+              new Aggregate(
+                  input.plan(),
+                  unite(aggregate.keys(), input.getKeys()),
+                  aggregate.calls(),
+                  Step.SINGLE))
+          .withOrdering(List.of());
     }
     Unnested domain = createDomain();
     return domain.withPlan(joinGlobalAggregate(domain.plan(), domain.domain(), aggregate, input));
   }
 
-  /** A row of {@code driver} without input rows gets the aggregates of the empty set, so counts are 0. */
-  private PlanNode joinGlobalAggregate(PlanNode driver, Map<Variable, Variable> domain, Aggregate aggregate, Unnested input) {
+  /**
+   * A row of {@code driver} without input rows gets the aggregates of the empty set, so counts are
+   * 0.
+   */
+  private PlanNode joinGlobalAggregate(
+      PlanNode driver, Map<Variable, Variable> domain, Aggregate aggregate, Unnested input) {
     List<AggregateCall> calls = new ArrayList<>();
     List<Assignment> counts = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
       switch (call.function()) {
         case COUNT, REGR_COUNT, APPROX_COUNT_DISTINCT -> {
           Variable count = context.duplicate(call.output());
-          calls.add(new AggregateCall(count, call.function(), call.arguments(), call.argumentTypes(), call.distinct(), call.filter(), call.ordering()));
-          counts.add(new Assignment(call.output(), new Coalesce(List.of(count, new Constant(Type.BIGINT, Value.of(0))), Type.BIGINT)));
+          calls.add(
+              new AggregateCall(
+                  count,
+                  call.function(),
+                  call.arguments(),
+                  call.argumentTypes(),
+                  call.distinct(),
+                  call.filter(),
+                  call.ordering()));
+          counts.add(
+              new Assignment(
+                  call.output(),
+                  new Coalesce(
+                      List.of(count, new Constant(Type.BIGINT, Value.of(0))), Type.BIGINT)));
         }
         default -> calls.add(call);
       }
     }
     PlanNode grouped = new Aggregate(input.plan(), input.getKeys(), calls, Step.SINGLE);
-    return appendColumns(createJoin(JoinKind.LEFT, driver, grouped, substitute(combineConjuncts(input.predicates()), domain)), counts);
+    return appendColumns(
+        createJoin(
+            JoinKind.LEFT,
+            driver,
+            grouped,
+            substitute(combineConjuncts(input.predicates()), domain)),
+        counts);
   }
 
   private Unnested unnestLimit(Limit limit) {
     Unnested input = requireKeys(unnestInput(limit, limit.input()));
     Variable rowNumber = context.allocate("row_number", Type.BIGINT);
-    WindowCall call = new WindowCall.Builtin(rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
+    WindowCall call =
+        new WindowCall.Builtin(
+            rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
     if (RowLimit.isConstant(limit)) {
       RowLimit _ = RowLimit.of(limit);
     }
-    Expression offset = new Coalesce(List.of(limit.offset(), new Constant(Type.BIGINT, Value.of(0))), Type.BIGINT);
+    Expression offset =
+        new Coalesce(List.of(limit.offset(), new Constant(Type.BIGINT, Value.of(0))), Type.BIGINT);
     Expression rank = new Call(ScalarFunction.SUBTRACT, List.of(rowNumber, offset), Type.BIGINT);
     Expression inRange =
-        new And(List.of(
-            new Comparison(ComparisonOperator.GREATER, rowNumber, offset),
-            new Or(List.of(new IsNull(limit.count()), new Comparison(ComparisonOperator.LESS_OR_EQUAL, rank, limit.count())))));
+        new And(
+            List.of(
+                new Comparison(ComparisonOperator.GREATER, rowNumber, offset),
+                new Or(
+                    List.of(
+                        new IsNull(limit.count()),
+                        new Comparison(ComparisonOperator.LESS_OR_EQUAL, rank, limit.count())))));
     return input.withPlan(
-        new Filter(new Window(input.plan(), input.getKeys(), input.ordering(), List.of(call)),
+        new Filter(
+            new Window(input.plan(), input.getKeys(), input.ordering(), List.of(call)),
             context.getSimplifier().simplifyPredicate(substitute(inRange, input.domain()))));
   }
 
@@ -271,28 +349,51 @@ final class DependentJoin {
     if (join.kind() == JoinKind.FULL) {
       return unnestFullJoin(bindDomain(left), bindDomain(right), join.condition());
     }
-    Expression condition = Connectives.conjoin(concatenate(right.predicates(), List.of(join.condition())));
+    Expression condition =
+        Connectives.conjoin(concatenate(right.predicates(), List.of(join.condition())));
     if (join.kind() == JoinKind.INNER) {
-      return applyPredicate(left.withPlan(createJoin(JoinKind.INNER, left.plan(), right.plan(), Expression.TRUE)), condition);
+      return applyPredicate(
+          left.withPlan(createJoin(JoinKind.INNER, left.plan(), right.plan(), Expression.TRUE)),
+          condition);
     }
     Unnested preserved = usesAny(condition, correlatedVariables) ? bindDomain(left) : left;
-    return preserved.withPlan(createJoin(join.kind(), preserved.plan(), right.plan(), substitute(condition, preserved.domain()), join.mark()));
+    return preserved.withPlan(
+        createJoin(
+            join.kind(),
+            preserved.plan(),
+            right.plan(),
+            substitute(condition, preserved.domain()),
+            join.mark()));
   }
 
   private Unnested unnestFullJoin(Unnested left, Unnested right, Expression condition) {
-    Expression matches = substitute(Connectives.conjoin(concatenate(right.predicates(), List.of(condition))), left.domain());
+    Expression matches =
+        substitute(
+            Connectives.conjoin(concatenate(right.predicates(), List.of(condition))),
+            left.domain());
     List<Assignment> columns =
-        mapAll(correlatedVariables, variable ->
-            new Assignment(context.duplicate(variable),
-                new Coalesce(List.of(substitute(variable, left.domain()), substitute(variable, right.domain())), variable.type())));
-    return withDomain(appendColumns(createJoin(JoinKind.FULL, left.plan(), right.plan(), matches), columns), mapAll(columns, Assignment::variable));
+        mapAll(
+            correlatedVariables,
+            variable ->
+                new Assignment(
+                    context.duplicate(variable),
+                    new Coalesce(
+                        List.of(
+                            substitute(variable, left.domain()),
+                            substitute(variable, right.domain())),
+                        variable.type())));
+    return withDomain(
+        appendColumns(createJoin(JoinKind.FULL, left.plan(), right.plan(), matches), columns),
+        mapAll(columns, Assignment::variable));
   }
 
   private Unnested unnestUnion(UnionAll union) {
     List<PlanNode> inputs = new ArrayList<>();
     for (PlanNode input : union.inputs()) {
       Unnested bound = bindDomain(unnest(input));
-      inputs.add(selectColumns(bound.plan(), concatenate(input.outputs(), List.copyOf(bound.domain().values()))));
+      inputs.add(
+          selectColumns(
+              bound.plan(), concatenate(input.outputs(), List.copyOf(bound.domain().values()))));
     }
     List<Variable> columns = mapAll(correlatedVariables, context::duplicate);
     return withDomain(new UnionAll(inputs, concatenate(union.outputs(), columns)), columns);
@@ -302,7 +403,9 @@ final class DependentJoin {
     return requireKeys(unnest(node));
   }
 
-  /** Returns a form in which an outer row selects one value of the keys, so they can be grouped by. */
+  /**
+   * Returns a form in which an outer row selects one value of the keys, so they can be grouped by.
+   */
   private Unnested requireKeys(Unnested input) {
     List<Variable> columns = input.plan().outputs();
     List<Assignment> computedKeys = new ArrayList<>();
@@ -310,14 +413,19 @@ final class DependentJoin {
     for (Expression predicate : input.predicates()) {
       Comparison equality = ExpressionAnalysis.findEquality(predicate, columns);
       if (equality != null) {
-        predicates.add(new Comparison(equality.operator(), context.toVariable(equality.left(), computedKeys), equality.right()));
+        predicates.add(
+            new Comparison(
+                equality.operator(),
+                context.toVariable(equality.left(), computedKeys),
+                equality.right()));
       } else if (usesAny(predicate, columns)) {
         return bindDomain(input);
       } else {
         predicates.add(predicate);
       }
     }
-    return new Unnested(appendColumns(input.plan(), computedKeys), predicates, input.domain(), input.ordering());
+    return new Unnested(
+        appendColumns(input.plan(), computedKeys), predicates, input.domain(), input.ordering());
   }
 
   private Unnested bindDomain(Unnested input) {
@@ -326,13 +434,16 @@ final class DependentJoin {
     }
     Unnested domain = createDomain();
     Expression condition = substitute(combineConjuncts(input.predicates()), domain.domain());
-    return domain.withPlan(createJoin(JoinKind.INNER, input.plan(), domain.plan(), condition)).withOrdering(input.ordering());
+    return domain
+        .withPlan(createJoin(JoinKind.INNER, input.plan(), domain.plan(), condition))
+        .withOrdering(input.ordering());
   }
 
   private Unnested createDomain() {
     outer = context.makeRepeatable(outer);
     PlanCopier copier = new PlanCopier(outer, context);
-    List<Variable> columns = mapAll(correlatedVariables, variable -> (Variable) copier.translate(variable));
+    List<Variable> columns =
+        mapAll(correlatedVariables, variable -> (Variable) copier.translate(variable));
     return withDomain(new Aggregate(copier.getCopy(), columns, List.of(), Step.SINGLE), columns);
   }
 
@@ -342,7 +453,9 @@ final class DependentJoin {
     List<Expression> predicates = new ArrayList<>();
     for (int index = 0; index < columns.size(); index++) {
       domain.put(correlatedVariables.get(index), columns.get(index));
-      predicates.add(new Comparison(ComparisonOperator.NOT_DISTINCT, correlatedVariables.get(index), columns.get(index)));
+      predicates.add(
+          new Comparison(
+              ComparisonOperator.NOT_DISTINCT, correlatedVariables.get(index), columns.get(index)));
     }
     return new Unnested(plan, predicates, domain, List.of());
   }

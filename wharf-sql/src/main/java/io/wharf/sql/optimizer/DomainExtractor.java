@@ -1,18 +1,10 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.type.Domain;
-import io.wharf.sql.expression.Expression;
-import io.wharf.schema.Field;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
 import static java.util.Objects.requireNonNull;
+
+import io.wharf.schema.Field;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Comparison;
 import io.wharf.sql.expression.Expression.Constant;
@@ -20,9 +12,18 @@ import io.wharf.sql.expression.Expression.InList;
 import io.wharf.sql.expression.Expression.IsNull;
 import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expression.Or;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.ScanColumn;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Domain;
 import io.wharf.type.Domain.Range;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Derives per-column domains from a predicate.
@@ -57,10 +58,14 @@ public final class DomainExtractor {
       case Variable column -> Map.of(column, createPoints(column, List.of(Expression.TRUE)));
       case Not(Variable column) -> Map.of(column, createPoints(column, List.of(Expression.FALSE)));
       case IsNull(Variable column) -> Map.of(column, new Domain(column.type(), List.of(), true));
-      case Not(IsNull(Variable column)) -> Map.of(column, new Domain(column.type(), List.of(Range.ALL), false));
-      case Comparison(var operator, Variable column, Constant constant) -> Map.of(column, createDomain(column, operator, constant));
-      case Comparison(var operator, Constant constant, Variable column) -> Map.of(column, createDomain(column, operator.commute(), constant));
-      case InList(Variable column, var elements) when areConstants(elements) -> Map.of(column, createPoints(column, elements));
+      case Not(IsNull(Variable column)) ->
+          Map.of(column, new Domain(column.type(), List.of(Range.ALL), false));
+      case Comparison(var operator, Variable column, Constant constant) ->
+          Map.of(column, createDomain(column, operator, constant));
+      case Comparison(var operator, Constant constant, Variable column) ->
+          Map.of(column, createDomain(column, operator.commute(), constant));
+      case InList(Variable column, var elements) when areConstants(elements) ->
+          Map.of(column, createPoints(column, elements));
       case Not(InList(Variable column, var elements)) when areConstants(elements) ->
           Map.of(column, Domains.excludePoints(createPoints(column, elements)));
       default -> Map.of();
@@ -70,13 +75,15 @@ public final class DomainExtractor {
   private static Map<Variable, Domain> intersectAll(List<Expression> operands) {
     Map<Variable, Domain> domains = new LinkedHashMap<>();
     for (Expression operand : operands) {
-      extract(operand).forEach((column, domain) -> domains.merge(column, domain, Domains::intersect));
+      extract(operand)
+          .forEach((column, domain) -> domains.merge(column, domain, Domains::intersect));
     }
     return domains;
   }
 
   private static Map<Variable, Domain> uniteAll(List<Expression> operands) {
-    List<Map<Variable, Domain>> alternatives = PlanNodes.mapAll(operands, (Expression operand) -> extract(operand));
+    List<Map<Variable, Domain>> alternatives =
+        PlanNodes.mapAll(operands, (Expression operand) -> extract(operand));
     Map<Variable, Domain> domains = new LinkedHashMap<>();
     for (Variable column : alternatives.getFirst().keySet()) {
       if (alternatives.stream().allMatch(alternative -> alternative.containsKey(column))) {
@@ -93,13 +100,15 @@ public final class DomainExtractor {
     return domains;
   }
 
-  private static Domain createDomain(Variable column, ComparisonOperator operator, Constant constant) {
+  private static Domain createDomain(
+      Variable column, ComparisonOperator operator, Constant constant) {
     Value value = constant.value();
     if (value.isNull()) {
       return new Domain(column.type(), List.of(), operator == ComparisonOperator.NOT_DISTINCT);
     }
     Range below = new Range(Value.NULL, false, value, operator == ComparisonOperator.LESS_OR_EQUAL);
-    Range above = new Range(value, operator == ComparisonOperator.GREATER_OR_EQUAL, Value.NULL, false);
+    Range above =
+        new Range(value, operator == ComparisonOperator.GREATER_OR_EQUAL, Value.NULL, false);
     List<Range> ranges =
         switch (operator) {
           case EQUAL, NOT_DISTINCT -> List.of(Range.between(value, value));

@@ -1,12 +1,12 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
 import io.wharf.type.Domain;
-import java.util.List;
+import io.wharf.type.Domain.Range;
 import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.type.Domain.Range;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Set operations on the domains of one column. */
 final class Domains {
@@ -36,7 +36,8 @@ final class Domains {
       Range left = first.ranges().get(firstIndex);
       Range right = second.ranges().get(secondIndex);
       boolean leftEndsFirst = compareHighs(type, left, right) <= 0;
-      Range common = span(compareLows(type, left, right) >= 0 ? left : right, leftEndsFirst ? left : right);
+      Range common =
+          span(compareLows(type, left, right) >= 0 ? left : right, leftEndsFirst ? left : right);
       if (!isEmpty(type, common)) {
         ranges.add(common);
       }

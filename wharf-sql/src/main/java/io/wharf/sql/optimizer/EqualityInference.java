@@ -1,17 +1,16 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
+import static io.wharf.sql.expression.Expressions.splitConjuncts;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.InList;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -20,17 +19,25 @@ import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.InList;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Carries comparisons with constants across a join's equalities: {@code a = b AND a < 5} gives {@code b < 5}. */
+/**
+ * Carries comparisons with constants across a join's equalities: {@code a = b AND a < 5} gives
+ * {@code b < 5}.
+ */
 final class EqualityInference {
   private EqualityInference() {}
 
-  /** Returns further conjuncts that hold for each pair of input rows of {@code join} that satisfies {@code conjuncts}. */
+  /**
+   * Returns further conjuncts that hold for each pair of input rows of {@code join} that satisfies
+   * {@code conjuncts}.
+   */
   static List<Expression> infer(Join join, List<Expression> conjuncts) {
     List<Expression> facts = new ArrayList<>(conjuncts);
     collectFacts(join.left(), facts);
@@ -43,14 +50,20 @@ final class EqualityInference {
       Variable column = findConstrainedColumn(fact);
       for (Set<Variable> members : equalities.getClasses()) {
         if (column != null && members.contains(column)) {
-          members.stream().map(member -> substitute(fact, Map.of(column, member))).filter(known::add).forEach(inferred::add);
+          members.stream()
+              .map(member -> substitute(fact, Map.of(column, member)))
+              .filter(known::add)
+              .forEach(inferred::add);
         }
       }
     }
     return inferred;
   }
 
-  /** Adds predicates that hold for every row of {@code node}. They may name columns that it does not output. */
+  /**
+   * Adds predicates that hold for every row of {@code node}. They may name columns that it does not
+   * output.
+   */
   private static void collectFacts(PlanNode node, List<Expression> facts) {
     switch (node) {
       case Filter filter -> {
@@ -59,9 +72,13 @@ final class EqualityInference {
       }
       case Project project -> {
         for (Assignment assignment : project.assignments()) {
-          // Used only to carry comparisons, which reject NULL, so "=" is a valid stand-in for a copy.
-          if (ExpressionAnalysis.isTrivial(assignment.expression()) && !assignment.expression().equals(assignment.variable())) {
-            facts.add(new Comparison(ComparisonOperator.EQUAL, assignment.variable(), assignment.expression()));
+          // Used only to carry comparisons, which reject NULL, so "=" is a valid stand-in for a
+          // copy.
+          if (ExpressionAnalysis.isTrivial(assignment.expression())
+              && !assignment.expression().equals(assignment.variable())) {
+            facts.add(
+                new Comparison(
+                    ComparisonOperator.EQUAL, assignment.variable(), assignment.expression()));
           }
         }
         collectFacts(project.input(), facts);
@@ -72,7 +89,8 @@ final class EqualityInference {
         collectFacts(join.right(), facts);
       }
       case Join join when join.kind() != JoinKind.FULL -> collectFacts(join.left(), facts);
-      case Aggregate aggregate when !aggregate.keys().isEmpty() -> collectFacts(aggregate.input(), facts);
+      case Aggregate aggregate when !aggregate.keys().isEmpty() ->
+          collectFacts(aggregate.input(), facts);
       case Sort _, Limit _, Window _ -> collectFacts(PlanNodes.getChildren(node).getFirst(), facts);
       default -> {}
     }
@@ -81,8 +99,11 @@ final class EqualityInference {
   /** Returns null unless {@code fact} compares one column with non-null constants. */
   private static @Nullable Variable findConstrainedColumn(Expression fact) {
     return switch (fact) {
-      case Comparison(var _, Variable column, Constant constant) when !constant.value().isNull() -> column;
-      case InList(Variable column, var elements) when elements.stream().allMatch(Constant.class::isInstance) -> column;
+      case Comparison(var _, Variable column, Constant constant) when !constant.value().isNull() ->
+          column;
+      case InList(Variable column, var elements)
+          when elements.stream().allMatch(Constant.class::isInstance) ->
+          column;
       default -> null;
     };
   }

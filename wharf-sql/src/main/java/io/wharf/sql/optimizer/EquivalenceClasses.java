@@ -1,22 +1,26 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Variable;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.expression.Expression.Comparison;
 
-/** The variables that a conjunction of {@code a = b} predicates makes equal, in order of appearance. */
+/**
+ * The variables that a conjunction of {@code a = b} predicates makes equal, in order of appearance.
+ */
 final class EquivalenceClasses {
   private final List<Set<Variable>> classes = new ArrayList<>();
 
   /** Records {@code conjunct} and returns true if it equates two different variables. */
   boolean addIfEquality(Expression conjunct) {
-    if (!(conjunct instanceof Comparison(var operator, Variable left, Variable right)) || operator != ComparisonOperator.EQUAL || left.equals(right)) {
+    if (!(conjunct instanceof Comparison(var operator, Variable left, Variable right))
+        || operator != ComparisonOperator.EQUAL
+        || left.equals(right)) {
       return false;
     }
     Set<Variable> merged = new LinkedHashSet<>();

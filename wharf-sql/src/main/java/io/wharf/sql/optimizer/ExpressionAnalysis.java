@@ -1,15 +1,9 @@
 package io.wharf.sql.optimizer;
 
-import java.util.Collection;
+import static io.wharf.sql.expression.Expressions.collectVariables;
+
 import io.wharf.sql.expression.ComparisonOperator;
-import java.util.EnumSet;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.function.ScalarFunction;
-import java.util.Set;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Case;
@@ -22,28 +16,46 @@ import io.wharf.sql.expression.Expression.IsNull;
 import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Expression.Subquery;
-import static io.wharf.sql.expression.Expressions.collectVariables;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.ScalarFunction;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Properties of expressions that decide where the optimizer may move them. */
 public final class ExpressionAnalysis {
   private static final Set<ScalarFunction> TOTAL_FUNCTIONS =
-      EnumSet.of(ScalarFunction.LIKE, ScalarFunction.ILIKE, ScalarFunction.STARTS_WITH, ScalarFunction.LOWER,
-          ScalarFunction.UPPER, ScalarFunction.LENGTH, ScalarFunction.GREATEST, ScalarFunction.LEAST);
+      EnumSet.of(
+          ScalarFunction.LIKE,
+          ScalarFunction.ILIKE,
+          ScalarFunction.STARTS_WITH,
+          ScalarFunction.LOWER,
+          ScalarFunction.UPPER,
+          ScalarFunction.LENGTH,
+          ScalarFunction.GREATEST,
+          ScalarFunction.LEAST);
 
   private ExpressionAnalysis() {}
 
   public static boolean isVolatile(Expression expression) {
-    return Expressions.containsMatch(expression, node -> node instanceof Call call && call.function().isVolatile());
+    return Expressions.containsMatch(
+        expression, node -> node instanceof Call call && call.function().isVolatile());
   }
 
   /** Returns whether some row could make {@code expression} raise an error. */
   static boolean mayFail(Expression expression) {
-    return Expressions.containsMatch(expression, node -> switch (node) {
-      case Call call -> !TOTAL_FUNCTIONS.contains(call.function());
-      case Cast cast -> !CastUnwrapper.isWidening(cast);
-      case Fail _, Subquery _ -> true;
-      default -> false;
-    });
+    return Expressions.containsMatch(
+        expression,
+        node ->
+            switch (node) {
+              case Call call -> !TOTAL_FUNCTIONS.contains(call.function());
+              case Cast cast -> !CastUnwrapper.isWidening(cast);
+              case Fail _, Subquery _ -> true;
+              default -> false;
+            });
   }
 
   static boolean containsSubquery(Expression expression) {
@@ -56,11 +68,13 @@ public final class ExpressionAnalysis {
   }
 
   static boolean usesAny(Expression expression, Collection<Variable> variables) {
-    return Expressions.containsMatch(expression, node -> node instanceof Variable variable && variables.contains(variable));
+    return Expressions.containsMatch(
+        expression, node -> node instanceof Variable variable && variables.contains(variable));
   }
 
   static boolean usesOnly(Expression expression, Collection<Variable> variables) {
-    return !Expressions.containsMatch(expression, node -> node instanceof Variable variable && !variables.contains(variable));
+    return !Expressions.containsMatch(
+        expression, node -> node instanceof Variable variable && !variables.contains(variable));
   }
 
   static int countNodes(Expression expression) {
@@ -71,7 +85,8 @@ public final class ExpressionAnalysis {
     return count;
   }
 
-  public static Expression substitute(Expression expression, Map<Variable, ? extends Expression> replacements) {
+  public static Expression substitute(
+      Expression expression, Map<Variable, ? extends Expression> replacements) {
     if (expression instanceof Variable variable) {
       Expression replacement = replacements.get(variable);
       return replacement == null ? variable : replacement;
@@ -82,8 +97,10 @@ public final class ExpressionAnalysis {
   /** Returns whether {@code predicate} cannot be true when all of {@code variables} are NULL. */
   static boolean rejectsNulls(Expression predicate, Set<Variable> variables) {
     return switch (predicate) {
-      case And(var operands) -> operands.stream().anyMatch(operand -> rejectsNulls(operand, variables));
-      case Or(var operands) -> operands.stream().allMatch(operand -> rejectsNulls(operand, variables));
+      case And(var operands) ->
+          operands.stream().anyMatch(operand -> rejectsNulls(operand, variables));
+      case Or(var operands) ->
+          operands.stream().allMatch(operand -> rejectsNulls(operand, variables));
       case Not(IsNull(var operand)) -> propagatesNull(operand, variables);
       default -> propagatesNull(predicate, variables);
     };
@@ -96,12 +113,20 @@ public final class ExpressionAnalysis {
       case Cast cast -> propagatesNull(cast.operand(), variables);
       case Not not -> propagatesNull(not.operand(), variables);
       case InList in -> propagatesNull(in.operand(), variables);
-      case Call call -> call.function().isStrict() && call.arguments().stream().anyMatch(argument -> propagatesNull(argument, variables));
+      case Call call ->
+          call.function().isStrict()
+              && call.arguments().stream()
+                  .anyMatch(argument -> propagatesNull(argument, variables));
       case Comparison(var operator, var left, var right) ->
-          operator != ComparisonOperator.NOT_DISTINCT && (propagatesNull(left, variables) || propagatesNull(right, variables));
+          operator != ComparisonOperator.NOT_DISTINCT
+              && (propagatesNull(left, variables) || propagatesNull(right, variables));
       case Case searched ->
           propagatesNull(searched.otherwise(), variables)
-              && searched.branches().stream().allMatch(branch -> rejectsNulls(branch.condition(), variables) || propagatesNull(branch.result(), variables));
+              && searched.branches().stream()
+                  .allMatch(
+                      branch ->
+                          rejectsNulls(branch.condition(), variables)
+                              || propagatesNull(branch.result(), variables));
       default -> false;
     };
   }
@@ -110,7 +135,8 @@ public final class ExpressionAnalysis {
    * Returns {@code predicate} as an equality whose left operand uses only {@code leftVariables} and
    * whose right operand uses none of them, or null if it is not one. Both operands use a variable.
    */
-  static @Nullable Comparison findEquality(Expression predicate, Collection<Variable> leftVariables) {
+  static @Nullable Comparison findEquality(
+      Expression predicate, Collection<Variable> leftVariables) {
     if (!(predicate instanceof Comparison(var operator, var first, var second))
         || (operator != ComparisonOperator.EQUAL && operator != ComparisonOperator.NOT_DISTINCT)
         || isVolatile(predicate)) {
@@ -119,7 +145,10 @@ public final class ExpressionAnalysis {
     boolean inOrder = usesAny(first, leftVariables);
     Expression left = inOrder ? first : second;
     Expression right = inOrder ? second : first;
-    return usesAny(left, leftVariables) && usesOnly(left, leftVariables) && !usesAny(right, leftVariables) && !collectVariables(right).isEmpty()
+    return usesAny(left, leftVariables)
+            && usesOnly(left, leftVariables)
+            && !usesAny(right, leftVariables)
+            && !collectVariables(right).isEmpty()
         ? new Comparison(operator, left, right)
         : null;
   }

@@ -1,23 +1,13 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.ConstantEvaluator;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import io.wharf.type.Ordering;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
-import static java.util.Objects.requireNonNull;
-import io.wharf.sql.plan.PlanNode.Filter;
-import io.wharf.sql.plan.PlanNode.Join;
-import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Case;
@@ -33,13 +23,24 @@ import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Expression.Parameter;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expression.When;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Filter;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Ordering;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Substitutes parameters, folds constants and normalizes predicates.
  *
- * <p>Invariant: no operand is evaluated for more rows than before. An error during folding becomes a
- * {@link Fail}, so it is raised only if execution reaches it.
+ * <p>Invariant: no operand is evaluated for more rows than before. An error during folding becomes
+ * a {@link Fail}, so it is raised only if execution reaches it.
  */
 public final class ExpressionSimplifier {
   static final Constant UNKNOWN = new Constant(Type.BOOLEAN, Value.NULL);
@@ -63,8 +64,11 @@ public final class ExpressionSimplifier {
     return PlanNodes.mapExpressions(
         PlanNodes.mapChildren(node, child -> simplifyPlan(child, raisesErrors)),
         expression -> {
-          Expression simplified = isPredicate ? simplifyPredicate(expression) : simplify(expression);
-          if (raisesErrors && simplified instanceof Fail fail && !Expressions.containsMatch(expression, Fail.class::isInstance)) {
+          Expression simplified =
+              isPredicate ? simplifyPredicate(expression) : simplify(expression);
+          if (raisesErrors
+              && simplified instanceof Fail fail
+              && !Expressions.containsMatch(expression, Fail.class::isInstance)) {
             throw new WharfException(fail.sqlState(), fail.message());
           }
           return simplified;
@@ -80,17 +84,23 @@ public final class ExpressionSimplifier {
     return switch (expression) {
       case Variable _, Constant _, Fail _ -> expression;
       case Parameter parameter -> bindParameter(parameter);
-      case Subquery(var kind, var plan, var test, var type) -> new Subquery(kind, simplifyPlan(plan, false), test == null ? null : simplify(test), type);
+      case Subquery(var kind, var plan, var test, var type) ->
+          new Subquery(kind, simplifyPlan(plan, false), test == null ? null : simplify(test), type);
       case And(var operands) -> Connectives.conjoin(mapAll(operands, this::simplify));
       case Or(var operands) -> Connectives.disjoin(mapAll(operands, this::simplify));
       case Not(var operand) -> Connectives.negate(simplify(operand));
       case Case searched -> simplifyCase(searched);
       case Coalesce coalesce -> simplifyCoalesce(coalesce);
-      case Call call -> simplifyCall(new Call(call.function(), mapAll(call.arguments(), this::simplify), call.type()));
-      case Cast cast -> simplifyCast(new Cast(simplify(cast.operand()), cast.type(), cast.explicit()));
+      case Call call ->
+          simplifyCall(
+              new Call(call.function(), mapAll(call.arguments(), this::simplify), call.type()));
+      case Cast cast ->
+          simplifyCast(new Cast(simplify(cast.operand()), cast.type(), cast.explicit()));
       case IsNull(var operand) -> simplifyIsNull(simplifyOperand(operand));
-      case Comparison(var operator, var left, var right) -> simplifyComparison(operator, simplifyOperand(left), simplifyOperand(right));
-      case InList(var operand, var elements) -> simplifyInList(simplifyOperand(operand), mapAll(elements, this::simplifyOperand));
+      case Comparison(var operator, var left, var right) ->
+          simplifyComparison(operator, simplifyOperand(left), simplifyOperand(right));
+      case InList(var operand, var elements) ->
+          simplifyInList(simplifyOperand(operand), mapAll(elements, this::simplifyOperand));
     };
   }
 
@@ -100,7 +110,8 @@ public final class ExpressionSimplifier {
 
   private Constant bindParameter(Parameter parameter) {
     if (parameter.index() >= parameters.size()) {
-      throw WharfException.format(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", parameter.index() + 1);
+      throw WharfException.format(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", parameter.index() + 1);
     }
     return new Constant(parameter.type(), parameters.get(parameter.index()));
   }
@@ -113,7 +124,8 @@ public final class ExpressionSimplifier {
       }
       allConstant &= argument instanceof Constant;
     }
-    if (call.function().isStrict() && call.arguments().stream().anyMatch(ExpressionSimplifier::isNullConstant)) {
+    if (call.function().isStrict()
+        && call.arguments().stream().anyMatch(ExpressionSimplifier::isNullConstant)) {
       return new Constant(call.type(), Value.NULL);
     }
     return allConstant && !call.function().isVolatile() ? evaluate(call) : call;
@@ -124,7 +136,9 @@ public final class ExpressionSimplifier {
       case Fail fail -> retype(fail, cast.type());
       case Expression operand when operand.type().equals(cast.type()) -> operand;
       case Constant constant ->
-          constant.value().isNull() || CastUnwrapper.preservesRepresentation(cast) ? new Constant(cast.type(), constant.value()) : evaluate(cast);
+          constant.value().isNull() || CastUnwrapper.preservesRepresentation(cast)
+              ? new Constant(cast.type(), constant.value())
+              : evaluate(cast);
       default -> cast;
     };
   }
@@ -137,16 +151,20 @@ public final class ExpressionSimplifier {
     };
   }
 
-  private Expression simplifyComparison(ComparisonOperator operator, Expression left, Expression right) {
+  private Expression simplifyComparison(
+      ComparisonOperator operator, Expression left, Expression right) {
     if ((left instanceof Fail ? left : right) instanceof Fail fail) {
       return retype(fail, Type.BOOLEAN);
     }
     if (isNullConstant(left) || isNullConstant(right)) {
-      return operator == ComparisonOperator.NOT_DISTINCT ? simplifyIsNull(isNullConstant(left) ? right : left) : UNKNOWN;
+      return operator == ComparisonOperator.NOT_DISTINCT
+          ? simplifyIsNull(isNullConstant(left) ? right : left)
+          : UNKNOWN;
     }
     if (left instanceof Constant first) {
       return right instanceof Constant second
-          ? toBoolean(accepts(operator, Ordering.compare(first.type(), first.value(), second.value())))
+          ? toBoolean(
+              accepts(operator, Ordering.compare(first.type(), first.value(), second.value())))
           : simplifyComparison(operator.commute(), right, left);
     }
     if (left instanceof Cast cast && right instanceof Constant constant) {
@@ -162,12 +180,15 @@ public final class ExpressionSimplifier {
     if (elements.size() == 1) {
       return simplifyComparison(ComparisonOperator.EQUAL, operand, elements.getFirst());
     }
-    Expression unwrapped = operand instanceof Cast cast ? castUnwrapper.unwrapInList(cast, elements) : null;
+    Expression unwrapped =
+        operand instanceof Cast cast ? castUnwrapper.unwrapInList(cast, elements) : null;
     if (unwrapped != null) {
       return simplify(unwrapped);
     }
     InList in = new InList(operand, elements);
-    return operand instanceof Constant && elements.stream().allMatch(Constant.class::isInstance) ? evaluate(in) : in;
+    return operand instanceof Constant && elements.stream().allMatch(Constant.class::isInstance)
+        ? evaluate(in)
+        : in;
   }
 
   private Expression simplifyCase(Case searched) {
@@ -183,7 +204,9 @@ public final class ExpressionSimplifier {
         branches.add(new When(condition, simplify(branch.result())));
       }
     }
-    return branches.isEmpty() ? simplify(otherwise) : new Case(branches, simplify(otherwise), searched.type());
+    return branches.isEmpty()
+        ? simplify(otherwise)
+        : new Case(branches, simplify(otherwise), searched.type());
   }
 
   private Expression simplifyCoalesce(Coalesce coalesce) {
@@ -208,14 +231,17 @@ public final class ExpressionSimplifier {
     try {
       return new Constant(expression.type(), evaluator.evaluate(expression));
     } catch (WharfException failure) {
-      return new Fail(failure.getSqlState(), requireNonNull(failure.getMessage()), expression.type());
+      return new Fail(
+          failure.getSqlState(), requireNonNull(failure.getMessage()), expression.type());
     }
   }
 
   private static Expression replaceUnknown(Expression predicate) {
     return switch (predicate) {
-      case And(var operands) -> Connectives.conjoin(mapAll(operands, ExpressionSimplifier::replaceUnknown));
-      case Or(var operands) -> Connectives.disjoin(mapAll(operands, ExpressionSimplifier::replaceUnknown));
+      case And(var operands) ->
+          Connectives.conjoin(mapAll(operands, ExpressionSimplifier::replaceUnknown));
+      case Or(var operands) ->
+          Connectives.disjoin(mapAll(operands, ExpressionSimplifier::replaceUnknown));
       default -> isNullConstant(predicate) ? Expression.FALSE : predicate;
     };
   }

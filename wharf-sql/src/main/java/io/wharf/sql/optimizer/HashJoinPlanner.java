@@ -1,30 +1,36 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import java.util.List;
-import java.util.OptionalInt;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.PlanNode.Join;
-import io.wharf.sql.plan.PlanNode.JoinKind;
-import io.wharf.sql.plan.PlanNode.JoinKey;
-import io.wharf.sql.expression.Expression.Comparison;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.Plans.appendColumns;
+
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKey;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Chooses the build side of each join and turns its equalities into keys. The target of a
  * modification is kept on the probe side wherever a key filter could then narrow it.
  */
 final class HashJoinPlanner {
-  /** A join that emits build rows cannot be broadcast, so exchanging its inputs must gain this much. */
+  /**
+   * A join that emits build rows cannot be broadcast, so exchanging its inputs must gain this much.
+   */
   private static final double MIN_OUTER_COMMUTE_RATIO = 2;
+
+  private static final double MAX_LOOKUP_ROW_COUNT = 100_000;
 
   private final OptimizerContext context;
   private final OptionalInt targetScanId;
@@ -40,7 +46,9 @@ final class HashJoinPlanner {
 
   private PlanNode rewriteNode(PlanNode original) {
     PlanNode node = PlanNodes.mapChildren(original, this::rewriteNode);
-    return node instanceof Join join ? extractKeys(shouldCommute(join) ? Plans.commute(join) : join) : node;
+    return node instanceof Join join
+        ? extractKeys(shouldCommute(join) ? Plans.commute(join) : join)
+        : node;
   }
 
   private boolean shouldCommute(Join join) {
@@ -49,15 +57,35 @@ final class HashJoinPlanner {
       return false;
     }
     List<Variable> leftColumns = join.left().outputs();
-    boolean hasKeys = splitConjuncts(join.condition()).stream().anyMatch(conjunct -> ExpressionAnalysis.findEquality(conjunct, leftColumns) != null);
+    boolean hasKeys =
+        splitConjuncts(join.condition()).stream()
+            .anyMatch(conjunct -> ExpressionAnalysis.findEquality(conjunct, leftColumns) != null);
     if (hasKeys && kind != JoinKind.FULL && containsTarget(join.right())) {
       return true;
     }
-    if (hasKeys && (kind == JoinKind.INNER || kind == JoinKind.SEMI) && containsTarget(join.left())) {
+    if (hasKeys
+        && (kind == JoinKind.INNER || kind == JoinKind.SEMI)
+        && containsTarget(join.left())) {
       return false;
     }
-    double ratio = context.getEstimator().estimateRowCount(join.right()) / context.getEstimator().estimateRowCount(join.left());
-    return kind == JoinKind.INNER || kind == JoinKind.FULL ? ratio > 1 : hasKeys && ratio > MIN_OUTER_COMMUTE_RATIO;
+    // A lookup table is replicated without an exchange, and bounds the cost of a wrong estimate.
+    if (kind == JoinKind.INNER
+        && hasKeys
+        && isLookupTable(join.left()) != isLookupTable(join.right())
+        && (join.left() instanceof Join || join.right() instanceof Join)) {
+      return isLookupTable(join.left());
+    }
+    double ratio =
+        context.getEstimator().estimateRowCount(join.right())
+            / context.getEstimator().estimateRowCount(join.left());
+    return kind == JoinKind.INNER || kind == JoinKind.FULL
+        ? ratio > 1
+        : hasKeys && ratio > MIN_OUTER_COMMUTE_RATIO;
+  }
+
+  private boolean isLookupTable(PlanNode node) {
+    return node instanceof Scan scan
+        && context.getEstimator().estimateScannedRowCount(scan) <= MAX_LOOKUP_ROW_COUNT;
   }
 
   private boolean containsTarget(PlanNode node) {
@@ -72,19 +100,33 @@ final class HashJoinPlanner {
     List<Expression> residual = new ArrayList<>();
     for (Expression conjunct : splitConjuncts(join.condition())) {
       Comparison equality = ExpressionAnalysis.findEquality(conjunct, leftColumns);
-      // A key is computed for every input row, so one that can fail is avoided if another key exists.
+      // A key is computed for every input row, so one that can fail is avoided if another key
+      // exists.
       if (equality == null || (!keys.isEmpty() && !residual.isEmpty() && mayFail(equality))) {
         residual.add(conjunct);
       } else {
-        keys.add(new JoinKey(context.toVariable(equality.left(), leftKeys), context.toVariable(equality.right(), rightKeys),
-            equality.operator() == ComparisonOperator.NOT_DISTINCT));
+        keys.add(
+            new JoinKey(
+                context.toVariable(equality.left(), leftKeys),
+                context.toVariable(equality.right(), rightKeys),
+                equality.operator() == ComparisonOperator.NOT_DISTINCT));
       }
     }
     PlanNode right = appendColumns(join.right(), rightKeys);
-    boolean testsExistence = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI || join.kind() == JoinKind.MARK;
+    boolean testsExistence =
+        join.kind() == JoinKind.SEMI
+            || join.kind() == JoinKind.ANTI
+            || join.kind() == JoinKind.MARK;
     if (testsExistence && join.condition().equals(Expression.TRUE)) {
       right = RowLimit.keepFirstRows(right, List.of(), 1);
     }
-    return new Join(join.kind(), appendColumns(join.left(), leftKeys), right, keys, combineConjuncts(residual), join.mark(), join.outputs());
+    return new Join(
+        join.kind(),
+        appendColumns(join.left(), leftKeys),
+        right,
+        keys,
+        combineConjuncts(residual),
+        join.mark(),
+        join.outputs());
   }
 }

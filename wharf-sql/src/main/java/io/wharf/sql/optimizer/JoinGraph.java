@@ -1,33 +1,34 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.expression.Expressions.collectVariables;
+import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import static io.wharf.sql.expression.Expressions.splitConjuncts;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import static io.wharf.sql.optimizer.Plans.addFilter;
+import static io.wharf.sql.optimizer.Plans.concatenate;
+import static io.wharf.sql.optimizer.Plans.createJoin;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKey;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNodes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import io.wharf.sql.expression.Variable;
-import static java.util.Objects.requireNonNull;
-import io.wharf.sql.plan.PlanNode.Join;
-import io.wharf.sql.plan.PlanNode.JoinKind;
-import io.wharf.sql.plan.PlanNode.JoinKey;
-import io.wharf.sql.plan.PlanNode.Project;
-import io.wharf.sql.expression.Expression.Comparison;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
-import static io.wharf.sql.expression.Expressions.collectVariables;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
-import static io.wharf.sql.optimizer.Plans.createJoin;
-import static io.wharf.sql.optimizer.Plans.addFilter;
-import static io.wharf.sql.optimizer.Plans.concatenate;
 
 /**
  * A maximal tree of inner joins, as relations and the predicates between them. Equalities between
@@ -57,7 +58,8 @@ final class JoinGraph {
    * @param inputs empty for a single relation
    * @param connected whether a predicate relates the two inputs
    */
-  record Tree(BitSet relations, List<Tree> inputs, double rowCount, double cost, boolean connected) {}
+  record Tree(
+      BitSet relations, List<Tree> inputs, double rowCount, double cost, boolean connected) {}
 
   /** {@code relationRewriter} is applied to each relation first. */
   JoinGraph(Join root, UnaryOperator<PlanNode> relationRewriter, CardinalityEstimator estimator) {
@@ -72,7 +74,12 @@ final class JoinGraph {
       }
     }
     for (Set<Variable> members : classes.getClasses()) {
-      List<Variable> sorted = members.stream().sorted(Comparator.comparingDouble(member -> estimator.getColumn(member).sourceRowCount())).toList();
+      List<Variable> sorted =
+          members.stream()
+              .sorted(
+                  Comparator.comparingDouble(
+                      member -> estimator.getColumn(member).sourceRowCount()))
+              .toList();
       equivalences.add(new Equivalence(sorted, findRelations(members)));
     }
   }
@@ -82,7 +89,8 @@ final class JoinGraph {
     for (int index = 0; index < relations.size(); index++) {
       BitSet relation = new BitSet();
       relation.set(index);
-      leaves.add(new Tree(relation, List.of(), estimator.estimateRowCount(relations.get(index)), 0, true));
+      leaves.add(
+          new Tree(relation, List.of(), estimator.estimateRowCount(relations.get(index)), 0, true));
     }
     return leaves;
   }
@@ -92,77 +100,130 @@ final class JoinGraph {
     united.or(right.relations());
     List<JoinKey> keys = findKeys(left, right);
     double pairCount = left.rowCount() * right.rowCount();
-    double rowCount = pairCount * estimator.estimateKeySelectivity(keys, left.rowCount(), right.rowCount());
+    double rowCount =
+        pairCount * estimator.estimateKeySelectivity(keys, left.rowCount(), right.rowCount());
     boolean connected = !keys.isEmpty();
     boolean hashable = !keys.isEmpty();
     for (Residual residual : residuals) {
-      if (isSubset(residual.relations(), united) && !isSubset(residual.relations(), left.relations()) && !isSubset(residual.relations(), right.relations())) {
+      if (isSubset(residual.relations(), united)
+          && !isSubset(residual.relations(), left.relations())
+          && !isSubset(residual.relations(), right.relations())) {
         connected = true;
-        boolean isKey = residual.predicate() instanceof Comparison comparison
-            && (comparison.operator() == ComparisonOperator.EQUAL || comparison.operator() == ComparisonOperator.NOT_DISTINCT);
-        rowCount *= isKey && !hashable ? 1 / Math.min(left.rowCount(), right.rowCount()) : residual.selectivity();
+        boolean isKey =
+            residual.predicate() instanceof Comparison comparison
+                && (comparison.operator() == ComparisonOperator.EQUAL
+                    || comparison.operator() == ComparisonOperator.NOT_DISTINCT);
+        rowCount *=
+            isKey && !hashable
+                ? 1 / Math.min(left.rowCount(), right.rowCount())
+                : residual.selectivity();
         hashable |= isKey;
       }
     }
     double joinCost =
-        hashable ? BUILD_COST * Math.min(left.rowCount(), right.rowCount()) + PROBE_COST * Math.max(left.rowCount(), right.rowCount()) : pairCount;
-    return new Tree(united, List.of(left, right), Math.max(1, rowCount), left.cost() + right.cost() + joinCost + rowCount, connected);
+        hashable
+            ? BUILD_COST * Math.min(left.rowCount(), right.rowCount())
+                + PROBE_COST * Math.max(left.rowCount(), right.rowCount())
+            : pairCount;
+    return new Tree(
+        united,
+        List.of(left, right),
+        Math.max(1, rowCount),
+        left.cost() + right.cost() + joinCost + rowCount,
+        connected);
   }
 
-  /** Returns the plan of {@code tree}, which covers all relations, with the outputs of the original. */
+  /**
+   * Returns the plan of {@code tree}, which covers all relations, with the outputs of the original.
+   */
   PlanNode createPlan(Tree tree) {
     PlanNode joined = createSubplan(tree, new ArrayList<>(residuals));
-    return new Project(joined, Plans.assignAll(outputs, mapAll(outputs, output -> substitute(output, aliases))));
+    return new Project(
+        joined, Plans.assignAll(outputs, mapAll(outputs, output -> substitute(output, aliases))));
   }
 
   private PlanNode createSubplan(Tree tree, List<Residual> unapplied) {
     if (tree.inputs().isEmpty()) {
       int index = tree.relations().nextSetBit(0);
-      return addFilter(relations.get(index), concatenate(findLocalEqualities(index), takeResiduals(tree, unapplied)));
+      return addFilter(
+          relations.get(index),
+          concatenate(findLocalEqualities(index), takeResiduals(tree, unapplied)));
     }
     Tree left = tree.inputs().getFirst();
     Tree right = tree.inputs().getLast();
     PlanNode leftPlan = createSubplan(left, unapplied);
     PlanNode rightPlan = createSubplan(right, unapplied);
-    List<Expression> equalities = mapAll(findKeys(left, right), key -> new Comparison(ComparisonOperator.EQUAL, key.left(), key.right()));
-    return createJoin(JoinKind.INNER, leftPlan, rightPlan, combineConjuncts(concatenate(equalities, takeResiduals(tree, unapplied))));
+    List<Expression> equalities =
+        mapAll(
+            findKeys(left, right),
+            key -> new Comparison(ComparisonOperator.EQUAL, key.left(), key.right()));
+    return createJoin(
+        JoinKind.INNER,
+        leftPlan,
+        rightPlan,
+        combineConjuncts(concatenate(equalities, takeResiduals(tree, unapplied))));
   }
 
   private static List<Expression> takeResiduals(Tree tree, List<Residual> unapplied) {
     Predicate<Residual> applies = residual -> isSubset(residual.relations(), tree.relations());
-    List<Expression> predicates = unapplied.stream().filter(applies).map(Residual::predicate).toList();
+    List<Expression> predicates =
+        unapplied.stream().filter(applies).map(Residual::predicate).toList();
     unapplied.removeIf(applies);
     return predicates;
   }
 
-  /** Joins equate only one member of a class on each side, so members of one relation are equated here. */
+  /**
+   * Joins equate only one member of a class on each side, so members of one relation are equated
+   * here.
+   */
   private List<Expression> findLocalEqualities(int relationIndex) {
     List<Expression> equalities = new ArrayList<>();
     for (Equivalence equivalence : equivalences) {
-      List<Variable> local = equivalence.members().stream().filter(member -> getRelationIndex(member) == relationIndex).toList();
+      List<Variable> local =
+          equivalence.members().stream()
+              .filter(member -> getRelationIndex(member) == relationIndex)
+              .toList();
       for (int index = 1; index < local.size(); index++) {
-        equalities.add(new Comparison(ComparisonOperator.EQUAL, local.getFirst(), local.get(index)));
+        equalities.add(
+            new Comparison(ComparisonOperator.EQUAL, local.getFirst(), local.get(index)));
       }
     }
     return equalities;
   }
 
   private List<JoinKey> findKeys(Tree left, Tree right) {
-    List<JoinKey> keys = new ArrayList<>();
+    List<Equivalence> crossing = new ArrayList<>();
     for (Equivalence equivalence : equivalences) {
-      if (equivalence.relations().intersects(left.relations()) && equivalence.relations().intersects(right.relations())) {
-        keys.add(new JoinKey(findMember(equivalence, left), findMember(equivalence, right), false));
+      if (equivalence.relations().intersects(left.relations())
+          && equivalence.relations().intersects(right.relations())) {
+        crossing.add(equivalence);
       }
     }
-    return keys;
+    return mapAll(
+        crossing,
+        equivalence ->
+            new JoinKey(
+                findMember(equivalence, left, crossing),
+                findMember(equivalence, right, crossing),
+                false));
   }
 
-  private Variable findMember(Equivalence equivalence, Tree tree) {
-    int index = 0;
-    while (!tree.relations().get(getRelationIndex(equivalence.members().get(index)))) {
-      index++;
+  /** Prefers the relation with the most keys, so that a composite key is estimated as one. */
+  private Variable findMember(Equivalence equivalence, Tree tree, List<Equivalence> crossing) {
+    Variable best = null;
+    int bestKeyCount = 0;
+    for (Variable member : equivalence.members()) {
+      int relationIndex = getRelationIndex(member);
+      int keyCount = 0;
+      for (Equivalence key : crossing) {
+        keyCount += key.relations().get(relationIndex) ? 1 : 0;
+      }
+      if (tree.relations().get(relationIndex) && keyCount > bestKeyCount) {
+        best = member;
+        bestKeyCount = keyCount;
+      }
     }
-    return equivalence.members().get(index);
+    return requireNonNull(best);
   }
 
   private void flatten(PlanNode node, UnaryOperator<PlanNode> relationRewriter) {
@@ -175,7 +236,11 @@ final class JoinGraph {
     }
     PlanNodes.getChildren(node).forEach(child -> flatten(child, relationRewriter));
     if (node instanceof Project project) {
-      project.assignments().forEach(assignment -> aliases.put(assignment.variable(), substitute(assignment.expression(), aliases)));
+      project
+          .assignments()
+          .forEach(
+              assignment ->
+                  aliases.put(assignment.variable(), substitute(assignment.expression(), aliases)));
     } else {
       conjuncts.addAll(splitConjuncts(substitute(((Join) node).condition(), aliases)));
     }
@@ -185,7 +250,9 @@ final class JoinGraph {
     return switch (node) {
       case Join join -> join.kind() == JoinKind.INNER;
       case Project project ->
-          project.assignments().stream().allMatch(assignment -> ExpressionAnalysis.isTrivial(assignment.expression())) && isInnerJoinTree(project.input());
+          project.assignments().stream()
+                  .allMatch(assignment -> ExpressionAnalysis.isTrivial(assignment.expression()))
+              && isInnerJoinTree(project.input());
       default -> false;
     };
   }

@@ -1,10 +1,9 @@
 package io.wharf.sql.optimizer;
 
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.SortKey;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -15,7 +14,9 @@ import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Window;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import java.util.List;
 
 /**
  * Moves each Limit next to its Sort, so that the two execute as a top-N, copies it into the inputs
@@ -28,11 +29,28 @@ final class LimitPushdown {
   static PlanNode rewrite(PlanNode node, boolean ordered) {
     return switch (node) {
       case Limit limit -> pushLimit(rewrite(limit.input(), true), limit);
-      case Sort sort -> ordered ? new Sort(rewrite(sort.input(), false), sort.keys()) : rewrite(sort.input(), false);
-      case Project _, Filter _, Series _, UnionAll _ -> PlanNodes.mapChildren(node, child -> rewrite(child, ordered));
+      case Sort sort ->
+          ordered
+              ? new Sort(rewrite(sort.input(), false), sort.keys())
+              : rewrite(sort.input(), false);
+      case Project _, Filter _, Series _, UnionAll _ ->
+          PlanNodes.mapChildren(node, child -> rewrite(child, ordered));
       case Aggregate aggregate ->
-          PlanNodes.mapChildren(node, child -> rewrite(child, aggregate.calls().stream().anyMatch(call -> call.function().isOrderSensitive() && call.ordering().isEmpty())));
-      case Window window -> PlanNodes.mapChildren(node, child -> rewrite(child, window.partitionKeys().isEmpty() && window.ordering().isEmpty()));
+          PlanNodes.mapChildren(
+              node,
+              child ->
+                  rewrite(
+                      child,
+                      aggregate.calls().stream()
+                          .anyMatch(
+                              call ->
+                                  call.function().isOrderSensitive()
+                                      && call.ordering().isEmpty())));
+      case Window window ->
+          PlanNodes.mapChildren(
+              node,
+              child ->
+                  rewrite(child, window.partitionKeys().isEmpty() && window.ordering().isEmpty()));
       default -> PlanNodes.mapChildren(node, child -> rewrite(child, false));
     };
   }
@@ -48,19 +66,42 @@ final class LimitPushdown {
     long rowCount = bounds.getInputRowCount();
     return switch (input) {
       case Project project -> new Project(pushLimit(project.input(), limit), project.assignments());
-      case Sort sort -> new Limit(new Sort(boundInputs(sort.input(), sort.keys(), rowCount), sort.keys()), limit.count(), limit.offset());
+      case Sort sort ->
+          new Limit(
+              new Sort(boundInputs(sort.input(), sort.keys(), rowCount), sort.keys()),
+              limit.count(),
+              limit.offset());
       default -> new Limit(boundInputs(input, List.of(), rowCount), limit.count(), limit.offset());
     };
   }
 
-  /** Limits the preserved input of a join, of which the first {@code rowCount} rows yield at least as many. */
+  /**
+   * Limits the preserved input of a join, of which the first {@code rowCount} rows yield at least
+   * as many.
+   */
   private static PlanNode boundInputs(PlanNode node, List<SortKey> keys, long rowCount) {
     List<Variable> keyColumns = mapAll(keys, SortKey::variable);
     return switch (node) {
-      case Project project when project.input().outputs().containsAll(keyColumns) -> new Project(boundInputs(project.input(), keys, rowCount), project.assignments());
-      case Join(var kind, var left, var right, var joinKeys, var condition, var mark, var outputs) -> {
-        if ((kind == JoinKind.LEFT || kind == JoinKind.SINGLE || kind == JoinKind.MARK) && left.outputs().containsAll(keyColumns)) {
-          yield new Join(kind, RowLimit.keepFirstRows(boundInputs(left, keys, rowCount), keys, rowCount), right, joinKeys, condition, mark, outputs);
+      case Project project when project.input().outputs().containsAll(keyColumns) ->
+          new Project(boundInputs(project.input(), keys, rowCount), project.assignments());
+      case Join(
+              var kind,
+              var left,
+              var right,
+              var joinKeys,
+              var condition,
+              var mark,
+              var outputs) -> {
+        if ((kind == JoinKind.LEFT || kind == JoinKind.SINGLE || kind == JoinKind.MARK)
+            && left.outputs().containsAll(keyColumns)) {
+          yield new Join(
+              kind,
+              RowLimit.keepFirstRows(boundInputs(left, keys, rowCount), keys, rowCount),
+              right,
+              joinKeys,
+              condition,
+              mark,
+              outputs);
         }
         yield node;
       }

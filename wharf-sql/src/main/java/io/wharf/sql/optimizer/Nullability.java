@@ -1,13 +1,20 @@
 package io.wharf.sql.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.And;
+import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.sql.expression.Expression.Coalesce;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.IsNull;
+import io.wharf.sql.expression.Expression.Not;
+import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
 import io.wharf.sql.expression.Variable;
-import static java.util.Objects.requireNonNull;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -17,14 +24,8 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.expression.Expression.And;
-import io.wharf.sql.expression.Expression.Cast;
-import io.wharf.sql.expression.Expression.Coalesce;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.IsNull;
-import io.wharf.sql.expression.Expression.Not;
-import io.wharf.sql.expression.Expression.Or;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.Set;
 
 /** Proves from NOT NULL constraints and filters, never from the data, that a value is not NULL. */
 final class Nullability {
@@ -33,22 +34,36 @@ final class Nullability {
   /** Returns whether {@code expression} is non-null for every row of {@code node}. */
   static boolean isNeverNull(Expression expression, PlanNode node) {
     return switch (expression) {
-      case Variable variable -> node.outputs().contains(variable) && isColumnNeverNull(variable, node);
+      case Variable variable ->
+          node.outputs().contains(variable) && isColumnNeverNull(variable, node);
       case Constant constant -> !constant.value().isNull();
       case IsNull _ -> true;
-      case Comparison comparison when comparison.operator() == ComparisonOperator.NOT_DISTINCT -> true;
-      case Cast _, Comparison _, And _, Or _, Not _ -> Expressions.getChildren(expression).stream().allMatch(child -> isNeverNull(child, node));
-      case Coalesce coalesce -> coalesce.operands().stream().anyMatch(operand -> isNeverNull(operand, node));
+      case Comparison comparison when comparison.operator() == ComparisonOperator.NOT_DISTINCT ->
+          true;
+      case Cast _, Comparison _, And _, Or _, Not _ ->
+          Expressions.getChildren(expression).stream().allMatch(child -> isNeverNull(child, node));
+      case Coalesce coalesce ->
+          coalesce.operands().stream().anyMatch(operand -> isNeverNull(operand, node));
       default -> false;
     };
   }
 
   private static boolean isColumnNeverNull(Variable column, PlanNode node) {
     return switch (node) {
-      case Scan scan -> scan.columns().stream().anyMatch(candidate -> candidate.variable().equals(column) && !candidate.field().nullable());
-      case Filter filter -> ExpressionAnalysis.rejectsNulls(filter.predicate(), Set.of(column)) || isNeverNull(column, filter.input());
-      case Project project -> isNeverNull(requireNonNull(Plans.indexByVariable(project.assignments()).get(column)), project.input());
-      case Aggregate _, Sort _, Limit _, Window _ -> isNeverNull(column, PlanNodes.getChildren(node).getFirst());
+      case Scan scan ->
+          scan.columns().stream()
+              .anyMatch(
+                  candidate ->
+                      candidate.variable().equals(column) && !candidate.field().nullable());
+      case Filter filter ->
+          ExpressionAnalysis.rejectsNulls(filter.predicate(), Set.of(column))
+              || isNeverNull(column, filter.input());
+      case Project project ->
+          isNeverNull(
+              requireNonNull(Plans.indexByVariable(project.assignments()).get(column)),
+              project.input());
+      case Aggregate _, Sort _, Limit _, Window _ ->
+          isNeverNull(column, PlanNodes.getChildren(node).getFirst());
       case Series series -> column.equals(series.value()) || isNeverNull(column, series.input());
       case Join join ->
           switch (join.kind()) {

@@ -1,12 +1,12 @@
 package io.wharf.sql.optimizer;
 
-import java.util.List;
-import io.wharf.sql.plan.LogicalStatement;
-import java.util.OptionalInt;
-import io.wharf.sql.plan.PlanNode;
-import java.util.function.UnaryOperator;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.PlanNode;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
 
 /** Runs the logical passes, in order, over a statement and the plans that it shares. */
 public final class Optimizer {
@@ -17,18 +17,29 @@ public final class Optimizer {
    *
    * @param outputs the columns that the result must have
    */
-  public static PlanNode optimize(LogicalStatement statement, List<Variable> outputs, OptimizerContext context) {
-    UnaryOperator<PlanNode> normalizer = plan -> SubqueryRemover.rewrite(context.getSimplifier().simplifyPlan(plan, true), context);
-    PlanNode normalized = normalizer.apply(CteResolver.rewrite(statement.root(), context, normalizer));
+  public static PlanNode optimize(
+      LogicalStatement statement, List<Variable> outputs, OptimizerContext context) {
+    UnaryOperator<PlanNode> normalizer =
+        plan -> SubqueryRemover.rewrite(context.getSimplifier().simplifyPlan(plan, true), context);
+    PlanNode normalized =
+        normalizer.apply(CteResolver.rewrite(statement.root(), context, normalizer));
 
     List<PlanNode> sharedPlans = context.getSharedPlans();
     sharedPlans.replaceAll(plan -> restructure(plan, false, OptionalInt.empty(), context));
-    PlanNode root = restructure(normalized, statement instanceof LogicalStatement.Query, findTargetScanId(statement), context);
+    PlanNode root =
+        restructure(
+            normalized,
+            statement instanceof LogicalStatement.Query,
+            findTargetScanId(statement),
+            context);
 
     ColumnPruner pruner = new ColumnPruner();
     PlanNode pruned = pruner.prune(root, outputs);
     for (int index = sharedPlans.size() - 1; index >= 0; index--) {
-      sharedPlans.set(index, ProjectionMerger.rewrite(pruner.pruneSharedPlan(index, sharedPlans.get(index)), context.getSimplifier()));
+      sharedPlans.set(
+          index,
+          ProjectionMerger.rewrite(
+              pruner.pruneSharedPlan(index, sharedPlans.get(index)), context.getSimplifier()));
     }
     return ProjectionMerger.rewrite(pruned, context.getSimplifier());
   }
@@ -41,7 +52,8 @@ public final class Optimizer {
   }
 
   /** Each of these passes keeps the outputs of every node that it replaces, in order. */
-  private static PlanNode restructure(PlanNode normalized, boolean ordered, OptionalInt targetScanId, OptimizerContext context) {
+  private static PlanNode restructure(
+      PlanNode normalized, boolean ordered, OptionalInt targetScanId, OptimizerContext context) {
     PlanNode plan = AggregateRewriter.rewrite(normalized, context);
     plan = PredicatePushdown.rewrite(plan, context);
     plan = ProjectionMerger.rewrite(plan, context.getSimplifier());

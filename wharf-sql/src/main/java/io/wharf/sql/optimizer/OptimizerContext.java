@@ -1,28 +1,39 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.ConstantEvaluator;
 import io.wharf.sql.expression.Expression;
-import java.util.List;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.VariableAllocator;
+import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.CteReference;
+import io.wharf.sql.plan.PlanNode.ExchangeInput;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.expression.VariableAllocator;
-import io.wharf.sql.plan.PlanNode.CteReference;
-import io.wharf.sql.plan.PlanNode.ExchangeInput;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The state that the passes over one statement share. Not thread-safe. */
 public final class OptimizerContext {
+  private static final int MAX_COPIED_NODE_COUNT = 32;
+  private static final int MAX_DUPLICATED_VARIABLE_COUNT = 200_000;
+
   private final VariableAllocator variables;
   private final ExpressionSimplifier simplifier;
   private final List<PlanNode> sharedPlans = new ArrayList<>();
   private final CardinalityEstimator estimator;
   private int nextScanId;
+  private int duplicatedVariableCount;
 
-  public OptimizerContext(int nextVariableId, List<Value> parameters, ConstantEvaluator evaluator, Statistics statistics) {
+  public OptimizerContext(
+      int nextVariableId,
+      List<Value> parameters,
+      ConstantEvaluator evaluator,
+      Statistics statistics) {
     this.variables = new VariableAllocator(nextVariableId);
     this.simplifier = new ExpressionSimplifier(parameters, evaluator);
     this.estimator = new CardinalityEstimator(statistics, sharedPlans);
@@ -33,10 +44,19 @@ public final class OptimizerContext {
   }
 
   Variable duplicate(Variable variable) {
+    if (++duplicatedVariableCount > MAX_DUPLICATED_VARIABLE_COUNT) {
+      throw WharfException.format(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the statement's subqueries and WITH queries expand to more than %d columns",
+          MAX_DUPLICATED_VARIABLE_COUNT);
+    }
     return allocate(variable.name(), variable.type());
   }
 
-  /** Returns {@code expression} if it is a variable, else a new one that it assigns in {@code assignments}. */
+  /**
+   * Returns {@code expression} if it is a variable, else a new one that it assigns in {@code
+   * assignments}.
+   */
   Variable toVariable(Expression expression, List<Assignment> assignments) {
     if (expression instanceof Variable variable) {
       return variable;
@@ -64,22 +84,31 @@ public final class OptimizerContext {
 
   /**
    * Returns the plans that are evaluated once for several consumers, producers first. After CTE
-   * resolution, the {@code cteId} of a CteReference is an index into this list, and its {@code plan}
-   * is only a leaf that names the columns that it reads.
+   * resolution, the {@code cteId} of a CteReference is an index into this list, and its {@code
+   * plan} is only a leaf that names the columns that it reads.
    */
   public List<PlanNode> getSharedPlans() {
     return sharedPlans;
   }
 
-  /** Registers {@code plan}, which has no subquery or free variable, and returns a reference with the same outputs. */
+  /**
+   * Registers {@code plan}, which has no subquery or free variable, and returns a reference with
+   * the same outputs.
+   */
   CteReference share(PlanNode plan) {
     int index = sharedPlans.size();
     sharedPlans.add(plan);
     return new CteReference(index, new ExchangeInput(index, plan.outputs()), plan.outputs());
   }
 
-  /** Returns a plan with the outputs of {@code plan} whose copies all produce the same rows. */
+  /**
+   * Returns a plan with the outputs of {@code plan} whose copies all produce the same rows. A large
+   * plan is shared too, because copies of copies would grow exponentially.
+   */
   PlanNode makeRepeatable(PlanNode plan) {
-    return Plans.isRepeatable(plan) || !PlanVariables.collectFree(plan).isEmpty() ? plan : share(plan);
+    boolean copyable =
+        Plans.isRepeatable(plan)
+            && PlanNodes.collect(plan, PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
+    return copyable || !PlanVariables.collectFree(plan).isEmpty() ? plan : share(plan);
   }
 }

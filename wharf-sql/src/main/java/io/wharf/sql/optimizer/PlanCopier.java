@@ -1,18 +1,14 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Subquery;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.SortKey;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.WindowCall;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -29,8 +25,13 @@ import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.expression.Expression.Subquery;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.WindowCall;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a plan with new variables and scan ids, so that each stays unique in the statement.
@@ -57,7 +58,8 @@ final class PlanCopier {
   Expression translate(Expression expression) {
     return switch (expression) {
       case Variable variable -> rename(variable);
-      case Subquery(var kind, var plan, var test, var type) -> new Subquery(kind, copyNode(plan), test == null ? null : translate(test), type);
+      case Subquery(var kind, var plan, var test, var type) ->
+          new Subquery(kind, copyNode(plan), test == null ? null : translate(test), type);
       default -> Expressions.mapChildren(expression, this::translate);
     };
   }
@@ -66,39 +68,82 @@ final class PlanCopier {
     if (original instanceof CteReference(int cteId, PlanNode placeholder, var outputs)) {
       return new CteReference(cteId, placeholder, renameAll(outputs));
     }
-    PlanNode node = PlanNodes.mapExpressions(PlanNodes.mapChildren(original, this::copyNode), this::translate);
+    PlanNode node =
+        PlanNodes.mapExpressions(PlanNodes.mapChildren(original, this::copyNode), this::translate);
     return switch (node) {
       case Scan scan ->
-          new Scan(context.allocateScanId(), scan.tableId(), scan.tableName(), scan.version(),
-              mapAll(scan.columns(), column -> new ScanColumn(rename(column.variable()), column.field())),
-              scan.filter(), List.of(), false, renameAll(scan.outputs()));
+          new Scan(
+              context.allocateScanId(),
+              scan.tableId(),
+              scan.tableName(),
+              scan.version(),
+              mapAll(
+                  scan.columns(),
+                  column -> new ScanColumn(rename(column.variable()), column.field())),
+              scan.filter(),
+              List.of(),
+              false,
+              renameAll(scan.outputs()));
       case ExternalInput input ->
-          new ExternalInput(input.sourceName(), input.columnIndexes(), input.distributed(), input.estimatedRowCount(), renameAll(input.outputs()));
+          new ExternalInput(
+              input.sourceName(),
+              input.columnIndexes(),
+              input.distributed(),
+              input.estimatedRowCount(),
+              renameAll(input.outputs()));
       case Values(var rows, var outputs) -> new Values(rows, renameAll(outputs));
       case Series(var input, var start, var stop, var step, var value, var partitioned) ->
           new Series(input, rename(start), rename(stop), rename(step), rename(value), partitioned);
-      case Project(var input, var assignments) -> new Project(input, mapAll(assignments, old -> new Assignment(rename(old.variable()), old.expression())));
-      case Aggregate(var input, var keys, var calls, var step) -> new Aggregate(input, renameAll(keys), mapAll(calls, this::copyCall), step);
-      case Expand(var input, var projections, var outputs) -> new Expand(input, projections, renameAll(outputs));
-      case Join join -> new Join(join.kind(), join.left(), join.right(), List.of(), join.condition(), renameOptional(join.mark()), renameAll(join.outputs()));
+      case Project(var input, var assignments) ->
+          new Project(
+              input,
+              mapAll(assignments, old -> new Assignment(rename(old.variable()), old.expression())));
+      case Aggregate(var input, var keys, var calls, var step) ->
+          new Aggregate(input, renameAll(keys), mapAll(calls, this::copyCall), step);
+      case Expand(var input, var projections, var outputs) ->
+          new Expand(input, projections, renameAll(outputs));
+      case Join join ->
+          new Join(
+              join.kind(),
+              join.left(),
+              join.right(),
+              List.of(),
+              join.condition(),
+              renameOptional(join.mark()),
+              renameAll(join.outputs()));
       case Sort(var input, var keys) -> new Sort(input, copySortKeys(keys));
       case Window(var input, var partitionKeys, var ordering, var calls) ->
-          new Window(input, renameAll(partitionKeys), copySortKeys(ordering), mapAll(calls, this::copyWindowCall));
+          new Window(
+              input,
+              renameAll(partitionKeys),
+              copySortKeys(ordering),
+              mapAll(calls, this::copyWindowCall));
       case UnionAll(var inputs, var outputs) -> new UnionAll(inputs, renameAll(outputs));
       case Filter _, Limit _, CteReference _, ExchangeInput _ -> node;
     };
   }
 
   private AggregateCall copyCall(AggregateCall call) {
-    return new AggregateCall(rename(call.output()), call.function(), renameAll(call.arguments()), call.argumentTypes(),
-        call.distinct(), renameOptional(call.filter()), copySortKeys(call.ordering()));
+    return new AggregateCall(
+        rename(call.output()),
+        call.function(),
+        renameAll(call.arguments()),
+        call.argumentTypes(),
+        call.distinct(),
+        renameOptional(call.filter()),
+        copySortKeys(call.ordering()));
   }
 
   private WindowCall copyWindowCall(WindowCall call) {
-    WindowCall.Frame frame = new WindowCall.Frame(call.frame().unit(), copyBound(call.frame().start()), copyBound(call.frame().end()));
+    WindowCall.Frame frame =
+        new WindowCall.Frame(
+            call.frame().unit(), copyBound(call.frame().start()), copyBound(call.frame().end()));
     return switch (call) {
-      case WindowCall.Builtin builtin -> new WindowCall.Builtin(rename(builtin.output()), builtin.function(), renameAll(builtin.arguments()), frame);
-      case WindowCall.Aggregated aggregated -> new WindowCall.Aggregated(copyCall(aggregated.call()), frame);
+      case WindowCall.Builtin builtin ->
+          new WindowCall.Builtin(
+              rename(builtin.output()), builtin.function(), renameAll(builtin.arguments()), frame);
+      case WindowCall.Aggregated aggregated ->
+          new WindowCall.Aggregated(copyCall(aggregated.call()), frame);
     };
   }
 
@@ -107,7 +152,8 @@ final class PlanCopier {
   }
 
   private List<SortKey> copySortKeys(List<SortKey> keys) {
-    return mapAll(keys, key -> new SortKey(rename(key.variable()), key.descending(), key.nullsFirst()));
+    return mapAll(
+        keys, key -> new SortKey(rename(key.variable()), key.descending(), key.nullsFirst()));
   }
 
   private List<Variable> renameAll(List<Variable> variables) {

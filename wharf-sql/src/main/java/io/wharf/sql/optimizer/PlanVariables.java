@@ -1,18 +1,14 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.plan.AggregateCall;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+import static io.wharf.sql.expression.Expressions.collectVariables;
+
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expressions;
-import java.util.LinkedHashSet;
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.function.Predicate;
-import java.util.Set;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Filter;
@@ -23,15 +19,22 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.Subquery;
-import static io.wharf.sql.expression.Expressions.collectVariables;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Finds the variables that plans define and use, looking into the plans of subqueries too. */
 public final class PlanVariables {
   private PlanVariables() {}
 
-  /** Returns the variables that {@code node} itself reads, from its inputs or an enclosing query. */
+  /**
+   * Returns the variables that {@code node} itself reads, from its inputs or an enclosing query.
+   */
   public static Set<Variable> collectUsed(PlanNode node) {
     Set<Variable> used = new LinkedHashSet<>();
     for (Expression expression : PlanNodes.getExpressions(node)) {
@@ -68,13 +71,15 @@ public final class PlanVariables {
 
   static Set<Variable> collectDefined(PlanNode root) {
     Set<Variable> defined = new LinkedHashSet<>();
-    visitAll(root, node -> {
-      switch (node) {
-        case Scan scan -> scan.columns().forEach(column -> defined.add(column.variable()));
-        case Filter _, Sort _, Limit _, ExchangeInput _ -> {}
-        default -> defined.addAll(node.outputs());
-      }
-    });
+    visitAll(
+        root,
+        node -> {
+          switch (node) {
+            case Scan scan -> scan.columns().forEach(column -> defined.add(column.variable()));
+            case Filter _, Sort _, Limit _, ExchangeInput _ -> {}
+            default -> defined.addAll(node.outputs());
+          }
+        });
     return defined;
   }
 
@@ -88,7 +93,8 @@ public final class PlanVariables {
   }
 
   static boolean containsMatch(PlanNode root, Predicate<PlanNode> predicate) {
-    return predicate.test(root) || getSubplans(root).stream().anyMatch(subplan -> containsMatch(subplan, predicate));
+    return predicate.test(root)
+        || getSubplans(root).stream().anyMatch(subplan -> containsMatch(subplan, predicate));
   }
 
   static void visitAll(PlanNode root, Consumer<PlanNode> visitor) {

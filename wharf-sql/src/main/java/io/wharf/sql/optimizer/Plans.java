@@ -1,23 +1,14 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import java.util.Collection;
-import java.util.EnumSet;
+import static io.wharf.sql.expression.Expressions.combineConjuncts;
+
 import io.wharf.sql.expression.Expression;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
+import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
 import io.wharf.sql.plan.PlanNode.Filter;
@@ -28,8 +19,18 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.expression.Expression.Constant;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Builds and classifies plan nodes. */
 public final class Plans {
@@ -37,7 +38,12 @@ public final class Plans {
   static final Constant NO_BOUND = new Constant(Type.BIGINT, Value.NULL);
 
   private static final Set<AggregateFunction> ORDER_INDEPENDENT_FUNCTIONS =
-      EnumSet.of(AggregateFunction.COUNT, AggregateFunction.MIN, AggregateFunction.MAX, AggregateFunction.BOOL_AND, AggregateFunction.BOOL_OR);
+      EnumSet.of(
+          AggregateFunction.COUNT,
+          AggregateFunction.MIN,
+          AggregateFunction.MAX,
+          AggregateFunction.BOOL_AND,
+          AggregateFunction.BOOL_OR);
 
   private Plans() {}
 
@@ -54,10 +60,18 @@ public final class Plans {
   }
 
   /** Like {@link #createJoin}, where {@code mark} is null unless the kind is MARK. */
-  static Join createJoin(JoinKind kind, PlanNode left, PlanNode right, Expression condition, @Nullable Variable mark) {
+  static Join createJoin(
+      JoinKind kind, PlanNode left, PlanNode right, Expression condition, @Nullable Variable mark) {
     return mark == null
         ? createJoin(kind, left, right, condition)
-        : new Join(kind, left, right, List.of(), condition, mark, concatenate(left.outputs(), List.of(mark)));
+        : new Join(
+            kind,
+            left,
+            right,
+            List.of(),
+            condition,
+            mark,
+            concatenate(left.outputs(), List.of(mark)));
   }
 
   /** Returns the equivalent join with exchanged inputs. It must have no keys yet. */
@@ -71,9 +85,11 @@ public final class Plans {
           case ANTI -> JoinKind.RIGHT_ANTI;
           case RIGHT_SEMI -> JoinKind.SEMI;
           case RIGHT_ANTI -> JoinKind.ANTI;
-          case SINGLE, MARK -> throw new IllegalArgumentException("a " + join.kind() + " join does not commute");
+          case SINGLE, MARK ->
+              throw new IllegalArgumentException("a " + join.kind() + " join does not commute");
         };
-    return new Join(kind, join.right(), join.left(), List.of(), join.condition(), null, join.outputs());
+    return new Join(
+        kind, join.right(), join.left(), List.of(), join.condition(), null, join.outputs());
   }
 
   static PlanNode addFilter(PlanNode input, List<Expression> conjuncts) {
@@ -86,11 +102,14 @@ public final class Plans {
   }
 
   static PlanNode appendColumns(PlanNode input, List<Assignment> assignments) {
-    return assignments.isEmpty() ? input : new Project(input, concatenate(passThrough(input.outputs()), assignments));
+    return assignments.isEmpty()
+        ? input
+        : new Project(input, concatenate(passThrough(input.outputs()), assignments));
   }
 
   /** Assigns each of {@code expressions} to the variable at the same index. */
-  public static List<Assignment> assignAll(List<Variable> variables, List<? extends Expression> expressions) {
+  public static List<Assignment> assignAll(
+      List<Variable> variables, List<? extends Expression> expressions) {
     List<Assignment> assignments = new ArrayList<>(variables.size());
     for (int index = 0; index < variables.size(); index++) {
       assignments.add(new Assignment(variables.get(index), expressions.get(index)));
@@ -104,7 +123,8 @@ public final class Plans {
 
   public static Map<Variable, Expression> indexByVariable(List<Assignment> assignments) {
     Map<Variable, Expression> definitions = HashMap.newHashMap(assignments.size());
-    assignments.forEach(assignment -> definitions.put(assignment.variable(), assignment.expression()));
+    assignments.forEach(
+        assignment -> definitions.put(assignment.variable(), assignment.expression()));
     return definitions;
   }
 
@@ -117,16 +137,22 @@ public final class Plans {
   }
 
   public static boolean containsScan(PlanNode root, int scanId) {
-    return PlanNodes.containsMatch(root, node -> node instanceof Scan scan && scan.scanId() == scanId);
+    return PlanNodes.containsMatch(
+        root, node -> node instanceof Scan scan && scan.scanId() == scanId);
   }
 
   /** Returns whether every evaluation of {@code root} in one statement gives the same rows. */
   public static boolean isRepeatable(PlanNode root) {
-    return !PlanVariables.containsMatch(root, node -> switch (node) {
-      case Limit _, Window _, ExternalInput _ -> true;
-      case Aggregate aggregate -> !aggregate.calls().stream().allMatch(Plans::isOrderIndependent);
-      default -> PlanNodes.getExpressions(node).stream().anyMatch(ExpressionAnalysis::isVolatile);
-    });
+    return !PlanVariables.containsMatch(
+        root,
+        node ->
+            switch (node) {
+              case Limit _, Window _, ExternalInput _ -> true;
+              case Aggregate aggregate ->
+                  !aggregate.calls().stream().allMatch(Plans::isOrderIndependent);
+              default ->
+                  PlanNodes.getExpressions(node).stream().anyMatch(ExpressionAnalysis::isVolatile);
+            });
   }
 
   private static boolean isOrderIndependent(AggregateCall call) {
@@ -135,7 +161,8 @@ public final class Plans {
             && call.output().type().getPhysicalType() != PhysicalType.DOUBLE);
   }
 
-  public static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {
+  public static <T> List<T> concatenate(
+      Collection<? extends T> first, Collection<? extends T> second) {
     List<T> elements = new ArrayList<>(first.size() + second.size());
     elements.addAll(first);
     elements.addAll(second);

@@ -1,17 +1,22 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import static io.wharf.sql.expression.Expressions.splitConjuncts;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
+import static io.wharf.sql.optimizer.Plans.addFilter;
+import static io.wharf.sql.optimizer.Plans.concatenate;
 import static io.wharf.sql.optimizer.Plans.createJoin;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Expression;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
+import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.Filter;
@@ -23,22 +28,18 @@ import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.expression.Expression.Or;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
-import static io.wharf.sql.optimizer.Plans.addFilter;
-import static io.wharf.sql.optimizer.Plans.concatenate;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Moves each deterministic conjunct as close to the scans as is valid.
  *
- * <p>Invariant: a scan's filter drops only rows that cannot change the result, whatever the data is,
- * so it also bounds the statement's read set. Conjuncts keep their order, with those of inner
+ * <p>Invariant: a scan's filter drops only rows that cannot change the result, whatever the data
+ * is, so it also bounds the statement's read set. Conjuncts keep their order, with those of inner
  * queries first, so a guard stays ahead of the conjunct that it protects.
  */
 final class PredicatePushdown {
@@ -60,17 +61,24 @@ final class PredicatePushdown {
       return Plans.createEmpty(node.outputs());
     }
     return switch (node) {
-      case Scan scan -> scan.withFilter(Connectives.conjoin(concatenate(List.of(scan.filter()), conjuncts)));
+      case Scan scan ->
+          scan.withFilter(Connectives.conjoin(concatenate(List.of(scan.filter()), conjuncts)));
       case Filter filter -> pushThroughFilter(filter, conjuncts);
       case Project project -> pushThroughProject(project, conjuncts);
       case Join join -> pushThroughJoin(join, conjuncts);
       case UnionAll union -> pushThroughUnion(union, conjuncts);
       case Sort sort -> pushThroughUnary(node, Plans.passThrough(sort.outputs()), conjuncts);
-      case Series series -> pushThroughUnary(node, Plans.passThrough(series.input().outputs()), conjuncts);
-      case Window window -> pushThroughUnary(node, Plans.passThrough(window.partitionKeys()), conjuncts);
+      case Series series ->
+          pushThroughUnary(node, Plans.passThrough(series.input().outputs()), conjuncts);
+      case Window window ->
+          pushThroughUnary(node, Plans.passThrough(window.partitionKeys()), conjuncts);
       case Expand expand -> pushThroughUnary(node, findCommonColumns(expand), conjuncts);
-      case Aggregate aggregate when !aggregate.keys().isEmpty() -> pushThroughUnary(node, Plans.passThrough(aggregate.keys()), conjuncts);
-      default -> addFilter(PlanNodes.mapChildren(node, child -> push(child, List.of())), Connectives.removeDuplicates(conjuncts));
+      case Aggregate aggregate when !aggregate.keys().isEmpty() ->
+          pushThroughUnary(node, Plans.passThrough(aggregate.keys()), conjuncts);
+      default ->
+          addFilter(
+              PlanNodes.mapChildren(node, child -> push(child, List.of())),
+              Connectives.removeDuplicates(conjuncts));
     };
   }
 
@@ -78,37 +86,53 @@ final class PredicatePushdown {
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : concatenate(splitConjuncts(filter.predicate()), conjuncts)) {
-      (isVolatile(conjunct) || (!kept.isEmpty() && mayFail(conjunct)) ? kept : pushed).add(conjunct);
+      (isVolatile(conjunct) || (!kept.isEmpty() && mayFail(conjunct)) ? kept : pushed)
+          .add(conjunct);
     }
     return addFilter(push(filter.input(), pushed), kept);
   }
 
   private PlanNode pushThroughProject(Project project, List<Expression> conjuncts) {
-    List<Assignment> deterministic = conjuncts.isEmpty() ? List.of() : project.assignments().stream().filter(assignment -> !isVolatile(assignment.expression())).toList();
+    List<Assignment> deterministic =
+        conjuncts.isEmpty()
+            ? List.of()
+            : project.assignments().stream()
+                .filter(assignment -> !isVolatile(assignment.expression()))
+                .toList();
     return pushThroughUnary(project, deterministic, conjuncts);
   }
 
-  /** Pushes the conjuncts that use only {@code definitions}, which define outputs by the input's columns. */
-  private PlanNode pushThroughUnary(PlanNode node, List<Assignment> definitions, List<Expression> conjuncts) {
+  /**
+   * Pushes the conjuncts that use only {@code definitions}, which define outputs by the input's
+   * columns.
+   */
+  private PlanNode pushThroughUnary(
+      PlanNode node, List<Assignment> definitions, List<Expression> conjuncts) {
     Map<Variable, Expression> replacements = Plans.indexByVariable(definitions);
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
-      boolean movable = usesOnly(conjunct, replacements.keySet()) && (kept.isEmpty() || !mayFail(conjunct));
+      boolean movable =
+          usesOnly(conjunct, replacements.keySet()) && (kept.isEmpty() || !mayFail(conjunct));
       Expression inlined = movable ? substitute(conjunct, replacements) : conjunct;
       if (!movable || isTooLarge(inlined, conjunct)) {
         kept.add(conjunct);
       } else {
-        pushed.addAll(splitConjuncts(inlined.equals(conjunct) ? conjunct : simplifier.simplifyPredicate(inlined)));
+        pushed.addAll(
+            splitConjuncts(
+                inlined.equals(conjunct) ? conjunct : simplifier.simplifyPredicate(inlined)));
       }
     }
     PlanNode input = push(PlanNodes.getChildren(node).getFirst(), pushed);
-    return Plans.isEmpty(input) ? Plans.createEmpty(node.outputs()) : addFilter(PlanNodes.mapChildren(node, _ -> input), Connectives.removeDuplicates(kept));
+    return Plans.isEmpty(input)
+        ? Plans.createEmpty(node.outputs())
+        : addFilter(PlanNodes.mapChildren(node, _ -> input), Connectives.removeDuplicates(kept));
   }
 
   private static boolean isTooLarge(Expression inlined, Expression original) {
     int nodeCount = ExpressionAnalysis.countNodes(inlined);
-    return nodeCount > MAX_INLINED_NODE_COUNT && nodeCount > ExpressionAnalysis.countNodes(original);
+    return nodeCount > MAX_INLINED_NODE_COUNT
+        && nodeCount > ExpressionAnalysis.countNodes(original);
   }
 
   private static List<Assignment> findCommonColumns(Expand expand) {
@@ -116,7 +140,8 @@ final class PredicatePushdown {
     for (int index = 0; index < expand.outputs().size(); index++) {
       int columnIndex = index;
       Expression first = expand.projections().getFirst().get(index);
-      if (first instanceof Variable && expand.projections().stream().allMatch(row -> row.get(columnIndex).equals(first))) {
+      if (first instanceof Variable
+          && expand.projections().stream().allMatch(row -> row.get(columnIndex).equals(first))) {
         common.add(new Assignment(expand.outputs().get(index), first));
       }
     }
@@ -126,7 +151,8 @@ final class PredicatePushdown {
   private PlanNode pushThroughUnion(UnionAll union, List<Expression> conjuncts) {
     List<PlanNode> inputs = new ArrayList<>();
     for (PlanNode input : union.inputs()) {
-      Map<Variable, Expression> columns = Plans.indexByVariable(Plans.assignAll(union.outputs(), input.outputs()));
+      Map<Variable, Expression> columns =
+          Plans.indexByVariable(Plans.assignAll(union.outputs(), input.outputs()));
       PlanNode filtered = push(input, mapAll(conjuncts, conjunct -> substitute(conjunct, columns)));
       if (!Plans.isEmpty(filtered)) {
         inputs.add(filtered);
@@ -134,7 +160,9 @@ final class PredicatePushdown {
     }
     return switch (inputs.size()) {
       case 0 -> Plans.createEmpty(union.outputs());
-      case 1 -> new Project(inputs.getFirst(), Plans.assignAll(union.outputs(), inputs.getFirst().outputs()));
+      case 1 ->
+          new Project(
+              inputs.getFirst(), Plans.assignAll(union.outputs(), inputs.getFirst().outputs()));
       default -> new UnionAll(inputs, union.outputs());
     };
   }
@@ -169,14 +197,23 @@ final class PredicatePushdown {
     }
     PlanNode newLeft = push(join.left(), left);
     PlanNode newRight = push(join.right(), right);
-    if ((Plans.isEmpty(newLeft) && kind != JoinKind.FULL) || (Plans.isEmpty(newRight) && dropsUnmatchedLeft)) {
+    if ((Plans.isEmpty(newLeft) && kind != JoinKind.FULL)
+        || (Plans.isEmpty(newRight) && dropsUnmatchedLeft)) {
       return Plans.createEmpty(join.outputs());
     }
-    return selectColumns(addFilter(createJoin(kind, newLeft, newRight, Connectives.conjoin(condition), join.mark()), above), join.outputs());
+    return selectColumns(
+        addFilter(
+            createJoin(kind, newLeft, newRight, Connectives.conjoin(condition), join.mark()),
+            above),
+        join.outputs());
   }
 
-  /** Appends to {@code target} what {@code conjuncts} say about {@code columns} alone, and returns the conjuncts that remain. */
-  private static List<Expression> moveConjuncts(List<Expression> conjuncts, Set<Variable> columns, List<Expression> target) {
+  /**
+   * Appends to {@code target} what {@code conjuncts} say about {@code columns} alone, and returns
+   * the conjuncts that remain.
+   */
+  private static List<Expression> moveConjuncts(
+      List<Expression> conjuncts, Set<Variable> columns, List<Expression> target) {
     List<Expression> remaining = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       if (isVolatile(conjunct)) {
@@ -193,16 +230,27 @@ final class PredicatePushdown {
     return remaining;
   }
 
-  /** Stops preserving the rows whose NULL extension {@code conjuncts} would drop. Never returns a RIGHT join. */
+  /**
+   * Stops preserving the rows whose NULL extension {@code conjuncts} would drop. Never returns a
+   * RIGHT join.
+   */
   private static Join strengthenOuterJoin(Join join, List<Expression> conjuncts) {
     if (join.kind() != JoinKind.LEFT && join.kind() != JoinKind.FULL) {
       return join;
     }
     Expression predicate = combineConjuncts(conjuncts);
-    boolean preservesLeft = !ExpressionAnalysis.rejectsNulls(predicate, new HashSet<>(join.right().outputs()));
-    boolean preservesRight = join.kind() == JoinKind.FULL && !ExpressionAnalysis.rejectsNulls(predicate, new HashSet<>(join.left().outputs()));
-    JoinKind kind = preservesLeft ? (preservesRight ? JoinKind.FULL : JoinKind.LEFT) : (preservesRight ? JoinKind.RIGHT : JoinKind.INNER);
-    Join strengthened = new Join(kind, join.left(), join.right(), List.of(), join.condition(), null, join.outputs());
+    boolean preservesLeft =
+        !ExpressionAnalysis.rejectsNulls(predicate, new HashSet<>(join.right().outputs()));
+    boolean preservesRight =
+        join.kind() == JoinKind.FULL
+            && !ExpressionAnalysis.rejectsNulls(predicate, new HashSet<>(join.left().outputs()));
+    JoinKind kind =
+        preservesLeft
+            ? (preservesRight ? JoinKind.FULL : JoinKind.LEFT)
+            : (preservesRight ? JoinKind.RIGHT : JoinKind.INNER);
+    Join strengthened =
+        new Join(
+            kind, join.left(), join.right(), List.of(), join.condition(), null, join.outputs());
     return kind == JoinKind.RIGHT ? Plans.commute(strengthened) : strengthened;
   }
 }

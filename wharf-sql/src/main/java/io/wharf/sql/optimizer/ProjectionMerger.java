@@ -1,21 +1,23 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.plan.Assignment;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNode.Values;
+import io.wharf.sql.plan.PlanNodes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.PlanNode.Join;
-import io.wharf.sql.plan.PlanNode.Project;
-import io.wharf.sql.plan.PlanNode.Values;
-import io.wharf.sql.expression.Expression.Constant;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 
 /**
  * Merges each projection into its input where that computes nothing twice. An inlined expression is
@@ -33,19 +35,47 @@ public final class ProjectionMerger {
   public static PlanNode merge(Project project, ExpressionSimplifier simplifier) {
     PlanNode input = project.input();
     List<Variable> outputs = project.outputs();
-    if (project.assignments().stream().allMatch(assignment -> assignment.expression().equals(assignment.variable()))) {
+    if (project.assignments().stream()
+        .allMatch(assignment -> assignment.expression().equals(assignment.variable()))) {
       if (outputs.equals(input.outputs())) {
         return input;
       }
-      if (input instanceof Join join && new HashSet<>(outputs).size() == outputs.size()) {
-        return new Join(join.kind(), join.left(), join.right(), join.keys(), join.condition(), join.mark(), outputs);
+      boolean distinct = new HashSet<>(outputs).size() == outputs.size();
+      if (distinct && input instanceof Scan scan) {
+        return new Scan(
+            scan.scanId(),
+            scan.tableId(),
+            scan.tableName(),
+            scan.version(),
+            scan.columns(),
+            scan.filter(),
+            scan.keyFilters(),
+            scan.replicated(),
+            outputs);
+      }
+      if (distinct && input instanceof Join join) {
+        return new Join(
+            join.kind(),
+            join.left(),
+            join.right(),
+            join.keys(),
+            join.condition(),
+            join.mark(),
+            outputs);
       }
     }
-    if (input instanceof Project(PlanNode source, var definitions) && canInline(definitions, project)) {
+    if (input instanceof Project(PlanNode source, var definitions)
+        && canInline(definitions, project)) {
       return merge(new Project(source, inline(definitions, project, simplifier)), simplifier);
     }
-    if (input instanceof Values values && values.rows().size() == 1 && values.rows().getFirst().stream().allMatch(Constant.class::isInstance)) {
-      List<Expression> row = mapAll(inline(Plans.assignAll(values.outputs(), values.rows().getFirst()), project, simplifier), Assignment::expression);
+    if (input instanceof Values values
+        && values.rows().size() == 1
+        && values.rows().getFirst().stream().allMatch(Constant.class::isInstance)) {
+      List<Expression> row =
+          mapAll(
+              inline(
+                  Plans.assignAll(values.outputs(), values.rows().getFirst()), project, simplifier),
+              Assignment::expression);
       if (row.stream().allMatch(Constant.class::isInstance)) {
         return new Values(List.of(row), outputs);
       }
@@ -53,18 +83,27 @@ public final class ProjectionMerger {
     return project;
   }
 
-  private static List<Assignment> inline(List<Assignment> definitions, Project project, ExpressionSimplifier simplifier) {
+  private static List<Assignment> inline(
+      List<Assignment> definitions, Project project, ExpressionSimplifier simplifier) {
     Map<Variable, Expression> replacements = Plans.indexByVariable(definitions);
-    return mapAll(project.assignments(), old -> {
-      Expression inlined = substitute(old.expression(), replacements);
-      return new Assignment(old.variable(), old.expression() instanceof Variable ? inlined : simplifier.simplify(inlined));
-    });
+    return mapAll(
+        project.assignments(),
+        old -> {
+          Expression inlined = substitute(old.expression(), replacements);
+          return new Assignment(
+              old.variable(),
+              old.expression() instanceof Variable ? inlined : simplifier.simplify(inlined));
+        });
   }
 
   private static boolean canInline(List<Assignment> definitions, Project project) {
     Map<Variable, Integer> useCounts = new HashMap<>();
     project.assignments().forEach(assignment -> countUses(assignment.expression(), useCounts));
-    return definitions.stream().allMatch(definition -> ExpressionAnalysis.isTrivial(definition.expression()) || useCounts.getOrDefault(definition.variable(), 0) <= 1);
+    return definitions.stream()
+        .allMatch(
+            definition ->
+                ExpressionAnalysis.isTrivial(definition.expression())
+                    || useCounts.getOrDefault(definition.variable(), 0) <= 1);
   }
 
   private static void countUses(Expression expression, Map<Variable, Integer> useCounts) {

@@ -1,18 +1,18 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.expression.Expression;
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.SortKey;
 import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
 import io.wharf.error.WharfException;
-import io.wharf.sql.plan.PlanNode.Limit;
-import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.Fail;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Limit;
+import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.type.Value.LongValue;
+import java.util.List;
 
 /**
  * The constant bounds of a Limit node.
@@ -42,17 +42,26 @@ public record RowLimit(long count, long offset) {
   public static PlanNode keepFirstRows(PlanNode input, List<SortKey> keys, long count) {
     return count == UNLIMITED
         ? input
-        : new Limit(keys.isEmpty() ? input : new Sort(input, keys), new Constant(Type.BIGINT, Value.of(count)), Plans.NO_BOUND);
+        : new Limit(
+            keys.isEmpty() ? input : new Sort(input, keys),
+            new Constant(Type.BIGINT, Value.of(count)),
+            Plans.NO_BOUND);
   }
 
-  private static long getBound(Expression bound, String clause, long defaultValue, SqlState negativeState) {
+  private static long getBound(
+      Expression bound, String clause, long defaultValue, SqlState negativeState) {
     return switch (bound) {
       case Constant(var _, LongValue(long value)) when value < 0 ->
-          throw WharfException.format(negativeState, "%s must not be negative, but is %d", clause, value);
+          throw WharfException.format(
+              negativeState, "%s must not be negative, but is %d", clause, value);
       case Constant(var _, LongValue(long value)) -> value;
       case Constant _ -> defaultValue;
       case Fail fail -> throw new WharfException(fail.sqlState(), fail.message());
-      default -> throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "the argument of %s must be a constant expression", clause);
+      default ->
+          throw WharfException.format(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "the argument of %s must be a constant expression",
+              clause);
     };
   }
 }

@@ -1,16 +1,17 @@
 package io.wharf.sql.optimizer;
 
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.PlanNode.Join;
-import io.wharf.sql.plan.PlanNode.JoinKind;
 import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.Plans.createJoin;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
+
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.List;
+import java.util.Set;
 
 /** Moves a semi-join below the joins of its left input if its right input is the smaller one. */
 final class SemiJoinPushdown {
@@ -18,7 +19,9 @@ final class SemiJoinPushdown {
 
   static PlanNode rewrite(PlanNode original, CardinalityEstimator estimator) {
     PlanNode node = PlanNodes.mapChildren(original, child -> rewrite(child, estimator));
-    if (node instanceof Join join && join.kind() == JoinKind.SEMI && !mayFail(join.condition())
+    if (node instanceof Join join
+        && join.kind() == JoinKind.SEMI
+        && !mayFail(join.condition())
         && estimator.estimateRowCount(join.right()) < estimator.estimateRowCount(join.left())) {
       Set<Variable> used = collectVariables(join.condition());
       join.right().outputs().forEach(used::remove);
@@ -32,10 +35,24 @@ final class SemiJoinPushdown {
   private static PlanNode insertSemiJoin(PlanNode node, Join semiJoin, Set<Variable> used) {
     if (node instanceof Join join) {
       if (join.kind() != JoinKind.FULL && join.left().outputs().containsAll(used)) {
-        return new Join(join.kind(), insertSemiJoin(join.left(), semiJoin, used), join.right(), List.of(), join.condition(), join.mark(), join.outputs());
+        return new Join(
+            join.kind(),
+            insertSemiJoin(join.left(), semiJoin, used),
+            join.right(),
+            List.of(),
+            join.condition(),
+            join.mark(),
+            join.outputs());
       }
       if (join.kind() == JoinKind.INNER && join.right().outputs().containsAll(used)) {
-        return new Join(join.kind(), join.left(), insertSemiJoin(join.right(), semiJoin, used), List.of(), join.condition(), null, join.outputs());
+        return new Join(
+            join.kind(),
+            join.left(),
+            insertSemiJoin(join.right(), semiJoin, used),
+            List.of(),
+            join.condition(),
+            null,
+            join.outputs());
       }
     }
     return createJoin(JoinKind.SEMI, node, semiJoin.right(), semiJoin.condition());

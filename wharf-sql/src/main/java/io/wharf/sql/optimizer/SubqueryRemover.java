@@ -1,30 +1,20 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import java.util.stream.Collectors;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import static io.wharf.sql.expression.Expressions.splitConjuncts;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.usesAny;
+import static io.wharf.sql.optimizer.Plans.addFilter;
+import static io.wharf.sql.optimizer.Plans.appendColumns;
+import static io.wharf.sql.optimizer.Plans.createJoin;
+import static io.wharf.sql.optimizer.Plans.selectColumns;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
 import static java.util.Objects.requireNonNull;
-import io.wharf.sql.plan.PlanNode.Aggregate;
-import io.wharf.sql.plan.PlanNode.Filter;
-import io.wharf.sql.plan.PlanNode.Join;
-import io.wharf.sql.plan.PlanNode.JoinKind;
-import io.wharf.sql.plan.PlanNode.Limit;
-import io.wharf.sql.plan.PlanNode.Project;
-import io.wharf.sql.plan.PlanNode.Sort;
-import io.wharf.sql.plan.PlanNode.Step;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Case;
 import io.wharf.sql.expression.Expression.Coalesce;
@@ -35,16 +25,27 @@ import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expression.SubqueryKind;
 import io.wharf.sql.expression.Expression.When;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.usesAny;
-import static io.wharf.sql.optimizer.Plans.createJoin;
-import static io.wharf.sql.optimizer.Plans.addFilter;
-import static io.wharf.sql.optimizer.Plans.selectColumns;
-import static io.wharf.sql.optimizer.Plans.appendColumns;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Filter;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNode.Limit;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces subqueries and LATERAL inputs with joins, innermost first. {@link DependentJoin} removes
@@ -63,14 +64,26 @@ final class SubqueryRemover {
 
   private PlanNode rewriteNode(PlanNode original) {
     return switch (PlanNodes.mapChildren(original, this::rewriteNode)) {
-      case Filter(var input, var predicate) when ExpressionAnalysis.containsSubquery(predicate) -> rewriteFilter(input, predicate);
-      case Project project when project.assignments().stream().anyMatch(assignment -> ExpressionAnalysis.containsSubquery(assignment.expression())) -> {
+      case Filter(var input, var predicate) when ExpressionAnalysis.containsSubquery(predicate) ->
+          rewriteFilter(input, predicate);
+      case Project project
+          when project.assignments().stream()
+              .anyMatch(
+                  assignment -> ExpressionAnalysis.containsSubquery(assignment.expression())) -> {
         OuterPlan outer = new OuterPlan(project.input());
         List<Assignment> assignments =
-            mapAll(project.assignments(), old -> new Assignment(old.variable(), outer.replaceSubqueries(old.expression(), Expression.TRUE)));
+            mapAll(
+                project.assignments(),
+                old ->
+                    new Assignment(
+                        old.variable(),
+                        outer.replaceSubqueries(old.expression(), Expression.TRUE)));
         yield new Project(outer.plan, assignments);
       }
-      case Join join -> selectColumns(rewriteJoin(join.kind() == JoinKind.RIGHT ? Plans.commute(join) : join), join.outputs());
+      case Join join ->
+          selectColumns(
+              rewriteJoin(join.kind() == JoinKind.RIGHT ? Plans.commute(join) : join),
+              join.outputs());
       case PlanNode node -> node;
     };
   }
@@ -80,15 +93,22 @@ final class SubqueryRemover {
     Expression plainCondition = combineConjuncts(requireNonNull(conjuncts.get(false)));
     Expression subqueryCondition = combineConjuncts(requireNonNull(conjuncts.get(true)));
     if (join.kind() == JoinKind.INNER) {
-      return rewriteFilter(new DependentJoin(join.left(), join.right(), context).joinInner(plainCondition), subqueryCondition);
+      return rewriteFilter(
+          new DependentJoin(join.left(), join.right(), context).joinInner(plainCondition),
+          subqueryCondition);
     }
     if (join.kind() == JoinKind.FULL && !subqueryCondition.equals(Expression.TRUE)) {
-      throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "a subquery in the condition of a FULL join is not supported");
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a subquery in the condition of a FULL join is not supported");
     }
-    // A condition with a subquery becomes a filter on the right input, which makes that input lateral.
+    // A condition with a subquery becomes a filter on the right input, which makes that input
+    // lateral.
     return subqueryCondition.equals(Expression.TRUE)
-        ? new DependentJoin(join.left(), join.right(), context).join(join.kind(), plainCondition, join.mark())
-        : new DependentJoin(join.left(), rewriteFilter(join.right(), join.condition()), context).join(join.kind(), Expression.TRUE, join.mark());
+        ? new DependentJoin(join.left(), join.right(), context)
+            .join(join.kind(), plainCondition, join.mark())
+        : new DependentJoin(join.left(), rewriteFilter(join.right(), join.condition()), context)
+            .join(join.kind(), Expression.TRUE, join.mark());
   }
 
   private PlanNode rewriteFilter(PlanNode input, Expression predicate) {
@@ -99,7 +119,8 @@ final class SubqueryRemover {
   }
 
   private static Map<Boolean, List<Expression>> partitionBySubquery(Expression predicate) {
-    return splitConjuncts(predicate).stream().collect(Collectors.partitioningBy(ExpressionAnalysis::containsSubquery));
+    return splitConjuncts(predicate).stream()
+        .collect(Collectors.partitioningBy(ExpressionAnalysis::containsSubquery));
   }
 
   /** The input of a node with subqueries, which grows by one join for each. */
@@ -112,8 +133,10 @@ final class SubqueryRemover {
 
     void filter(Expression conjunct) {
       switch (conjunct) {
-        case Subquery subquery when subquery.kind() != SubqueryKind.SCALAR -> joinMatches(prepare(subquery), JoinKind.SEMI, null);
-        case Not(Subquery subquery) when subquery.kind() != SubqueryKind.SCALAR -> filterNegated(prepare(subquery));
+        case Subquery subquery when subquery.kind() != SubqueryKind.SCALAR ->
+            joinMatches(prepare(subquery), JoinKind.SEMI, null);
+        case Not(Subquery subquery) when subquery.kind() != SubqueryKind.SCALAR ->
+            filterNegated(prepare(subquery));
         default -> {
           Expression predicate = replaceInPredicate(conjunct);
           plan = new Filter(plan, predicate);
@@ -136,12 +159,15 @@ final class SubqueryRemover {
     private Expression replaceInPredicate(Expression predicate) {
       return switch (predicate) {
         case And _, Or _ -> Expressions.mapChildren(predicate, this::replaceInPredicate);
-        case Subquery subquery when subquery.kind() == SubqueryKind.ANY -> markMatches(prepare(subquery));
+        case Subquery subquery when subquery.kind() == SubqueryKind.ANY ->
+            markMatches(prepare(subquery));
         default -> replaceSubqueries(predicate, Expression.TRUE);
       };
     }
 
-    /** {@code guard} is true for the rows that evaluate {@code expression}; others raise no 21000. */
+    /**
+     * {@code guard} is true for the rows that evaluate {@code expression}; others raise no 21000.
+     */
     Expression replaceSubqueries(Expression expression, Expression guard) {
       if (!ExpressionAnalysis.containsSubquery(expression)) {
         return expression;
@@ -153,10 +179,17 @@ final class SubqueryRemover {
           Expression remaining = guard;
           for (When branch : searched.branches()) {
             Expression condition = replaceSubqueries(branch.condition(), remaining);
-            branches.add(new When(condition, replaceSubqueries(branch.result(), narrowGuard(remaining, condition))));
-            remaining = narrowGuard(remaining, new Not(new Coalesce(List.of(condition, Expression.FALSE), Type.BOOLEAN)));
+            branches.add(
+                new When(
+                    condition,
+                    replaceSubqueries(branch.result(), narrowGuard(remaining, condition))));
+            remaining =
+                narrowGuard(
+                    remaining,
+                    new Not(new Coalesce(List.of(condition, Expression.FALSE), Type.BOOLEAN)));
           }
-          yield new Case(branches, replaceSubqueries(searched.otherwise(), remaining), searched.type());
+          yield new Case(
+              branches, replaceSubqueries(searched.otherwise(), remaining), searched.type());
         }
         case Coalesce coalesce -> {
           List<Expression> operands = new ArrayList<>();
@@ -184,14 +217,19 @@ final class SubqueryRemover {
       return new Case(List.of(anyTrue, anyUnknown), Expression.FALSE, Type.BOOLEAN);
     }
 
-    /** Returns {@code value}, an expression on the only row of {@code inner}, for each outer row. */
+    /**
+     * Returns {@code value}, an expression on the only row of {@code inner}, for each outer row.
+     */
     private Expression joinScalar(PlanNode inner, Expression value, Expression guard) {
       DependentJoin join = new DependentJoin(plan, inner, context);
       if (!DependentJoin.hasExactlyOneRow(inner)) {
         plan = join.join(JoinKind.SINGLE, guard, null);
       } else if (join.isCorrelated() && inner instanceof Project project) {
         // Inlined, the projection is evaluated only for the rows that need it.
-        return joinScalar(project.input(), substitute(value, Plans.indexByVariable(project.assignments())), guard);
+        return joinScalar(
+            project.input(),
+            substitute(value, Plans.indexByVariable(project.assignments())),
+            guard);
       } else {
         plan = join.joinInner(Expression.TRUE);
       }
@@ -206,17 +244,22 @@ final class SubqueryRemover {
 
     private void joinMatches(Subquery subquery, JoinKind kind, @Nullable Variable mark) {
       Expression test = subquery.test();
-      plan = test == null
-          ? new DependentJoin(plan, stripForExistence(subquery.plan()), context).join(kind, Expression.TRUE, mark)
-          : new DependentJoin(plan, subquery.plan(), context).join(kind, test, mark);
+      plan =
+          test == null
+              ? new DependentJoin(plan, stripForExistence(subquery.plan()), context)
+                  .join(kind, Expression.TRUE, mark)
+              : new DependentJoin(plan, subquery.plan(), context).join(kind, test, mark);
     }
 
-    /** Returns whether the test is NULL for any row. For one comparison this needs no nested loop. */
+    /**
+     * Returns whether the test is NULL for any row. For one comparison this needs no nested loop.
+     */
     private Expression findUnknownTest(Subquery original) {
       Subquery subquery = copy(original);
       PlanNode inner = subquery.plan();
       Expression test = requireNonNull(subquery.test());
-      if (!(test instanceof Comparison(var _, var first, var second)) || usesAny(first, inner.outputs()) == usesAny(second, inner.outputs())) {
+      if (!(test instanceof Comparison(var _, var first, var second))
+          || usesAny(first, inner.outputs()) == usesAny(second, inner.outputs())) {
         return markMatches(new Subquery(SubqueryKind.ANY, inner, new IsNull(test), Type.BOOLEAN));
       }
       boolean innerFirst = usesAny(first, inner.outputs());
@@ -224,13 +267,25 @@ final class SubqueryRemover {
       Variable anyNull = context.allocate("any_null", Type.BOOLEAN);
       PlanNode summary =
           new Aggregate(
-              new Project(inner, List.of(new Assignment(isNull, new IsNull(innerFirst ? first : second)))),
+              new Project(
+                  inner, List.of(new Assignment(isNull, new IsNull(innerFirst ? first : second)))),
               List.of(),
-              List.of(new AggregateCall(anyNull, AggregateFunction.BOOL_OR, List.of(isNull), List.of(Type.BOOLEAN), false, null, List.of())),
+              List.of(
+                  new AggregateCall(
+                      anyNull,
+                      AggregateFunction.BOOL_OR,
+                      List.of(isNull),
+                      List.of(Type.BOOLEAN),
+                      false,
+                      null,
+                      List.of())),
               Step.SINGLE);
       plan = new DependentJoin(plan, summary, context).joinInner(Expression.TRUE);
       // any_null is NULL if and only if the subquery has no row.
-      return new And(List.of(new Not(new IsNull(anyNull)), new Or(List.of(anyNull, new IsNull(innerFirst ? second : first)))));
+      return new And(
+          List.of(
+              new Not(new IsNull(anyNull)),
+              new Or(List.of(anyNull, new IsNull(innerFirst ? second : first)))));
     }
 
     /** Removes nested subqueries from a copy, since the binder may have duplicated the original. */
@@ -238,7 +293,13 @@ final class SubqueryRemover {
       Subquery subquery = copy(original);
       PlanNode inner = rewriteNode(subquery.plan());
       Expression test = subquery.test();
-      return new Subquery(subquery.kind(), inner, test == null ? null : computeOuterOperands(replaceSubqueries(test, Expression.TRUE), inner), subquery.type());
+      return new Subquery(
+          subquery.kind(),
+          inner,
+          test == null
+              ? null
+              : computeOuterOperands(replaceSubqueries(test, Expression.TRUE), inner),
+          subquery.type());
     }
 
     /** Evaluates the volatile parts of {@code test} once for each outer row, not for each pair. */
@@ -256,17 +317,23 @@ final class SubqueryRemover {
 
     private boolean isTwoValued(Subquery subquery) {
       return subquery.test() == null
-          || Nullability.isNeverNull(subquery.test(), createJoin(JoinKind.INNER, plan, subquery.plan(), Expression.TRUE));
+          || Nullability.isNeverNull(
+              subquery.test(), createJoin(JoinKind.INNER, plan, subquery.plan(), Expression.TRUE));
     }
   }
 
   private Subquery copy(Subquery subquery) {
     PlanCopier copier = new PlanCopier(subquery.plan(), context);
-    return new Subquery(subquery.kind(), copier.getCopy(), subquery.test() == null ? null : copier.translate(subquery.test()), subquery.type());
+    return new Subquery(
+        subquery.kind(),
+        copier.getCopy(),
+        subquery.test() == null ? null : copier.translate(subquery.test()),
+        subquery.type());
   }
 
   private Subquery makeRepeatable(Subquery subquery) {
-    return new Subquery(subquery.kind(), context.makeRepeatable(subquery.plan()), subquery.test(), subquery.type());
+    return new Subquery(
+        subquery.kind(), context.makeRepeatable(subquery.plan()), subquery.test(), subquery.type());
   }
 
   private static Expression narrowGuard(Expression guard, Expression condition) {
@@ -278,8 +345,13 @@ final class SubqueryRemover {
     return switch (plan) {
       case Project project -> stripForExistence(project.input());
       case Sort sort -> stripForExistence(sort.input());
-      case Aggregate aggregate -> aggregate.keys().isEmpty() ? Plans.ONE_ROW : stripForExistence(aggregate.input());
-      case Limit limit when RowLimit.isConstant(limit) && RowLimit.of(limit).count() > 0 && RowLimit.of(limit).offset() == 0 -> stripForExistence(limit.input());
+      case Aggregate aggregate ->
+          aggregate.keys().isEmpty() ? Plans.ONE_ROW : stripForExistence(aggregate.input());
+      case Limit limit
+          when RowLimit.isConstant(limit)
+              && RowLimit.of(limit).count() > 0
+              && RowLimit.of(limit).offset() == 0 ->
+          stripForExistence(limit.input());
       default -> plan;
     };
   }

@@ -1,12 +1,6 @@
 package io.wharf.sql.plan;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import io.wharf.sql.expression.Expression;
-import java.util.function.Function;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -22,6 +16,12 @@ import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Traverses plans. The plan of a {@link CteReference} is a child; that of a subquery is not. */
 public final class PlanNodes {
@@ -78,7 +78,15 @@ public final class PlanNodes {
       case Expand expand -> flatten(expand.projections());
       case Join join -> List.of(join.condition());
       case Limit limit -> List.of(limit.count(), limit.offset());
-      case ExternalInput _, Series _, Aggregate _, Sort _, Window _, UnionAll _, CteReference _, ExchangeInput _ -> List.of();
+      case ExternalInput _,
+          Series _,
+          Aggregate _,
+          Sort _,
+          Window _,
+          UnionAll _,
+          CteReference _,
+          ExchangeInput _ ->
+          List.of();
     };
   }
 
@@ -86,27 +94,43 @@ public final class PlanNodes {
   public static PlanNode mapExpressions(PlanNode node, UnaryOperator<Expression> mapper) {
     return switch (node) {
       case Scan scan -> scan.withFilter(mapper.apply(scan.filter()));
-      case Values(var rows, var outputs) -> new Values(mapAll(rows, row -> mapAll(row, mapper)), outputs);
+      case Values(var rows, var outputs) ->
+          new Values(mapAll(rows, row -> mapAll(row, mapper)), outputs);
       case Filter(var input, var predicate) -> new Filter(input, mapper.apply(predicate));
       case Project(var input, var assignments) ->
-          new Project(input, mapAll(assignments, old -> new Assignment(old.variable(), mapper.apply(old.expression()))));
+          new Project(
+              input,
+              mapAll(
+                  assignments,
+                  old -> new Assignment(old.variable(), mapper.apply(old.expression()))));
       case Expand(var input, var projections, var outputs) ->
           new Expand(input, mapAll(projections, row -> mapAll(row, mapper)), outputs);
       case Join(var kind, var left, var right, var keys, var condition, var mark, var outputs) ->
           new Join(kind, left, right, keys, mapper.apply(condition), mark, outputs);
-      case Limit(var input, var count, var offset) -> new Limit(input, mapper.apply(count), mapper.apply(offset));
-      case ExternalInput _, Series _, Aggregate _, Sort _, Window _, UnionAll _, CteReference _, ExchangeInput _ -> node;
+      case Limit(var input, var count, var offset) ->
+          new Limit(input, mapper.apply(count), mapper.apply(offset));
+      case ExternalInput _,
+          Series _,
+          Aggregate _,
+          Sort _,
+          Window _,
+          UnionAll _,
+          CteReference _,
+          ExchangeInput _ ->
+          node;
     };
   }
 
   /** Returns the nodes of class {@code nodeClass} in the tree of {@code root}, in pre-order. */
   public static <T extends PlanNode> List<T> collect(PlanNode root, Class<T> nodeClass) {
     List<T> matches = new ArrayList<>();
-    visitAll(root, node -> {
-      if (nodeClass.isInstance(node)) {
-        matches.add(nodeClass.cast(node));
-      }
-    });
+    visitAll(
+        root,
+        node -> {
+          if (nodeClass.isInstance(node)) {
+            matches.add(nodeClass.cast(node));
+          }
+        });
     return matches;
   }
 

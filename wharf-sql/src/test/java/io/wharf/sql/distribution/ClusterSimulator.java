@@ -1,36 +1,37 @@
 package io.wharf.sql.distribution;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import static io.wharf.sql.optimizer.Plans.concatenate;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import io.wharf.sql.plan.Fragment.Distribution;
+import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.Fragment.ToClient;
+import io.wharf.sql.plan.Fragment.ToDataFiles;
+import io.wharf.sql.plan.Fragment.ToExchanges;
+import io.wharf.sql.plan.Fragment.ToMarkers;
 import io.wharf.sql.plan.LogicalStatement;
-import java.util.Map;
+import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.RowOperation;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import static java.util.Objects.requireNonNull;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.ScanColumn;
-import io.wharf.sql.plan.Fragment.Distribution;
-import io.wharf.sql.plan.Fragment.KeySource;
-import io.wharf.sql.plan.Fragment.ToExchanges;
-import io.wharf.sql.plan.Fragment.ToClient;
-import io.wharf.sql.plan.Fragment.ToDataFiles;
-import io.wharf.sql.plan.Fragment.ToMarkers;
-import io.wharf.sql.plan.LogicalStatement.Modification;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.optimizer.Plans.concatenate;
+import io.wharf.sql.plan.RowOperation;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** Runs the fragments of a plan with several interpreted tasks each, on tables of integers. */
 final class ClusterSimulator {
@@ -50,16 +51,22 @@ final class ClusterSimulator {
 
   /** Returns the rows and the changes of the unoptimized statement, in the form of {@link #run}. */
   List<List<Value>> runReference(LogicalStatement statement) {
-    List<Map<Variable, Value>> rows = new PlanInterpreter(leaf -> mapAll(getRows((Scan) leaf), row -> readColumns((Scan) leaf, row))).run(statement.root(), Map.of());
+    List<Map<Variable, Value>> rows =
+        new PlanInterpreter(
+                leaf -> mapAll(getRows((Scan) leaf), row -> readColumns((Scan) leaf, row)))
+            .run(statement.root(), Map.of());
     if (!(statement instanceof Modification modification)) {
       return mapAll(rows, row -> expressions.evaluateAll(statement.root().outputs(), row));
     }
     for (Map<Variable, Value> row : rows) {
       Value operation = expressions.evaluate(modification.operation(), row);
       if (modification.markers() != null && !operation.equals(toValue(RowOperation.INSERT))) {
-        addEffect("marker", List.of(modification.operation(), modification.markers().position()), row);
+        addEffect(
+            "marker", List.of(modification.operation(), modification.markers().position()), row);
       }
-      if (modification.newRows() != null && List.of(toValue(RowOperation.INSERT), toValue(RowOperation.UPDATE)).contains(operation)) {
+      if (modification.newRows() != null
+          && List.of(toValue(RowOperation.INSERT), toValue(RowOperation.UPDATE))
+              .contains(operation)) {
         addEffect("row", modification.newRows().values(), row);
       }
       if (!modification.returning().isEmpty() && !operation.equals(toValue(RowOperation.NONE))) {
@@ -72,9 +79,12 @@ final class ClusterSimulator {
   /** Returns the rows for the client, and one labelled row for each marker and each written row. */
   List<List<Value>> run(DistributedPlan plan) {
     for (Fragment fragment : plan.fragments()) {
-      for (int task = 0; task < (fragment.distribution() == Distribution.SINGLE ? 1 : TASK_COUNT); task++) {
+      for (int task = 0;
+          task < (fragment.distribution() == Distribution.SINGLE ? 1 : TASK_COUNT);
+          task++) {
         int taskIndex = task;
-        List<Map<Variable, Value>> rows = new PlanInterpreter(leaf -> readLeaf(leaf, taskIndex)).run(fragment.root(), Map.of());
+        List<Map<Variable, Value>> rows =
+            new PlanInterpreter(leaf -> readLeaf(leaf, taskIndex)).run(fragment.root(), Map.of());
         rows.forEach(row -> write(fragment, row));
       }
     }
@@ -83,8 +93,15 @@ final class ClusterSimulator {
 
   /** Call this after {@link #run}, which computes the key sets. */
   boolean isInReadSet(Scan scan, List<Value> row) {
-    Map<Variable, Value> columns = PlanInterpreter.extend(Map.of(), mapAll(scan.columns(), ScanColumn::variable), readColumns(scan, row));
-    return scan.keyFilters().stream().allMatch(filter -> keySets.getOrDefault(filter.filterId(), Set.of()).contains(expressions.evaluateAll(filter.keys(), columns)))
+    Map<Variable, Value> columns =
+        PlanInterpreter.extend(
+            Map.of(), mapAll(scan.columns(), ScanColumn::variable), readColumns(scan, row));
+    return scan.keyFilters().stream()
+            .allMatch(
+                filter ->
+                    keySets
+                        .getOrDefault(filter.filterId(), Set.of())
+                        .contains(expressions.evaluateAll(filter.keys(), columns)))
         && expressions.isTrue(scan.filter(), columns);
   }
 
@@ -93,13 +110,18 @@ final class ClusterSimulator {
   }
 
   List<List<Value>> getRows(Scan scan) {
-    return requireNonNull(tables.get(scan.tableName().substring(scan.tableName().indexOf('.') + 1)));
+    return requireNonNull(
+        tables.get(scan.tableName().substring(scan.tableName().indexOf('.') + 1)));
   }
 
   private List<List<Value>> readLeaf(PlanNode leaf, int task) {
     if (leaf instanceof Scan scan) {
       return getRows(scan).stream()
-          .filter(row -> (scan.replicated() || ExpressionInterpreter.toLong(row.getFirst()) % TASK_COUNT == task) && isInReadSet(scan, row))
+          .filter(
+              row ->
+                  (scan.replicated()
+                          || ExpressionInterpreter.toLong(row.getFirst()) % TASK_COUNT == task)
+                      && isInReadSet(scan, row))
           .map(row -> readColumns(scan, row))
           .toList();
     }
@@ -115,7 +137,9 @@ final class ClusterSimulator {
         markedPositions.add(expressions.evaluate(markers.position(), row));
       }
       case ToExchanges(var exchanges, var keySources) -> {
-        exchanges.stream().filter(exchange -> expressions.isTrue(exchange.filter(), row)).forEach(exchange -> writeExchange(exchange, row));
+        exchanges.stream()
+            .filter(exchange -> expressions.isTrue(exchange.filter(), row))
+            .forEach(exchange -> writeExchange(exchange, row));
         for (KeySource source : keySources) {
           List<Value> key = expressions.evaluateAll(source.keys(), row);
           if (!key.contains(Value.NULL)) {
@@ -131,14 +155,22 @@ final class ClusterSimulator {
     List<List<List<Value>>> targets =
         switch (exchange.kind()) {
           case BROADCAST -> partitions;
-          case HASH -> List.of(partitions.get(new SplittableRandom(expressions.evaluateAll(exchange.keys(), row).toString().hashCode()).nextInt(TASK_COUNT)));
-          case ARBITRARY -> List.of(Collections.min(partitions, Comparator.comparingInt(List::size)));
+          case HASH ->
+              List.of(
+                  partitions.get(
+                      new SplittableRandom(
+                              expressions.evaluateAll(exchange.keys(), row).toString().hashCode())
+                          .nextInt(TASK_COUNT)));
+          case ARBITRARY ->
+              List.of(Collections.min(partitions, Comparator.comparingInt(List::size)));
         };
     targets.forEach(partition -> partition.add(expressions.evaluateAll(exchange.columns(), row)));
   }
 
   private List<List<List<Value>>> getPartitions(int exchangeId) {
-    return exchangeRowsByTask.computeIfAbsent(exchangeId, _ -> Stream.<List<List<Value>>>generate(ArrayList::new).limit(TASK_COUNT).toList());
+    return exchangeRowsByTask.computeIfAbsent(
+        exchangeId,
+        _ -> Stream.<List<List<Value>>>generate(ArrayList::new).limit(TASK_COUNT).toList());
   }
 
   private void addEffect(String label, List<Variable> columns, Map<Variable, Value> row) {
@@ -147,7 +179,9 @@ final class ClusterSimulator {
 
   /** Every system field reads as the row's position. */
   private static List<Value> readColumns(Scan scan, List<Value> row) {
-    return mapAll(scan.columns(), column -> row.get(column.field().id() < row.size() ? column.field().id() : 0));
+    return mapAll(
+        scan.columns(),
+        column -> row.get(column.field().id() < row.size() ? column.field().id() : 0));
   }
 
   private static Value toValue(RowOperation operation) {

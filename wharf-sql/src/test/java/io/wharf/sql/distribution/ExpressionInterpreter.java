@@ -1,25 +1,12 @@
 package io.wharf.sql.distribution;
 
-import java.util.function.BiFunction;
-import java.math.BigDecimal;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import java.util.function.Function;
-import io.wharf.type.Intervals;
-import java.util.List;
-import java.util.Map;
-import io.wharf.type.Ordering;
-import io.wharf.type.PhysicalType;
-import io.wharf.sql.plan.PlanNode;
-import java.math.RoundingMode;
-import io.wharf.sql.function.ScalarFunction;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
-import static java.util.Objects.requireNonNull;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Case;
@@ -36,14 +23,33 @@ import io.wharf.sql.expression.Expression.Parameter;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expression.SubqueryKind;
 import io.wharf.sql.expression.Expression.When;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Intervals;
+import io.wharf.type.Ordering;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import io.wharf.type.Value.LongValue;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
-/** Evaluates expressions on integers, short decimals and dates one row at a time, by their definitions. */
+/**
+ * Evaluates expressions on integers, short decimals and dates one row at a time, by their
+ * definitions.
+ */
 final class ExpressionInterpreter {
-  private final BiFunction<PlanNode, Map<Variable, Value>, List<Map<Variable, Value>>> subqueryRunner;
+  private final BiFunction<PlanNode, Map<Variable, Value>, List<Map<Variable, Value>>>
+      subqueryRunner;
 
-  ExpressionInterpreter(BiFunction<PlanNode, Map<Variable, Value>, List<Map<Variable, Value>>> subqueryRunner) {
+  ExpressionInterpreter(
+      BiFunction<PlanNode, Map<Variable, Value>, List<Map<Variable, Value>>> subqueryRunner) {
     this.subqueryRunner = subqueryRunner;
   }
 
@@ -67,15 +73,31 @@ final class ExpressionInterpreter {
       case Fail fail -> throw new WharfException(fail.sqlState(), fail.message());
       case Call call -> evaluateCall(call, evaluateAll(call.arguments(), row));
       case Cast cast -> convert(evaluate(cast.operand(), row), cast.operand().type(), cast.type());
-      case Comparison(var operator, var left, var right) -> compare(operator, left.type(), evaluate(left, row), evaluate(right, row));
+      case Comparison(var operator, var left, var right) ->
+          compare(operator, left.type(), evaluate(left, row), evaluate(right, row));
       case And(var operands) -> connect(operands, operand -> evaluate(operand, row), Value.FALSE);
       case Or(var operands) -> connect(operands, operand -> evaluate(operand, row), Value.TRUE);
       case Not(var operand) -> negate(evaluate(operand, row));
       case IsNull(var operand) -> Value.of(evaluate(operand, row).isNull());
-      case InList(var operand, var elements) -> connect(elements, element -> evaluate(new Comparison(ComparisonOperator.EQUAL, operand, element), row), Value.TRUE);
+      case InList(var operand, var elements) ->
+          connect(
+              elements,
+              element -> evaluate(new Comparison(ComparisonOperator.EQUAL, operand, element), row),
+              Value.TRUE);
       case Case searched ->
-          evaluate(searched.branches().stream().filter(branch -> isTrue(branch.condition(), row)).map(When::result).findFirst().orElse(searched.otherwise()), row);
-      case Coalesce coalesce -> coalesce.operands().stream().map(operand -> evaluate(operand, row)).filter(value -> !value.isNull()).findFirst().orElse(Value.NULL);
+          evaluate(
+              searched.branches().stream()
+                  .filter(branch -> isTrue(branch.condition(), row))
+                  .map(When::result)
+                  .findFirst()
+                  .orElse(searched.otherwise()),
+              row);
+      case Coalesce coalesce ->
+          coalesce.operands().stream()
+              .map(operand -> evaluate(operand, row))
+              .filter(value -> !value.isNull())
+              .findFirst()
+              .orElse(Value.NULL);
       case Subquery subquery -> evaluateSubquery(subquery, row);
     };
   }
@@ -85,18 +107,25 @@ final class ExpressionInterpreter {
   }
 
   static Value toValue(long number, Type type) {
-    return type.getPhysicalType() == PhysicalType.INT128 ? new Value.Int128Value(number >> 63, number) : Value.of(number);
+    return type.getPhysicalType() == PhysicalType.INT128
+        ? new Value.Int128Value(number >> 63, number)
+        : Value.of(number);
   }
 
   private Value evaluateSubquery(Subquery subquery, Map<Variable, Value> row) {
     List<Map<Variable, Value>> rows = subqueryRunner.apply(subquery.plan(), row);
     if (subquery.kind() == SubqueryKind.SCALAR && rows.size() > 1) {
-      throw new WharfException(SqlState.CARDINALITY_VIOLATION, "a scalar subquery returned " + rows.size() + " rows");
+      throw new WharfException(
+          SqlState.CARDINALITY_VIOLATION, "a scalar subquery returned " + rows.size() + " rows");
     }
     return switch (subquery.kind()) {
-      case SCALAR -> rows.isEmpty() ? Value.NULL : evaluate(subquery.plan().outputs().getFirst(), rows.getFirst());
+      case SCALAR ->
+          rows.isEmpty()
+              ? Value.NULL
+              : evaluate(subquery.plan().outputs().getFirst(), rows.getFirst());
       case EXISTS -> Value.of(!rows.isEmpty());
-      case ANY -> connect(rows, inner -> evaluate(requireNonNull(subquery.test()), inner), Value.TRUE);
+      case ANY ->
+          connect(rows, inner -> evaluate(requireNonNull(subquery.test()), inner), Value.TRUE);
     };
   }
 
@@ -113,7 +142,8 @@ final class ExpressionInterpreter {
         switch (call.function()) {
           case ADD -> left + right;
           case SUBTRACT -> left - right;
-          case LEAST -> arguments.stream().mapToLong(ExpressionInterpreter::toLong).min().orElseThrow();
+          case LEAST ->
+              arguments.stream().mapToLong(ExpressionInterpreter::toLong).min().orElseThrow();
           case DIVIDE -> left / right;
           default -> throw new IllegalArgumentException("unsupported " + call);
         };
@@ -131,12 +161,19 @@ final class ExpressionInterpreter {
     if (target.kind() == TypeKind.DATE) {
       return Value.of(Math.floorDiv(number, Intervals.MICROSECONDS_PER_DAY));
     }
-    return toValue(BigDecimal.valueOf(number, source.scale()).setScale(target.scale(), RoundingMode.HALF_UP).unscaledValue().longValueExact(), target);
+    return toValue(
+        BigDecimal.valueOf(number, source.scale())
+            .setScale(target.scale(), RoundingMode.HALF_UP)
+            .unscaledValue()
+            .longValueExact(),
+        target);
   }
 
   private static Value compare(ComparisonOperator operator, Type type, Value left, Value right) {
     if (left.isNull() || right.isNull()) {
-      return operator == ComparisonOperator.NOT_DISTINCT ? Value.of(left.equals(right)) : Value.NULL;
+      return operator == ComparisonOperator.NOT_DISTINCT
+          ? Value.of(left.equals(right))
+          : Value.NULL;
     }
     int order = Ordering.compare(type, left, right);
     return Value.of(

@@ -1,30 +1,43 @@
 package io.wharf.sql.distribution;
 
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.Statistics;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
+import io.wharf.type.Value;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.Statistics;
-import io.wharf.type.Value;
-import static java.util.Objects.requireNonNull;
-import io.wharf.sql.plan.PlanNode.Scan;
 
 /**
- * Statistics with a row count for each table and a range from 0 for some columns. No file is pruned.
+ * Statistics with a row count for each table and a range from 0 for some columns. No file is
+ * pruned.
  *
  * @param distinctCounts keyed by column name
  */
-record FakeStatistics(Map<String, Long> rowCounts, Map<String, Long> distinctCounts) implements Statistics {
+record FakeStatistics(Map<String, Long> rowCounts, Map<String, Long> distinctCounts)
+    implements Statistics {
   @Override
   public long estimateRowCount(Scan scan, Map<Integer, Domain> domains) {
-    return requireNonNull(rowCounts.get(scan.tableName().substring(scan.tableName().indexOf('.') + 1)));
+    return requireNonNull(
+        rowCounts.get(scan.tableName().substring(scan.tableName().indexOf('.') + 1)));
   }
 
   @Override
   public @Nullable ColumnStatistics findColumnStatistics(Scan scan, int fieldId) {
     return scan.columns().stream()
-        .filter(column -> column.field().id() == fieldId && distinctCounts.containsKey(column.field().name()))
-        .map(column -> new ColumnStatistics(fieldId, Value.of(0), Value.of(requireNonNull(distinctCounts.get(column.field().name())) - 1), 0, 0))
+        .filter(
+            column ->
+                column.field().id() == fieldId && distinctCounts.containsKey(column.field().name()))
+        .map(
+            column ->
+                new ColumnStatistics(
+                    fieldId,
+                    Value.of(0),
+                    Value.of(requireNonNull(distinctCounts.get(column.field().name())) - 1),
+                    0,
+                    0))
         .findFirst()
         .orElse(null);
   }

@@ -1,27 +1,28 @@
 package io.wharf.sql.distribution;
 
-import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.sql.binder.FakeSession;
-import java.util.ArrayList;
+import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.DistributedPlan.TableRead;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.Statistics;
+import io.wharf.type.Value;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import io.wharf.sql.plan.LogicalStatement;
 import java.util.Map;
-import io.wharf.sql.explain.PlanPrinter;
-import java.util.function.Predicate;
 import java.util.SplittableRandom;
-import io.wharf.sql.plan.Statistics;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import io.wharf.type.Value;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
-import io.wharf.sql.plan.DistributedPlan.TableRead;
 
 /** Compares distributed plans of random statements with a naive evaluation of their bound plans. */
 class PlanEquivalenceTest {
-  private static final int STATEMENT_COUNT = Integer.getInteger("wharf.statementCount", 600);
+  private static final int STATEMENT_COUNT = 1500;
   private static final long[] ESTIMATED_ROW_COUNTS = {5, 50_000, 3_000_000, 1_000_000_000};
 
   private final FakeSession session = new FakeSession(StatementGenerator.DDL);
@@ -31,13 +32,35 @@ class PlanEquivalenceTest {
     IntStream.range(0, STATEMENT_COUNT).forEach(this::checkStatement);
   }
 
+  @Test
+  void raisesNoErrorThatTheStatementGuardsAgainst() {
+    for (String sql :
+        List.of(
+            "SELECT * FROM (SELECT 6 / b AS q FROM r WHERE b <> 0) x WHERE q > 2",
+            "SELECT * FROM r WHERE (b > 0 AND 6 / b > 2) OR (b < 0 AND 6 / b > 2)",
+            "SELECT * FROM r, s WHERE (r.b > s.a AND 6 / r.b > 2) OR (r.c > s.a AND 6 / r.c > 2)",
+            "SELECT CASE WHEN a > 9 THEN (SELECT a FROM s) END, coalesce(a, (SELECT a FROM s WHERE s.b <> r.b)) FROM r",
+            "SELECT CASE WHEN b <> 0 THEN (SELECT 6 / b) END FROM r",
+            "SELECT * FROM (SELECT a, count(b) AS n FROM r GROUP BY a) x WHERE n > 0 AND 6 / n > a")) {
+      IntStream.range(0, 20).forEach(seed -> checkStatement(sql, seed, new SplittableRandom(seed)));
+    }
+  }
+
   void checkStatement(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    String sql = new StatementGenerator(random).generateStatement();
+    checkStatement(new StatementGenerator(random).generateStatement(), seed, random);
+  }
+
+  private void checkStatement(String sql, int seed, SplittableRandom random) {
     List<String> description = new ArrayList<>(List.of("seed " + seed, sql));
     try {
       LogicalStatement statement = session.bindLogical(sql);
-      DistributedPlan plan = Planner.plan(statement, List.of(), ExpressionInterpreter::evaluateConstant, generateStatistics(random));
+      DistributedPlan plan =
+          Planner.plan(
+              statement,
+              List.of(),
+              ExpressionInterpreter::evaluateConstant,
+              generateStatistics(random));
       description.addAll(PlanPrinter.print(plan));
       PlanValidator.validate(plan);
       checkExecution(statement, plan, random);
@@ -46,7 +69,8 @@ class PlanEquivalenceTest {
     }
   }
 
-  private static void checkExecution(LogicalStatement statement, DistributedPlan plan, SplittableRandom random) {
+  private static void checkExecution(
+      LogicalStatement statement, DistributedPlan plan, SplittableRandom random) {
     Map<String, List<List<Value>>> tables = generateTables(random, 0);
     List<List<Value>> expected = new ClusterSimulator(tables).runReference(statement);
     ClusterSimulator cluster = new ClusterSimulator(tables);
@@ -54,28 +78,47 @@ class PlanEquivalenceTest {
 
     for (TableRead read : plan.reads()) {
       if (read.coveredByMarkers()) {
-        assertThat(cluster.getRows(read.scan())).allMatch(row -> cluster.isMarked(row) || !cluster.isInReadSet(read.scan(), row));
+        assertThat(cluster.getRows(read.scan()))
+            .allMatch(row -> cluster.isMarked(row) || !cluster.isInReadSet(read.scan(), row));
       }
     }
 
     // Replacing every row outside the read set with others outside it must change nothing.
     Map<String, List<List<Value>>> changedTables = generateTables(random, 100);
-    tables.forEach((name, rows) -> {
-      Predicate<List<Value>> isRead = row -> plan.reads().stream().anyMatch(read -> read.scan().tableName().endsWith(name) && cluster.isInReadSet(read.scan(), row));
-      List<List<Value>> changedRows = requireNonNull(changedTables.get(name));
-      changedRows.removeIf(isRead);
-      rows.stream().filter(isRead).forEach(changedRows::add);
-    });
-    assertThat(new ClusterSimulator(changedTables).runReference(statement)).as("after changes outside the read set").containsExactlyInAnyOrderElementsOf(expected);
+    tables.forEach(
+        (name, rows) -> {
+          Predicate<List<Value>> isRead =
+              row ->
+                  plan.reads().stream()
+                      .anyMatch(
+                          read ->
+                              read.scan().tableName().endsWith(name)
+                                  && cluster.isInReadSet(read.scan(), row));
+          List<List<Value>> changedRows = requireNonNull(changedTables.get(name));
+          changedRows.removeIf(isRead);
+          rows.stream().filter(isRead).forEach(changedRows::add);
+        });
+    assertThat(new ClusterSimulator(changedTables).runReference(statement))
+        .as("after changes outside the read set")
+        .containsExactlyInAnyOrderElementsOf(expected);
   }
 
-  private static Map<String, List<List<Value>>> generateTables(SplittableRandom random, int firstPosition) {
+  private static Map<String, List<List<Value>>> generateTables(
+      SplittableRandom random, int firstPosition) {
     Map<String, List<List<Value>>> tables = new HashMap<>();
-    Supplier<Value> nullableValue = () -> random.nextInt(5) == 0 ? Value.NULL : Value.of(random.nextInt(4));
+    Supplier<Value> nullableValue =
+        () -> random.nextInt(5) == 0 ? Value.NULL : Value.of(random.nextInt(4));
     for (String name : StatementGenerator.TABLE_NAMES) {
       List<List<Value>> rows = new ArrayList<>();
-      for (int remaining = random.nextInt(12) == 0 ? 0 : random.nextInt(2, 6); remaining > 0; remaining--) {
-        rows.add(List.of(Value.of(firstPosition + remaining), Value.of(random.nextInt(4)), nullableValue.get(), nullableValue.get()));
+      for (int remaining = random.nextInt(12) == 0 ? 0 : random.nextInt(2, 6);
+          remaining > 0;
+          remaining--) {
+        rows.add(
+            List.of(
+                Value.of(firstPosition + remaining),
+                Value.of(random.nextInt(4)),
+                nullableValue.get(),
+                nullableValue.get()));
       }
       tables.put(name, rows);
     }
@@ -85,7 +128,9 @@ class PlanEquivalenceTest {
   /** The estimates are unrelated to the data, so that every join order and distribution occurs. */
   private static Statistics generateStatistics(SplittableRandom random) {
     Map<String, Long> rowCounts = new HashMap<>();
-    StatementGenerator.TABLE_NAMES.forEach(name -> rowCounts.put(name, ESTIMATED_ROW_COUNTS[random.nextInt(ESTIMATED_ROW_COUNTS.length)]));
+    StatementGenerator.TABLE_NAMES.forEach(
+        name ->
+            rowCounts.put(name, ESTIMATED_ROW_COUNTS[random.nextInt(ESTIMATED_ROW_COUNTS.length)]));
     return new FakeStatistics(rowCounts, Map.of("a", 1_000_000_000L, "b", 100L));
   }
 }

@@ -1,24 +1,29 @@
 package io.wharf.sql.distribution;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import static io.wharf.sql.expression.Expressions.collectVariables;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import static io.wharf.sql.optimizer.Plans.concatenate;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Parameter;
+import io.wharf.sql.expression.Expression.Subquery;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.PlanVariables;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Exchange;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.plan.Fragment;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
+import io.wharf.sql.plan.Fragment.Distribution;
+import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.Fragment.ToClient;
+import io.wharf.sql.plan.Fragment.ToDataFiles;
+import io.wharf.sql.plan.Fragment.ToExchanges;
+import io.wharf.sql.plan.Fragment.ToMarkers;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.optimizer.PlanVariables;
-import java.util.Set;
-import io.wharf.sql.expression.Variable;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
@@ -29,19 +34,15 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.ScanColumn;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.UnionAll;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Parameter;
-import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.sql.plan.Fragment.Distribution;
-import io.wharf.sql.plan.Fragment.KeySource;
-import io.wharf.sql.plan.Fragment.ToExchanges;
-import io.wharf.sql.plan.Fragment.ToClient;
-import io.wharf.sql.plan.Fragment.ToDataFiles;
-import io.wharf.sql.plan.Fragment.ToMarkers;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
-import static io.wharf.sql.expression.Expressions.collectVariables;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
-import static io.wharf.sql.optimizer.Plans.concatenate;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Checks the structural guarantees that the scheduler and the executor rely on. */
 final class PlanValidator {
@@ -55,25 +56,41 @@ final class PlanValidator {
     PlanValidator validator = new PlanValidator();
     plan.fragments().forEach(validator::validateFragment);
     assertThat(validator.unreadExchanges).isEmpty();
-    assertThat(plan.fragments().stream().filter(fragment -> fragment.destination() instanceof ToClient).count()).isLessThanOrEqualTo(1);
-    assertThat(mapAll(plan.reads(), read -> read.scan().scanId())).containsExactlyInAnyOrderElementsOf(validator.scanIds);
+    assertThat(
+            plan.fragments().stream()
+                .filter(fragment -> fragment.destination() instanceof ToClient)
+                .count())
+        .isLessThanOrEqualTo(1);
+    assertThat(mapAll(plan.reads(), read -> read.scan().scanId()))
+        .containsExactlyInAnyOrderElementsOf(validator.scanIds);
   }
 
   private void validateFragment(Fragment fragment) {
-    List<Exchange.Kind> inputKinds = mapAll(PlanNodes.collect(fragment.root(), ExchangeInput.class), this::readExchange);
-    long partitionedLeafCount = PlanNodes.collect(fragment.root(), PlanNode.class).stream().filter(PlanValidator::isPartitionedLeaf).count();
-    assertThat(partitionedLeafCount).isEqualTo(fragment.distribution() == Distribution.SOURCE ? 1 : 0);
-    assertThat(inputKinds.stream().anyMatch(kind -> kind != Exchange.Kind.BROADCAST)).isEqualTo(fragment.distribution() == Distribution.EXCHANGE);
+    List<Exchange.Kind> inputKinds =
+        mapAll(PlanNodes.collect(fragment.root(), ExchangeInput.class), this::readExchange);
+    long partitionedLeafCount =
+        PlanNodes.collect(fragment.root(), PlanNode.class).stream()
+            .filter(PlanValidator::isPartitionedLeaf)
+            .count();
+    assertThat(partitionedLeafCount)
+        .isEqualTo(fragment.distribution() == Distribution.SOURCE ? 1 : 0);
+    assertThat(inputKinds.stream().anyMatch(kind -> kind != Exchange.Kind.BROADCAST))
+        .isEqualTo(fragment.distribution() == Distribution.EXCHANGE);
     PlanNodes.visitAll(fragment.root(), this::validateNode);
 
     List<Variable> used = new ArrayList<>();
     switch (fragment.destination()) {
       case ToClient _ -> {}
-      case ToMarkers markers -> used.addAll(List.of(markers.operation(), markers.fileId(), markers.position()));
-      case ToDataFiles files -> used.addAll(concatenate(files.columns().values(), files.columns().partitionValues()));
+      case ToMarkers markers ->
+          used.addAll(List.of(markers.operation(), markers.fileId(), markers.position()));
+      case ToDataFiles files ->
+          used.addAll(concatenate(files.columns().values(), files.columns().partitionValues()));
       case ToExchanges(var exchanges, var sources) -> {
         for (Exchange exchange : exchanges) {
-          used.addAll(concatenate(concatenate(exchange.columns(), exchange.keys()), collectVariables(exchange.filter())));
+          used.addAll(
+              concatenate(
+                  concatenate(exchange.columns(), exchange.keys()),
+                  collectVariables(exchange.filter())));
           assertThat(exchange.keys().isEmpty()).isEqualTo(exchange.kind() != Exchange.Kind.HASH);
           assertThat(unreadExchanges.put(exchange.id(), exchange)).isNull();
         }
@@ -87,7 +104,10 @@ final class PlanValidator {
   }
 
   private Exchange.Kind readExchange(ExchangeInput input) {
-    Exchange exchange = requireNonNull(unreadExchanges.remove(input.exchangeId()), "each exchange has one consumer, after its producer");
+    Exchange exchange =
+        requireNonNull(
+            unreadExchanges.remove(input.exchangeId()),
+            "each exchange has one consumer, after its producer");
     validateRepresentations(input.outputs(), exchange.columns());
     return exchange.kind();
   }
@@ -101,16 +121,26 @@ final class PlanValidator {
         assertThat(scan.outputs()).isSubsetOf(available);
         assertThat(scanIds.add(scan.scanId())).isTrue();
         assertThat(isVolatile(scan.filter())).isFalse();
-        scan.keyFilters().forEach(filter -> validateRepresentations(filter.keys(), requireNonNull(keySources.get(filter.filterId())).keys()));
+        scan.keyFilters()
+            .forEach(
+                filter ->
+                    validateRepresentations(
+                        filter.keys(), requireNonNull(keySources.get(filter.filterId())).keys()));
       }
-      case Project project -> validateRepresentations(project.outputs(), PlanNodes.getExpressions(project));
-      case UnionAll union -> union.inputs().forEach(input -> validateRepresentations(union.outputs(), input.outputs()));
+      case Project project ->
+          validateRepresentations(project.outputs(), PlanNodes.getExpressions(project));
+      case UnionAll union ->
+          union
+              .inputs()
+              .forEach(input -> validateRepresentations(union.outputs(), input.outputs()));
       case Join join -> {
         assertThat(Collections.disjoint(join.left().outputs(), join.right().outputs())).isTrue();
-        assertThat(join.outputs().stream().filter(output -> !output.equals(join.mark())).toList()).isSubsetOf(available);
+        assertThat(join.outputs().stream().filter(output -> !output.equals(join.mark())).toList())
+            .isSubsetOf(available);
         assertThat(mapAll(join.keys(), JoinKey::left)).isSubsetOf(join.left().outputs());
         assertThat(mapAll(join.keys(), JoinKey::right)).isSubsetOf(join.right().outputs());
-        validateRepresentations(mapAll(join.keys(), JoinKey::left), mapAll(join.keys(), JoinKey::right));
+        validateRepresentations(
+            mapAll(join.keys(), JoinKey::left), mapAll(join.keys(), JoinKey::right));
       }
       default -> assertThat(node).isNotInstanceOf(CteReference.class);
     }
@@ -128,8 +158,11 @@ final class PlanValidator {
     Expressions.getChildren(expression).forEach(PlanValidator::validateExpression);
   }
 
-  private static void validateRepresentations(List<? extends Expression> actual, List<? extends Expression> expected) {
-    Function<Expression, String> describe = expression -> expression.type().getPhysicalType() + " with scale " + expression.type().scale();
+  private static void validateRepresentations(
+      List<? extends Expression> actual, List<? extends Expression> expected) {
+    Function<Expression, String> describe =
+        expression ->
+            expression.type().getPhysicalType() + " with scale " + expression.type().scale();
     assertThat(mapAll(actual, describe)).isEqualTo(mapAll(expected, describe));
   }
 

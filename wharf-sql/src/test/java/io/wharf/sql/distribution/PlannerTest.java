@@ -1,44 +1,63 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.sql.binder.FakeSession;
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import java.util.stream.Collectors;
-import io.wharf.sql.plan.DistributedPlan;
-import io.wharf.sql.optimizer.DomainExtractor;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.plan.Fragment;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.explain.PlanPrinter;
-import io.wharf.sql.optimizer.RowLimit;
-import io.wharf.error.SqlState;
-import io.wharf.sql.plan.Statistics;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
-import io.wharf.error.WharfException;
+import static io.wharf.sql.plan.PlanNodes.mapAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.binder.FakeSession;
+import io.wharf.sql.explain.PlanPrinter;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.optimizer.RowLimit;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.DistributedPlan.TableRead;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.Fragment.Distribution;
+import io.wharf.sql.plan.Fragment.ToExchanges;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
-import io.wharf.sql.plan.Fragment.Distribution;
-import io.wharf.sql.plan.Fragment.ToExchanges;
-import io.wharf.sql.plan.DistributedPlan.TableRead;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Statistics;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Checks the shapes of plans on which speed or isolation depends. */
 class PlannerTest {
   private static final Statistics STATISTICS =
       new FakeStatistics(
-          Map.of("shipments", 200_000_000L, "corrections", 2_000_000L, "customers", 1_000_000L, "hubs", 500L),
-          Map.of("id", 200_000_000L, "customer_id", 1_000_000L, "hub_id", 500L, "ship_date", 365L, "region", 12L));
+          Map.of(
+              "shipments",
+              200_000_000L,
+              "corrections",
+              2_000_000L,
+              "customers",
+              1_000_000L,
+              "hubs",
+              500L),
+          Map.of(
+              "id",
+              200_000_000L,
+              "customer_id",
+              1_000_000L,
+              "hub_id",
+              500L,
+              "ship_date",
+              365L,
+              "region",
+              12L));
 
   private final FakeSession session =
       new FakeSession(
@@ -54,16 +73,22 @@ class PlannerTest {
   @Test
   void answersPointQueryWithOneFragment() {
     assertThat(explain("SELECT charge FROM shipments WHERE id = 5 + 2"))
-        .containsExactly("Fragment 0 [source]", "To client: charge", "Scan shipments: charge where id = 7");
+        .containsExactly(
+            "Fragment 0 [source]", "To client: charge", "Scan shipments: charge where id = 7");
   }
 
   @Test
   void answersStarQueryWithTwoFragmentsAndReplicatedDimension() {
-    DistributedPlan plan = plan("SELECT region, count(*), avg(charge), count(DISTINCT customer_id) FROM hubs JOIN shipments USING (hub_id) GROUP BY 1 ORDER BY 1");
+    DistributedPlan plan =
+        plan(
+            "SELECT region, count(*), avg(charge), count(DISTINCT customer_id) FROM hubs JOIN shipments USING (hub_id) GROUP BY 1 ORDER BY 1");
 
-    assertThat(mapAll(plan.fragments(), Fragment::distribution)).containsExactly(Distribution.SOURCE, Distribution.SINGLE);
+    assertThat(mapAll(plan.fragments(), Fragment::distribution))
+        .containsExactly(Distribution.SOURCE, Distribution.SINGLE);
     assertThat(findScan(plan, "hubs").replicated()).isTrue();
-    assertThat(mapAll(((Aggregate) plan.fragments().getFirst().root()).calls(), AggregateCall::function))
+    assertThat(
+            mapAll(
+                ((Aggregate) plan.fragments().getFirst().root()).calls(), AggregateCall::function))
         .containsExactly(AggregateFunction.COUNT, AggregateFunction.SUM, AggregateFunction.COUNT);
   }
 
@@ -72,10 +97,12 @@ class PlannerTest {
     DistributedPlan plan = plan("SELECT id + 1 FROM shipments ORDER BY charge LIMIT 10 OFFSET 5");
 
     assertThat(plan.fragments().getFirst().root())
-        .isInstanceOfSatisfying(Limit.class, limit -> {
-          assertThat(RowLimit.of(limit)).isEqualTo(new RowLimit(15, 0));
-          assertThat(limit.input()).isInstanceOf(Sort.class);
-        });
+        .isInstanceOfSatisfying(
+            Limit.class,
+            limit -> {
+              assertThat(RowLimit.of(limit)).isEqualTo(new RowLimit(15, 0));
+              assertThat(limit.input()).isInstanceOf(Sort.class);
+            });
   }
 
   @Test
@@ -88,13 +115,17 @@ class PlannerTest {
             "charge <= 1.005", "charge < 1.01",
             "hub_id IN (1.0, 1.5, 2)", "hub_id IN (1, 2)",
             "NOT (hub_id < 3 OR id = 1)", "hub_id >= 3 AND id <> 1")
-        .forEach((predicate, expected) -> assertThat(explain("SELECT 1 FROM shipments WHERE " + predicate)).endsWith("Scan shipments where " + expected));
+        .forEach(
+            (predicate, expected) ->
+                assertThat(explain("SELECT 1 FROM shipments WHERE " + predicate))
+                    .endsWith("Scan shipments where " + expected));
   }
 
   @Test
   void extractsJoinKeyAndTablePredicatesFromDisjunction() {
     DistributedPlan plan =
-        plan("SELECT 1 FROM shipments s, hubs h WHERE (s.hub_id = h.hub_id AND region = 1 AND id = 2) OR (s.hub_id = h.hub_id AND region = 3 AND id = 4)");
+        plan(
+            "SELECT 1 FROM shipments s, hubs h WHERE (s.hub_id = h.hub_id AND region = 1 AND id = 2) OR (s.hub_id = h.hub_id AND region = 3 AND id = 4)");
 
     assertThat(collect(plan, Join.class).getFirst().keys()).hasSize(1);
     assertThat(DomainExtractor.extract(findScan(plan, "hubs"))).containsOnlyKeys(2);
@@ -103,7 +134,8 @@ class PlannerTest {
 
   @Test
   void defersConstantErrorInUnselectedBranch() {
-    assertThat(String.join("\n", explain("SELECT CASE WHEN id < 0 THEN 1 / 0 END FROM shipments"))).contains("fail('division by zero')");
+    assertThat(String.join("\n", explain("SELECT CASE WHEN id < 0 THEN 1 / 0 END FROM shipments")))
+        .contains("fail('division by zero')");
     assertRejected("SELECT id + 1 / 0 FROM shipments", SqlState.DIVISION_BY_ZERO);
     assertRejected("SELECT id FROM shipments LIMIT -1", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
   }
@@ -118,7 +150,9 @@ class PlannerTest {
             "1 = (SELECT action FROM corrections c WHERE c.id = s.id ORDER BY charge LIMIT 1)")) {
       DistributedPlan plan = plan("SELECT id FROM shipments s WHERE " + predicate);
 
-      assertThat(collect(plan, Scan.class)).filteredOn(scan -> scan.tableName().endsWith("shipments")).hasSize(1);
+      assertThat(collect(plan, Scan.class))
+          .filteredOn(scan -> scan.tableName().endsWith("shipments"))
+          .hasSize(1);
       // The one keyless join of NOT IN has a single build row.
       assertThat(collect(plan, Join.class)).filteredOn(join -> !join.keys().isEmpty()).hasSize(1);
     }
@@ -126,7 +160,9 @@ class PlannerTest {
 
   @Test
   void evaluatesVolatileCteOnce() {
-    DistributedPlan plan = plan("WITH w AS (SELECT hub_id, random() r FROM hubs) SELECT * FROM w a JOIN w b USING (hub_id)");
+    DistributedPlan plan =
+        plan(
+            "WITH w AS (SELECT hub_id, random() r FROM hubs) SELECT * FROM w a JOIN w b USING (hub_id)");
 
     assertThat(collect(plan, Scan.class)).hasSize(1);
     assertThat(((ToExchanges) plan.fragments().getFirst().destination()).exchanges()).hasSize(2);
@@ -134,7 +170,11 @@ class PlannerTest {
 
   @Test
   void neverReplicatesOrPushesVolatilePredicate() {
-    Scan hubs = findScan(plan("SELECT id FROM shipments JOIN (SELECT * FROM hubs WHERE random() < 0.5) h USING (hub_id)"), "hubs");
+    Scan hubs =
+        findScan(
+            plan(
+                "SELECT id FROM shipments JOIN (SELECT * FROM hubs WHERE random() < 0.5) h USING (hub_id)"),
+            "hubs");
 
     assertThat(hubs.replicated()).isFalse();
     assertThat(hubs.filter()).isEqualTo(Expression.TRUE);
@@ -151,13 +191,15 @@ class PlannerTest {
   @Test
   void narrowsMergeTargetByKeysOfOneEvaluationOfTheSource() {
     DistributedPlan plan =
-        plan("MERGE INTO shipments t USING corrections s ON t.id = s.id WHEN MATCHED AND action = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET charge = s.charge"
-            + " WHEN NOT MATCHED AND action = 2 THEN INSERT VALUES (s.id, 1, 1, date '2026-01-01', NULL, s.charge)");
+        plan(
+            "MERGE INTO shipments t USING corrections s ON t.id = s.id WHEN MATCHED AND action = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET charge = s.charge"
+                + " WHEN NOT MATCHED AND action = 2 THEN INSERT VALUES (s.id, 1, 1, date '2026-01-01', NULL, s.charge)");
 
     assertThat(plan.reads()).hasSize(2);
     assertThat(plan.reads().getLast().scan().keyFilters()).hasSize(1);
     assertThat(mapAll(plan.reads(), TableRead::coveredByMarkers)).containsExactly(false, true);
-    assertThat(mapAll(plan.fragments(), fragment -> fragment.destination().getClass().getSimpleName()))
+    assertThat(
+            mapAll(plan.fragments(), fragment -> fragment.destination().getClass().getSimpleName()))
         .containsExactly("ToExchanges", "ToExchanges", "ToExchanges", "ToMarkers", "ToDataFiles");
   }
 
@@ -176,34 +218,79 @@ class PlannerTest {
 
   @Test
   void coversReadSetByMarkersOnlyIfEveryReadRowIsMarked() {
-    assertThat(plan("UPDATE shipments SET charge = charge + 1 WHERE id = 3").reads().getFirst().coveredByMarkers()).isTrue();
-    assertThat(plan("DELETE FROM shipments WHERE id = 3 AND random() < 0.5").reads().getFirst().coveredByMarkers()).isFalse();
+    assertThat(
+            plan("UPDATE shipments SET charge = charge + 1 WHERE id = 3")
+                .reads()
+                .getFirst()
+                .coveredByMarkers())
+        .isTrue();
+    assertThat(
+            plan("DELETE FROM shipments WHERE id = 3 AND random() < 0.5")
+                .reads()
+                .getFirst()
+                .coveredByMarkers())
+        .isFalse();
   }
 
   @Test
   void omitsExchangeFiltersForConstantOperation() {
-    Fragment changes = plan("UPDATE shipments SET charge = 1 WHERE id = 3 RETURNING id").fragments().getFirst();
+    Fragment changes =
+        plan("UPDATE shipments SET charge = 1 WHERE id = 3 RETURNING id").fragments().getFirst();
 
-    assertThat(((ToExchanges) changes.destination()).exchanges()).hasSize(3).allMatch(exchange -> exchange.filter().equals(Expression.TRUE));
+    assertThat(((ToExchanges) changes.destination()).exchanges())
+        .hasSize(3)
+        .allMatch(exchange -> exchange.filter().equals(Expression.TRUE));
   }
 
   @Test
   void partitionsOnlyLargeSeries() {
-    assertThat(collect(plan("SELECT sum(g) FROM generate_series(1, 10000000) g"), Series.class).getFirst().partitioned()).isTrue();
+    assertThat(
+            collect(plan("SELECT sum(g) FROM generate_series(1, 10000000) g"), Series.class)
+                .getFirst()
+                .partitioned())
+        .isTrue();
     assertThat(plan("SELECT sum(g) FROM generate_series(1, 10) g").fragments()).hasSize(1);
   }
 
   @Test
   void ordersLongJoinChainWithoutCrossProducts() {
     int tableCount = 30;
-    String from = IntStream.range(0, tableCount).mapToObj(index -> "hubs h" + index * 7 % tableCount).collect(Collectors.joining(", "));
-    String where = IntStream.range(1, tableCount).mapToObj(index -> "h" + index + ".region = h" + (index - 1) + ".hub_id").collect(Collectors.joining(" AND "));
+    String from =
+        IntStream.range(0, tableCount)
+            .mapToObj(index -> "hubs h" + index * 7 % tableCount)
+            .collect(Collectors.joining(", "));
+    String where =
+        IntStream.range(1, tableCount)
+            .mapToObj(index -> "h" + index + ".region = h" + (index - 1) + ".hub_id")
+            .collect(Collectors.joining(" AND "));
 
-    assertThat(collect(plan("SELECT 1 FROM " + from + " WHERE " + where), Join.class)).hasSize(tableCount - 1).noneMatch(join -> join.keys().isEmpty());
+    assertThat(collect(plan("SELECT 1 FROM " + from + " WHERE " + where), Join.class))
+        .hasSize(tableCount - 1)
+        .noneMatch(join -> join.keys().isEmpty());
+  }
+
+  @Test
+  void keepsPlanSmallForManySubqueriesThatCopyTheOuterQuery() {
+    int subqueryCount = 40;
+    String subqueries =
+        IntStream.range(0, subqueryCount)
+            .mapToObj(
+                index ->
+                    "(SELECT count(*) FROM customers c WHERE c.region < h.region + " + index + ")")
+            .collect(Collectors.joining(", "));
+
+    assertThat(collect(plan("SELECT " + subqueries + " FROM hubs h"), Scan.class))
+        .hasSizeLessThan(4 * subqueryCount);
   }
 
   private DistributedPlan plan(String sql) {
-    Supplier<DistributedPlan> planner = () -> Planner.plan(session.bindLogical(sql), List.of(), ExpressionInterpreter::evaluateConstant, STATISTICS);
+    Supplier<DistributedPlan> planner =
+        () ->
+            Planner.plan(
+                session.bindLogical(sql),
+                List.of(),
+                ExpressionInterpreter::evaluateConstant,
+                STATISTICS);
     DistributedPlan plan = planner.get();
     PlanValidator.validate(plan);
     assertThat(planner.get()).as("a second plan of the same statement").isEqualTo(plan);
@@ -215,14 +302,21 @@ class PlannerTest {
   }
 
   private void assertRejected(String sql, SqlState expected) {
-    assertThatThrownBy(() -> plan(sql)).isInstanceOfSatisfying(WharfException.class, failure -> assertThat(failure.getSqlState()).isEqualTo(expected));
+    assertThatThrownBy(() -> plan(sql))
+        .isInstanceOfSatisfying(
+            WharfException.class, failure -> assertThat(failure.getSqlState()).isEqualTo(expected));
   }
 
   private static Scan findScan(DistributedPlan plan, String tableName) {
-    return collect(plan, Scan.class).stream().filter(scan -> scan.tableName().endsWith(tableName)).findFirst().orElseThrow();
+    return collect(plan, Scan.class).stream()
+        .filter(scan -> scan.tableName().endsWith(tableName))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static <T extends PlanNode> List<T> collect(DistributedPlan plan, Class<T> nodeClass) {
-    return plan.fragments().stream().flatMap(fragment -> PlanNodes.collect(fragment.root(), nodeClass).stream()).toList();
+    return plan.fragments().stream()
+        .flatMap(fragment -> PlanNodes.collect(fragment.root(), nodeClass).stream())
+        .toList();
   }
 }

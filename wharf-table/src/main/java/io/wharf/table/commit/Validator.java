@@ -47,7 +47,7 @@ public final class Validator {
   /** Gives {@code submission} an outcome, or brings it close enough to the tail to commit. */
   public void prepare(Submission submission) {
     for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
-      Snapshot snapshot = advance(submission, loader);
+      Snapshot snapshot = advance(submission);
       if (submission.outcome != null || submission.refusal != null) {
         return;
       }
@@ -62,14 +62,8 @@ public final class Validator {
           return;
         }
         loadAndEncode(submission);
-      } catch (IOException e) {
-        submission.refuse(WharfException.from(e));
-      } catch (RuntimeException e) {
-        submission.refuse(e);
-      }
-      if (submission.refusal != null) {
-        // The winner may have had the same idempotency key.
-        advance(submission, loader);
+      } catch (IOException | RuntimeException e) {
+        refuse(submission, WharfException.from(e));
         return;
       }
       if (log.getLatest().getSequence() - submission.sequence <= MAX_ENTRIES_BEHIND) {
@@ -78,20 +72,29 @@ public final class Validator {
     }
   }
 
-  private Snapshot advance(Submission submission, PositionLoader positionLoader) {
+  private Snapshot advance(Submission submission) {
     try {
-      log.readUpTo(submission.sequence);
+      Snapshot snapshot = log.readUpTo(submission.sequence);
+      advanceTo(submission, snapshot, loader);
+      return snapshot;
     } catch (IOException e) {
       failToReadHistory(submission, WharfException.from(e));
+      return log.getLatest();
     }
-    Snapshot snapshot = log.getLatest();
-    if (submission.outcome == null) {
-      advanceTo(submission, snapshot, positionLoader);
-    } else if (submission.outcome instanceof CommitOutcome.Refused) {
-      CommitOutcome earlierResult = submission.findEarlierResult(snapshot);
-      submission.outcome = earlierResult != null ? earlierResult : submission.outcome;
+  }
+
+  /** Reports an object that a collector deleted as 72000, although this node missed the fence. */
+  private void refuse(Submission submission, WharfException failure) {
+    try {
+      if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+        submission.requireAboveFence(log.readToTail());
+      }
+      submission.refuse(failure);
+    } catch (IOException e) {
+      submission.refuse(failure);
+    } catch (WharfException e) {
+      submission.refuse(e);
     }
-    return snapshot;
   }
 
   /**

@@ -1,0 +1,318 @@
+package io.wharf.table.simulation;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import io.wharf.table.Change;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.Committer;
+import io.wharf.storage.DeletionVectors;
+import java.time.Duration;
+import io.wharf.table.Environment;
+import io.wharf.table.testing.FakeEngine;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.testing.Filter;
+import io.wharf.table.gc.GarbageCollector;
+import java.io.IOException;
+import io.wharf.table.testing.InterceptingStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.wharf.storage.ObjectNames;
+import java.util.Objects;
+import java.util.OptionalLong;
+import io.wharf.table.PositionMap;
+import io.wharf.table.Reservation;
+import io.wharf.table.testing.Row;
+import io.wharf.table.Snapshot;
+import java.util.SplittableRandom;
+import io.wharf.error.SqlState;
+import io.wharf.table.commit.Submission;
+import io.wharf.table.commit.Transaction;
+import java.util.function.UnaryOperator;
+import io.wharf.table.commit.Validator;
+import io.wharf.error.WharfException;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.wharf.table.simulation.SerialOracle.Step;
+
+/** Runs random transactions, queries and maintenance, and reports what it sees to the oracle. */
+final class SimulatedClient {
+  private static final int MAX_SUBMISSIONS = 8;
+
+  private final Simulation simulation;
+  private final SplittableRandom random;
+  private final SerialOracle oracle;
+
+  SimulatedClient(Simulation simulation) {
+    this.simulation = simulation;
+    random = simulation.random;
+    oracle = simulation.oracle;
+  }
+
+  void runOperations(int count, boolean isMaintenance) {
+    for (int i = 0; i < count; i++) {
+      simulation.fibers.sleep(random.nextInt(20));
+      SimulatedNode node = simulation.pickNode();
+      long tableId = pickTable();
+      long startSequence = node.log.getLatest().getSequence();
+      try {
+        switch (isMaintenance ? random.nextInt(10) : random.nextInt(10, 16)) {
+          case 0, 1, 2, 3, 4 -> compact(node, tableId);
+          case 5, 6 -> fold(node, tableId);
+          case 7 -> node.log.getLogStore().writeCheckpoint(node.log.getLatest());
+          case 8, 9 -> collect(node, tableId);
+          case 10 -> query(node, tableId);
+          default -> runTransaction(node);
+        }
+      } catch (IOException | WharfException e) {
+        checkFailure(WharfException.from(e), startSequence);
+      }
+    }
+  }
+
+  /** Commits as a coordinator does: with resubmission to any node, until the outcome is known. */
+  CommitOutcome commit(CommitRequest request) {
+    boolean resubmitted = false;
+    CommitOutcome outcome = null;
+    for (int i = 0; i < MAX_SUBMISSIONS; i++) {
+      CommitOutcome.Refused withdrawal =
+          resubmitted && random.nextInt(4) == 0
+              ? new CommitOutcome.Refused(SqlState.LOCK_NOT_AVAILABLE, "withdrawn")
+              : null;
+      Submission submission =
+          new Submission(request, resubmitted && simulation.bug != PlantedBug.UNLOGGED_REFUSAL, withdrawal);
+      outcome =
+          withdrawal != null && simulation.bug == PlantedBug.UNLOGGED_REFUSAL
+              ? withdrawal
+              : simulation.pickNode().submit(submission, simulation.drawCommitTimeout());
+    simulation.count(
+        outcome instanceof CommitOutcome.Refused refused
+            ? refused.sqlState().name()
+            : outcome.getClass().getSimpleName());
+      if (outcome instanceof CommitOutcome.Committed || outcome instanceof CommitOutcome.Refused) {
+        break;
+      }
+      resubmitted |= outcome instanceof CommitOutcome.Unknown;
+      simulation.fibers.sleep(outcome instanceof CommitOutcome.Blocked ? 50 : 0);
+    }
+    oracle.checkOutcome(request.summary(), outcome);
+    return outcome;
+  }
+
+  private void query(SimulatedNode node, long tableId) throws IOException {
+    Snapshot snapshot = getFreshSnapshot(node);
+    if (random.nextBoolean()) {
+      long sequence = random.nextLong(1, snapshot.getSequence() + 1);
+      snapshot.requireRetained(tableId, sequence);
+      try {
+        oracle.checkRows(sequence, tableId, node.engine.readTable(node.log.loadSnapshot(sequence), tableId));
+      } catch (IOException | WharfException e) {
+        checkFailure(WharfException.from(e), sequence);
+      }
+    } else {
+      oracle.checkRows(snapshot.getSequence(), tableId, node.engine.readTable(snapshot, tableId));
+    }
+  }
+
+  private void runTransaction(SimulatedNode node) throws IOException {
+    Transaction transaction = new Transaction(node.validator, random.nextInt(4) == 0);
+    List<Step> steps = new ArrayList<>();
+    oracle.registerTransaction(transaction.getId(), steps);
+    long firstSequence = node.log.getLatest().getSequence();
+    boolean reserves = random.nextInt(8) == 0;
+    try {
+      for (int remaining = random.nextInt(3) == 0 ? 3 : 1; remaining > 0; remaining--) {
+        long tableId = pickTable();
+        Filter filter = createFilter();
+        if (reserves) {
+          commitChange(
+              node,
+              new Change.Reserve(
+                  new Reservation(
+                      transaction.getId(), firstSequence, tableId, List.of(filter.toRead(tableId, false, Map.of())))));
+        }
+        Snapshot snapshot = transaction.beginStatement(getFreshSnapshot(node));
+        FakeEngine.Effects effects = execute(node.engine, snapshot, tableId, filter, steps);
+        transaction.record(effects.reads(), effects.changes());
+      }
+      String key = random.nextInt(10) == 0 ? "job" + random.nextInt(2) : null;
+      if (commit(transaction.toRequest("TEST", random.nextInt(100), key)) instanceof CommitOutcome.Refused refused) {
+        throw refused.toException();
+      }
+    } catch (WharfException e) {
+      if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+        throw e;
+      }
+      oracle.checkConflict(firstSequence, steps, e.getMessage());
+    } finally {
+      if (reserves) {
+        commitChange(node, new Change.Release(transaction.getId()));
+      }
+    }
+  }
+
+  private FakeEngine.Effects execute(
+      FakeEngine engine, Snapshot snapshot, long tableId, Filter filter, List<Step> steps) {
+    int kind = random.nextInt(40);
+    if (kind == 0) {
+      steps.add(new Step(tableId, null, List.of(), null, List.of()));
+      return new FakeEngine.Effects(List.of(), List.of(new Change.Truncate(tableId)));
+    }
+    if (kind < 12) {
+      List<Row> rows = simulation.createRows(random.nextInt(1, 5));
+      steps.add(new Step(tableId, null, List.of(), List.of(), rows));
+      return engine.insert(snapshot, tableId, rows);
+    }
+    long delta = random.nextInt(1, 4);
+    UnaryOperator<Row> update =
+        switch (kind % 5) {
+          case 0 -> _ -> null;
+          case 1 -> row -> new Row((row.id() + delta) % simulation.keyCount, row.value());
+          case 2 -> row -> row.id() % 2 == 0 ? row : new Row(row.id(), row.value() + delta);
+          case 3 -> row -> new Row(row.id(), row.value() + delta);
+          default -> row -> row;
+        };
+    List<FakeEngine.LocatedRow> matches = engine.scan(snapshot, tableId, filter);
+    List<Row> observed = matches.stream().map(FakeEngine.LocatedRow::row).toList();
+    List<Row> removed = observed.stream().filter(row -> !row.equals(update.apply(row))).toList();
+    steps.add(
+        new Step(tableId, filter, observed, removed, removed.stream().map(update).filter(Objects::nonNull).toList()));
+    return engine.modify(snapshot, tableId, filter, matches, update, random.nextBoolean());
+  }
+
+  private void compact(SimulatedNode node, long tableId) throws IOException {
+    Snapshot snapshot = getFreshSnapshot(node);
+    List<FileVersion> inputs =
+        snapshot.findTable(tableId).getFiles().stream().filter(_ -> random.nextInt(4) > 0).toList();
+    int outputRowCount = random.nextInt(8, 40);
+    Change.Rewrite rewrite = node.engine.rewrite(snapshot, tableId, inputs, random.nextBoolean(), outputRowCount);
+    if (simulation.bug == PlantedBug.WRONG_POSITION_MAP) {
+      List<PositionMap.Input> mapInputs = new ArrayList<>();
+      for (FileVersion input : inputs) {
+        mapInputs.add(
+            new PositionMap.Input(
+                input.file().id(), input.file().rowCount(), DeletionVectors.read(simulation.store, input.deleted())));
+      }
+      PositionMap map =
+          PositionMap.ofOrder(
+              mapInputs,
+              rewrite.outputs().stream().map(file -> new PositionMap.Output(file.id(), file.rowCount())).toList());
+      simulation.store.put(rewrite.positionMapName(), List.of(ByteBuffer.wrap(map.serialize())));
+    }
+    Snapshot claimed = simulation.bug == PlantedBug.NO_TRANSLATION ? getFreshSnapshot(node) : snapshot;
+    CommitOutcome outcome = commit(simulation.createRequest(claimed, rewrite));
+    if (outcome instanceof CommitOutcome.Refused refused) {
+      if (refused.sqlState() != SqlState.SERIALIZATION_FAILURE) {
+        throw refused.toException();
+      }
+      assertThat(refused.message()).containsAnyOf("rewrote one of its input", "truncated");
+    } else if (outcome instanceof CommitOutcome.Committed) {
+      simulation.count("Rewrite");
+    }
+  }
+
+  private void fold(SimulatedNode node, long tableId) throws IOException {
+    Snapshot snapshot = getFreshSnapshot(node);
+    for (FileVersion file : snapshot.findTable(tableId).getFiles()) {
+      if (file.deleted().cardinality() > 0) {
+        if (commit(simulation.createRequest(snapshot, node.engine.fold(snapshot, tableId, file)))
+            instanceof CommitOutcome.Refused refused) {
+          throw refused.toException();
+        }
+        return;
+      }
+    }
+  }
+
+  private void collect(SimulatedNode node, long tableId) throws IOException {
+    if (!simulation.collectsGarbage) {
+      return;
+    }
+    GarbageCollector collector =
+        simulation.bug == PlantedBug.NO_FENCE
+            ? createUnfencedCollector(node)
+            : new GarbageCollector(
+                node.log,
+                request -> {
+                  if (!(commit(request) instanceof CommitOutcome.Committed committed)) {
+                    throw new WharfException(SqlState.IO_ERROR, "injected: the fence was not logged");
+                  }
+                  try {
+                    node.log.readUpTo(committed.sequence());
+                  } catch (IOException e) {
+                    throw WharfException.from(e);
+                  }
+                });
+    // The retention of an unfenced collector keeps all history, so only prepared files are at risk.
+    int retentionHours = simulation.bug == PlantedBug.NO_FENCE ? 10_000 : List.of(0, 6, 30).get(random.nextInt(3));
+    Duration retention = Duration.ofHours(retentionHours);
+    OptionalLong scope = random.nextInt(3) == 0 ? OptionalLong.of(tableId) : OptionalLong.empty();
+    try {
+      if (!collector.collect(scope, retention, false).objects().isEmpty()) {
+        simulation.count("Collection");
+      }
+    } catch (IOException | WharfException e) {
+      // Another collector may expire the history that this one reads.
+      checkFailure(WharfException.from(e), 0);
+    }
+  }
+
+  private GarbageCollector createUnfencedCollector(SimulatedNode node) throws IOException {
+    InterceptingStore store = new InterceptingStore(simulation.store);
+    Map<String, byte[]> privateEntries = new HashMap<>();
+    store.setInterceptor(
+        (operation, name, call) ->
+            switch (operation) {
+              case GET -> privateEntries.containsKey(name) ? privateEntries.get(name) : call.run();
+              case LIST -> call.run();
+              default -> name.startsWith(ObjectNames.DATA_PREFIX) ? call.run() : true;
+            });
+    long nowMillis = node.log.getLatest().getTimestampMillis() + Duration.ofDays(1).toMillis();
+    CommitLog log =
+        CommitLog.open(new Environment(store, random, () -> nowMillis, Runnable::run), 0);
+    log.addListener(
+        entry -> privateEntries.put("log/%020d".formatted(entry.snapshot().getSequence()), entry.bytes()));
+    Committer committer = new Committer(new Validator(log, node.engine, _ -> {}), "collector");
+    return new GarbageCollector(log, request -> committer.commit(List.of(new Submission(request, false, null))));
+  }
+
+  /** A failure must be injected, or the result of a fence that has passed {@code startSequence}. */
+  private void checkFailure(WharfException failure, long startSequence) {
+    boolean isFenced =
+        SerialOracle.TABLE_IDS.stream()
+            .anyMatch(tableId -> oracle.getLatest().getFence(tableId).statementSequence() > startSequence);
+    boolean isExpected =
+        switch (failure.getSqlState()) {
+          case IO_ERROR -> failure.getMessage().contains("injected") || isFenced;
+          case SNAPSHOT_TOO_OLD -> isFenced || failure.getMessage().contains("oldest retained version");
+          case LOCK_NOT_AVAILABLE -> true;
+          default -> false;
+        };
+    if (!isExpected) {
+      throw new AssertionError("unexpected failure: " + failure.getMessage(), failure);
+    }
+  }
+
+  private Snapshot getFreshSnapshot(SimulatedNode node) throws IOException {
+    long acknowledgedSequence = oracle.getAcknowledgedSequence();
+    Snapshot snapshot = node.log.readToTail();
+    assertThat(snapshot.getSequence()).as("a fresh sequence").isGreaterThanOrEqualTo(acknowledgedSequence);
+    return snapshot;
+  }
+
+  private void commitChange(SimulatedNode node, Change change) {
+    commit(simulation.createRequest(node.log.getLatest(), change));
+  }
+
+  private long pickTable() {
+    return SerialOracle.TABLE_IDS.get(random.nextInt(4) == 0 ? 1 : 0);
+  }
+
+  private Filter createFilter() {
+    long low = random.nextInt(simulation.keyCount);
+    return random.nextInt(8) == 0
+        ? new Filter(Row.VALUE_FIELD, 1 + low % 3, 1 + low % 3)
+        : Filter.ofIds(low, low + random.nextInt(4));
+  }
+}

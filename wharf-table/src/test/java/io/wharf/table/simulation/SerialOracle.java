@@ -38,7 +38,7 @@ final class SerialOracle {
   private final Map<UUID, List<Step>> transactions = new HashMap<>();
   private final Map<UUID, CommitOutcome> loggedOutcomes = new HashMap<>();
   private final Map<UUID, CommitOutcome> reportedOutcomes = new HashMap<>();
-  private final Map<String, CommitOutcome> outcomesByKey = new HashMap<>();
+  private final Map<String, List<CommitOutcome.Committed>> outcomesByKey = new HashMap<>();
   private final List<Map<Long, List<Row>>> tablesBySequence = new ArrayList<>();
   private final List<LoggedStep> loggedSteps = new ArrayList<>();
   private long acknowledgedSequence;
@@ -80,11 +80,11 @@ final class SerialOracle {
   /** Checks an outcome that a client learned. */
   void checkOutcome(StatementSummary summary, CommitOutcome outcome) {
     if (outcome instanceof CommitOutcome.Committed committed) {
-      assertThat(outcome)
-          .isEqualTo(
-              summary.idempotencyKey() == null
-                  ? loggedOutcomes.get(summary.id())
-                  : outcomesByKey.get(summary.idempotencyKey()));
+      if (summary.idempotencyKey() == null) {
+        assertThat(outcome).isEqualTo(loggedOutcomes.get(summary.id()));
+      } else {
+        assertThat(outcomesByKey.get(summary.idempotencyKey())).contains(committed);
+      }
       acknowledgedSequence = Math.max(acknowledgedSequence, committed.sequence());
     } else if (outcome instanceof CommitOutcome.Refused) {
       assertThat(loggedOutcomes.get(summary.id()) instanceof CommitOutcome.Committed)
@@ -123,7 +123,7 @@ final class SerialOracle {
             .as("a statement committed after its refusal")
             .isFalse();
         if (commit.summary().idempotencyKey() != null) {
-          assertThat(outcomesByKey.put(commit.summary().idempotencyKey(), commit.getOutcome())).isNull();
+          checkKeyIsUnused(commit, entry.snapshot());
         }
         for (Step step : transactions.getOrDefault(id, List.of())) {
           tables.put(step.tableId(), execute(step, tables.getOrDefault(step.tableId(), List.of())));
@@ -131,16 +131,18 @@ final class SerialOracle {
         }
       }
     }
-    outcomesByKey.keySet().removeIf(key -> entry.snapshot().findResult(key) == null && isExpired(key, entry));
     tablesBySequence.add(tables);
     for (long tableId : TABLE_IDS) {
       checkRows(sequence, tableId, engine.readTable(entry.snapshot(), tableId));
     }
   }
 
-  private boolean isExpired(String key, AppliedEntry entry) {
-    return ((CommitOutcome.Committed) outcomesByKey.get(key)).sequence()
-        < entry.snapshot().getWarehouseFence().snapshotSequence();
+  /** A key may be used again only after the commit that had it has expired. */
+  private void checkKeyIsUnused(CommitRecord commit, Snapshot snapshot) {
+    List<CommitOutcome.Committed> uses =
+        outcomesByKey.computeIfAbsent(commit.summary().idempotencyKey(), _ -> new ArrayList<>());
+    assertThat(uses).allMatch(use -> use.sequence() < snapshot.getWarehouseFence().snapshotSequence());
+    uses.add((CommitOutcome.Committed) commit.getOutcome());
   }
 
   private static List<Row> execute(Step step, List<Row> before) {

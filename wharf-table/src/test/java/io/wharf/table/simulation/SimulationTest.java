@@ -60,10 +60,9 @@ class SimulationTest {
     assertThatThrownBy(
             () -> {
               for (long seed = 0; seed < MAX_SEEDS_TO_CATCH_BUG; seed++) {
-                System.out.print("\n>> " + bug + " " + seed + " ");
                 new Simulation(seed, bug).run();
               }
             })
-        .isInstanceOf(AssertionError.class).satisfies(e -> System.out.println(e.getMessage().replace('\n', ' ')));
+        .isInstanceOf(AssertionError.class);
   }
 }

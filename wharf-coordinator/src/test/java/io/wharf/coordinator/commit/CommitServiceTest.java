@@ -1,0 +1,194 @@
+package io.wharf.coordinator.commit;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.function.BiConsumer;
+import io.wharf.table.commit.CommitRequest;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import io.wharf.error.SqlState;
+import org.junit.jupiter.api.Test;
+import io.wharf.table.commit.Transaction;
+import io.wharf.error.WharfException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.wharf.coordinator.commit.TestCluster.TABLE_ID;
+import io.wharf.coordinator.commit.TestCluster.Node;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CommitServiceTest {
+  private TestCluster cluster;
+  private Node first;
+  private Node second;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new TestCluster(2);
+    first = cluster.nodes.get(0);
+    second = cluster.nodes.get(1);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void everyNodeReadsEachAcknowledgedCommit() {
+    for (int i = 0; i < 200; i++) {
+      long sequence = cluster.write(cluster.nodes.get(i % 2), -1, i);
+
+      assertThat(cluster.nodes.get(i / 2 % 2).service.getFreshSnapshot().getSequence()).isGreaterThanOrEqualTo(sequence);
+    }
+  }
+
+  @Test
+  void fiftyWritersOnDisjointRowsAreNeverRefused() {
+    cluster.write(first, -1, LongStream.range(1, 2001).toArray());
+
+    runWriters(
+        50,
+        (node, writer) -> {
+          for (int i = 0; i < 40; i++) {
+            // The new file's bounds cover every other writer's key.
+            cluster.write(node, 1 + writer * 40L + i, 0, 1_000_000);
+          }
+        });
+
+    assertThat(cluster.countRows(second)).isEqualTo(4000);
+  }
+
+  @Test
+  void everyWriterOfHotRowNeedsAtMostOneRetry() {
+    cluster.write(first, -1, 1, 2, 3);
+
+    runWriters(
+        200,
+        (node, _) -> {
+          try {
+            cluster.write(node, 2, 2);
+          } catch (WharfException e) {
+            assertThat(e.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+            Transaction retry = node.service.begin(false);
+            try (var _ = reserve(node, retry, 2)) {
+              node.service.commit(cluster.prepare(node, retry, 2, 2), Duration.ZERO);
+            }
+          }
+        });
+
+    assertThat(cluster.countRows(first)).isEqualTo(3);
+  }
+
+  @Test
+  void writerInsideReservationTimesOutOrLosesToItsOwner() {
+    cluster.write(first, -1, 1, 2, 3);
+    Transaction owner = second.service.begin(false);
+    CommitRequest overlapping = cluster.prepare(first, first.service.begin(false), 2);
+
+    try (var _ = reserve(second, owner, 2)) {
+      cluster.write(first, 3);
+      assertThrows(SqlState.LOCK_NOT_AVAILABLE, () -> first.service.commit(overlapping, Duration.ofMillis(50)));
+      CompletableFuture<Void> waiting =
+          CompletableFuture.runAsync(
+              () -> assertThrows(SqlState.SERIALIZATION_FAILURE, () -> first.service.commit(overlapping, Duration.ZERO)),
+              Thread::startVirtualThread);
+      second.service.commit(cluster.prepare(second, owner, 2, 2), Duration.ZERO);
+      waiting.join();
+    }
+  }
+
+  @Test
+  void survivorTakesLeaseAndExpiresReservationOfKilledNode() throws IOException {
+    cluster.write(first, -1, 1, 2);
+    var _ = reserve(first, first.service.begin(false), 2);
+
+    first.kill();
+    cluster.write(second, 2);
+
+    assertThat(second.service.isCommitter()).isTrue();
+    assertThat(cluster.countRows(second)).isOne();
+  }
+
+  @Test
+  void statementSentToPausedCommitterIsAppliedOnce() {
+    CommitRequest insert = cluster.prepare(second, second.service.begin(false), -1, 1);
+    first.pause();
+
+    second.service.commit(insert, Duration.ZERO);
+    assertThat(cluster.countRows(second)).isOne();
+    first.resume();
+
+    cluster.write(first, -1, 2);
+    assertThat(cluster.countRows(first)).isEqualTo(2);
+  }
+
+  @Test
+  void committerWithoutStoreHandsOverLeaseAndKeepsServing() {
+    first.storeIsDown = true;
+
+    cluster.write(second, -1, 1);
+    cluster.write(first, -1, 2);
+    second.storeIsDown = true;
+
+    assertThat(cluster.countRows(first)).isEqualTo(2);
+    assertThat(cluster.countRows(second)).isEqualTo(2);
+  }
+
+  @Test
+  void nodeWithNeitherProofServesOnlyExplicitSnapshots() throws IOException {
+    long sequence = cluster.write(second, -1, 1);
+    CommitRequest insert = cluster.prepare(second, second.service.begin(false), -1, 2);
+
+    first.kill();
+    second.storeIsDown = true;
+
+    assertThrows(SqlState.CANNOT_CONNECT_NOW, second.service::getFreshSnapshot);
+    assertThat(second.service.getSnapshot(sequence)).isSameAs(second.service.getLastKnownSnapshot());
+    assertThrows(SqlState.TRANSACTION_RESOLUTION_UNKNOWN, () -> second.service.commit(insert, Duration.ZERO));
+  }
+
+  @Test
+  void replacedCoordinatorReadsFreshlyButCannotCommit() throws IOException {
+    Node third = cluster.createNode();
+    third.start(List.of(third));
+
+    cluster.write(third, -1, 1);
+
+    assertThat(cluster.countRows(first)).isOne();
+    assertThrows(SqlState.READ_ONLY_SQL_TRANSACTION, () -> cluster.write(second, -1, 2));
+  }
+
+  @Test
+  void restartsOnNewAddressesAfterAllCoordinatorsStopped() throws IOException {
+    cluster.write(first, -1, 1);
+    first.kill();
+    second.kill();
+
+    Node third = cluster.createNode();
+    third.start(List.of(third));
+
+    assertThat(cluster.countRows(third)).isOne();
+  }
+
+  private static ReservationLease reserve(Node node, Transaction transaction, long key) {
+    return node.service.reserve(
+        transaction.getId(), node.service.getLastKnownSnapshot().getSequence(), TABLE_ID, List.of(TestCluster.createRead(key)), Duration.ZERO);
+  }
+
+  private void runWriters(int count, BiConsumer<Node, Integer> writer) {
+    IntStream.range(0, count)
+        .mapToObj(i -> CompletableFuture.runAsync(() -> writer.accept(cluster.nodes.get(i % 2), i), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static void assertThrows(SqlState expected, ThrowingCallable action) {
+    assertThatThrownBy(action).isInstanceOfSatisfying(WharfException.class, e -> assertThat(e.getSqlState()).isEqualTo(expected));
+  }
+}

@@ -3,6 +3,7 @@ package io.wharf.sql.ast;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** A utility statement that names tables, types or other statements. */
 public sealed interface Command extends Statement {
   /**

@@ -2,6 +2,7 @@ package io.wharf.sql.ast;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** INSERT, UPDATE, DELETE or MERGE. A null {@code where} means that there is no WHERE clause. */
 public sealed interface DataChange extends Statement {
   List<Query.CommonTable> with();

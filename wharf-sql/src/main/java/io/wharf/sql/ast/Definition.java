@@ -3,6 +3,7 @@ package io.wharf.sql.ast;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** A statement that changes the catalog. */
 public sealed interface Definition extends Statement {
   /** An expression with its text, which the catalog stores. */

@@ -2,6 +2,7 @@ package io.wharf.sql.ast;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** An unbound scalar expression. Negated predicates (NOT IN, NOT BETWEEN) are wrapped in Not. */
 public sealed interface Expr {
   int position();

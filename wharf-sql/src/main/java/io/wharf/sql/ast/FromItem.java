@@ -1,8 +1,9 @@
 package io.wharf.sql.ast;
 
+import io.wharf.sql.plan.PlanNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
+
 /** An entry of a FROM clause. A null {@code alias} means that none was written. */
 public sealed interface FromItem {
   /** {@code AS name (columnNames)}. */

@@ -1,6 +1,7 @@
 package io.wharf.sql.ast;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * The name of a table or view.
  *

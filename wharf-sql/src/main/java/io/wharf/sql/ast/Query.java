@@ -3,6 +3,7 @@ package io.wharf.sql.ast;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A query with the clauses that apply to its whole result.
  *

@@ -1,6 +1,7 @@
 package io.wharf.sql.ast;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One entry of a select list or a RETURNING clause.
  *

@@ -2,6 +2,7 @@ package io.wharf.sql.ast;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A statement about the session or its transaction. It needs no catalog. */
 public sealed interface SessionCommand extends Statement {
   /** The isolation levels of SQL. */

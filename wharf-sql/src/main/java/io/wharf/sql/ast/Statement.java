@@ -1,5 +1,4 @@
 package io.wharf.sql.ast;
 
 /** A parsed statement. */
-public sealed interface Statement
-    permits Query, DataChange, Definition, Command, SessionCommand {}
+public sealed interface Statement permits Query, DataChange, Definition, Command, SessionCommand {}

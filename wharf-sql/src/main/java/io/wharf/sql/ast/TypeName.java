@@ -1,6 +1,7 @@
 package io.wharf.sql.ast;
 
 import java.util.List;
+
 /**
  * A type as written, with multi-word spellings reduced to PostgreSQL's internal names.
  *

@@ -1,8 +1,9 @@
 package io.wharf.sql.ast;
 
+import io.wharf.sql.plan.WindowCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.WindowCall;
+
 /**
  * An OVER clause, or a definition in a WINDOW clause.
  *

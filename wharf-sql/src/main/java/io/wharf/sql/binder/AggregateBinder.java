@@ -1,14 +1,15 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.AggregateFunction;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ResolvedSignature;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.List;
+
 /**
  * Binds aggregate calls and {@code grouping()}. As in SQL, a call belongs to the innermost query
  * whose columns it uses, which may enclose the query that contains it.
@@ -27,7 +28,9 @@ final class AggregateBinder {
     List<Expression> arguments = scope.withClause(Clause.AGGREGATE).bindAll(call.arguments());
     if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENT_COUNT) {
       throw WharfException.format(
-          SqlState.SYNTAX_ERROR, "GROUPING takes between 1 and %d arguments", MAX_GROUPING_ARGUMENT_COUNT);
+          SqlState.SYNTAX_ERROR,
+          "GROUPING takes between 1 and %d arguments",
+          MAX_GROUPING_ARGUMENT_COUNT);
     }
     return getOwnerCalls(arguments, scope).addGrouping(arguments);
   }
@@ -66,7 +69,8 @@ final class AggregateBinder {
               return index < 0 ? key : coerced.get(index);
             });
     Expression filter = call.filter() == null ? null : scope.bindCondition(call.filter(), "FILTER");
-    return new BoundAggregate(function, coerced, call.distinct(), filter, ordering, signature.resultType());
+    return new BoundAggregate(
+        function, coerced, call.distinct(), filter, ordering, signature.resultType());
   }
 
   private static void checkSyntax(AggregateFunction function, Expr.FunctionCall call) {
@@ -79,11 +83,14 @@ final class AggregateBinder {
     }
     if (call.withinGroup() && call.orderBy().size() != 1) {
       throw WharfException.format(
-          SqlState.UNDEFINED_FUNCTION, "aggregate %s takes one WITHIN GROUP expression", call.name());
+          SqlState.UNDEFINED_FUNCTION,
+          "aggregate %s takes one WITHIN GROUP expression",
+          call.name());
     }
     if (function == AggregateFunction.COUNT && call.arguments().isEmpty() && !call.star()) {
       throw new WharfException(
-          SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+          SqlState.WRONG_OBJECT_TYPE,
+          "count(*) must be used to call a parameterless aggregate function");
     }
   }
 
@@ -92,7 +99,8 @@ final class AggregateBinder {
     for (Expression argument : arguments) {
       if (scope.namespace().definesAny(Expressions.collectVariables(argument))) {
         throw new WharfException(
-            SqlState.GROUPING_ERROR, "direct arguments of an ordered-set aggregate cannot use columns");
+            SqlState.GROUPING_ERROR,
+            "direct arguments of an ordered-set aggregate cannot use columns");
       }
     }
   }

@@ -1,22 +1,23 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.AggregateCall;
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Subquery;
+
 /** Plans the grouping of a SELECT, and rewrites the expressions that are evaluated after it. */
 final class Aggregation {
   private final BindState state;
@@ -28,7 +29,8 @@ final class Aggregation {
   private final List<Variable> keyColumns = new ArrayList<>();
   private final PlanNode plan;
 
-  Aggregation(PlanNode input, List<List<Expression>> groupingSets, SelectCalls calls, BindState state) {
+  Aggregation(
+      PlanNode input, List<List<Expression>> groupingSets, SelectCalls calls, BindState state) {
     this.state = state;
     this.groupingSets = groupingSets;
     this.keys = groupingSets.stream().flatMap(List::stream).distinct().toList();
@@ -43,9 +45,14 @@ final class Aggregation {
 
   private PlanNode planSingleSet(PlanNode input, SelectCalls calls) {
     Projection projection = new Projection(input, state);
-    keys.forEach(key -> keyColumns.add(projection.append(key instanceof Variable column ? column.name() : "key", key)));
+    keys.forEach(
+        key ->
+            keyColumns.add(
+                projection.append(key instanceof Variable column ? column.name() : "key", key)));
     List<AggregateCall> aggregates = new ArrayList<>();
-    calls.getAggregates().forEach((call, output) -> aggregates.add(call.createCall(output, projection::define)));
+    calls
+        .getAggregates()
+        .forEach((call, output) -> aggregates.add(call.createCall(output, projection::define)));
     defineGroupingValues(calls, Plans.createInteger(0));
     if (keys.isEmpty() && aggregates.isEmpty()) {
       return Plans.ONE_ROW;
@@ -65,7 +72,8 @@ final class Aggregation {
       boolean ignoresNullRow = call.arguments().size() == 1 || call.filter() != null;
       guarded.add(hasEmptySet && !ignoresNullRow ? call.withFilter(Expression.TRUE) : call);
     }
-    List<Expression> inputs = guarded.stream().flatMap(call -> call.getInputs().stream()).distinct().toList();
+    List<Expression> inputs =
+        guarded.stream().flatMap(call -> call.getInputs().stream()).distinct().toList();
 
     Projection projection = new Projection(input, state);
     List<Variable> keySources = projection.defineAll(keys);
@@ -87,7 +95,8 @@ final class Aggregation {
       projections.add(row);
     }
     PlanNode expanded =
-        new PlanNode.Expand(projection.build(), projections, hasEmptySet ? state.copyVariables(columns) : columns);
+        new PlanNode.Expand(
+            projection.build(), projections, hasEmptySet ? state.copyVariables(columns) : columns);
     if (hasEmptySet) {
       PlanNode padding = new PlanNode.Values(nullRows, state.copyVariables(columns));
       expanded = new PlanNode.UnionAll(List.of(expanded, padding), columns);
@@ -99,31 +108,38 @@ final class Aggregation {
     List<AggregateCall> planCalls = new ArrayList<>();
     for (Variable output : aggregates.values()) {
       planCalls.add(
-          guarded.get(planCalls.size()).createCall(output, value -> columns.get(keys.size() + inputs.indexOf(value))));
+          guarded
+              .get(planCalls.size())
+              .createCall(output, value -> columns.get(keys.size() + inputs.indexOf(value))));
     }
     return new PlanNode.Aggregate(expanded, keyColumns, planCalls, PlanNode.Step.SINGLE);
   }
 
   private void defineGroupingValues(SelectCalls calls, Expression setIndex) {
-    calls.getGroupings().forEach((arguments, variable) -> {
-      if (!keys.containsAll(arguments)) {
-        throw new WharfException(
-            SqlState.GROUPING_ERROR,
-            "arguments to GROUPING must be grouping expressions of the associated query level");
-      }
-      List<Expression.When> branches = new ArrayList<>();
-      for (int index = 0; index < groupingSets.size(); index++) {
-        int mask = 0;
-        for (Expression argument : arguments) {
-          mask = (mask << 1) | (groupingSets.get(index).contains(argument) ? 0 : 1);
-        }
-        if (mask != 0) {
-          branches.add(
-              new Expression.When(Plans.compareWith(setIndex, ComparisonOperator.EQUAL, index), Plans.createInteger(mask)));
-        }
-      }
-      groupingValues.put(variable, Plans.createCase(branches, Plans.createInteger(0)));
-    });
+    calls
+        .getGroupings()
+        .forEach(
+            (arguments, variable) -> {
+              if (!keys.containsAll(arguments)) {
+                throw new WharfException(
+                    SqlState.GROUPING_ERROR,
+                    "arguments to GROUPING must be grouping expressions of the associated query level");
+              }
+              List<Expression.When> branches = new ArrayList<>();
+              for (int index = 0; index < groupingSets.size(); index++) {
+                int mask = 0;
+                for (Expression argument : arguments) {
+                  mask = (mask << 1) | (groupingSets.get(index).contains(argument) ? 0 : 1);
+                }
+                if (mask != 0) {
+                  branches.add(
+                      new Expression.When(
+                          Plans.compareWith(setIndex, ComparisonOperator.EQUAL, index),
+                          Plans.createInteger(mask)));
+                }
+              }
+              groupingValues.put(variable, Plans.createCase(branches, Plans.createInteger(0)));
+            });
   }
 
   /** Returns {@code expression} over the outputs of the aggregation, or throws 42803. */
@@ -147,7 +163,8 @@ final class Aggregation {
     }
     Expression rewritten = Expressions.mapChildren(expression, this::rewriteNested);
     return rewritten instanceof Subquery subquery
-        ? new Subquery(subquery.kind(), rewritePlan(subquery.plan()), subquery.test(), subquery.type())
+        ? new Subquery(
+            subquery.kind(), rewritePlan(subquery.plan()), subquery.test(), subquery.type())
         : rewritten;
   }
 
@@ -165,6 +182,7 @@ final class Aggregation {
   }
 
   private PlanNode rewritePlan(PlanNode node) {
-    return PlanNodes.mapExpressions(PlanNodes.mapChildren(node, this::rewritePlan), this::rewriteNested);
+    return PlanNodes.mapExpressions(
+        PlanNodes.mapChildren(node, this::rewritePlan), this::rewriteNested);
   }
 }

@@ -1,24 +1,26 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.function.Coercions;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.function.Coercions;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.sql.ast.TypeName;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
+
 /** Expands the right operand of ANY or ALL to its elements. There is no array type. */
 final class ArrayOperands {
   /** One element of a one-dimensional array literal, quoted or bare, with its terminator. */
   private static final Pattern ELEMENT =
       Pattern.compile(
-          "\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^\"\\\\{},]++))(?:,(?!$)|$)", Pattern.DOTALL);
+          "\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^\"\\\\{},]++))(?:,(?!$)|$)",
+          Pattern.DOTALL);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
@@ -60,9 +62,11 @@ final class ArrayOperands {
       int end = 0;
       while (matcher.find()) {
         String quoted = matcher.group(1);
-        String element = quoted == null ? matcher.group(2).strip() : ESCAPE.matcher(quoted).replaceAll("$1");
+        String element =
+            quoted == null ? matcher.group(2).strip() : ESCAPE.matcher(quoted).replaceAll("$1");
         boolean isNull = quoted == null && element.equalsIgnoreCase("null");
-        elements.add(new Expression.Constant(Type.UNKNOWN, isNull ? Value.NULL : Value.of(element)));
+        elements.add(
+            new Expression.Constant(Type.UNKNOWN, isNull ? Value.NULL : Value.of(element)));
         end = matcher.end();
       }
       if (end == content.length()) {

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.sql.expression.ConstantEvaluator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The session state that binding reads. */
 public interface BindContext {
   Catalog getCatalog();

@@ -1,16 +1,17 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.Expression;
-import java.util.List;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.VariableAllocator;
-import io.wharf.error.WharfException;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.List;
+
 /** What the binders of one statement share. Not thread-safe. */
 final class BindState {
   private static final int MAX_DEPTH = 1000;
@@ -55,7 +56,8 @@ final class BindState {
 
   /** Returns a new variable with the name and type of each of {@code originals}. */
   List<Variable> copyVariables(List<Variable> originals) {
-    return PlanNodes.mapAll(originals, original -> allocateVariable(original.name(), original.type()));
+    return PlanNodes.mapAll(
+        originals, original -> allocateVariable(original.name(), original.type()));
   }
 
   int getNextVariableId() {

@@ -1,18 +1,19 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import java.util.ArrayList;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import io.wharf.sql.expression.Variable;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An aggregate call whose inputs are not yet columns.
  *
@@ -58,6 +59,8 @@ record BoundAggregate(
         distinct,
         filter == null ? null : definer.apply(filter),
         PlanNodes.mapAll(
-            ordering, key -> new SortKey(definer.apply(key.expression()), key.descending(), key.nullsFirst())));
+            ordering,
+            key ->
+                new SortKey(definer.apply(key.expression()), key.descending(), key.nullsFirst())));
   }
 }

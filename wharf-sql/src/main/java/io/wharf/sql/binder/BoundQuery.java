@@ -1,8 +1,9 @@
 package io.wharf.sql.binder;
 
-import java.util.List;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import java.util.List;
+
 /**
  * A query before its final projection. A column may still be an unknown literal or parameter, whose
  * type a set operation or an INSERT decides.
@@ -16,7 +17,8 @@ record BoundQuery(PlanNode plan, List<NamedValue> columns) {
     List<NamedValue> outputs =
         PlanNodes.mapAll(
             columns,
-            column -> new NamedValue(column.name(), projection.append(column.name(), column.value())));
+            column ->
+                new NamedValue(column.name(), projection.append(column.name(), column.value())));
     return new BoundQuery(projection.build(), outputs);
   }
 }

@@ -1,19 +1,20 @@
 package io.wharf.sql.binder;
 
-import java.time.Duration;
-import io.wharf.sql.expression.Expression;
 import io.wharf.schema.Field;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.sql.plan.LogicalStatement;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
-import io.wharf.schema.TableDefinition;
-import io.wharf.type.Type;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
-import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.type.Type;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A statement whose names and types are resolved. Immutable.
  *

@@ -1,23 +1,26 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.sql.expression.Expression;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
-import java.util.function.UnaryOperator;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.WindowCall;
-import io.wharf.sql.function.WindowFunction;
-import static java.util.Objects.requireNonNull;
 import io.wharf.sql.plan.WindowCall.BoundKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** A window function call whose inputs are not yet columns. */
-record BoundWindowCall(Target target, Partitioning partitioning, WindowCall.Unit unit, Edge start, Edge end) {
+record BoundWindowCall(
+    Target target, Partitioning partitioning, WindowCall.Unit unit, Edge start, Edge end) {
   /** What is computed over the frame. */
   sealed interface Target {}
 
@@ -43,7 +46,10 @@ record BoundWindowCall(Target target, Partitioning partitioning, WindowCall.Unit
 
   /** Adds one Window node for each partitioning, with {@code rewriter} applied to all inputs. */
   static PlanNode createPlan(
-      PlanNode input, Map<BoundWindowCall, Variable> calls, UnaryOperator<Expression> rewriter, BindState state) {
+      PlanNode input,
+      Map<BoundWindowCall, Variable> calls,
+      UnaryOperator<Expression> rewriter,
+      BindState state) {
     Map<Partitioning, List<BoundWindowCall>> groups = new LinkedHashMap<>();
     for (BoundWindowCall call : calls.keySet()) {
       groups.computeIfAbsent(call.partitioning, _ -> new ArrayList<>()).add(call);
@@ -51,18 +57,22 @@ record BoundWindowCall(Target target, Partitioning partitioning, WindowCall.Unit
     PlanNode plan = input;
     for (Map.Entry<Partitioning, List<BoundWindowCall>> group : groups.entrySet()) {
       Projection projection = Projection.extend(plan, state);
-      Function<Expression, Variable> definer = expression -> projection.define(rewriter.apply(expression));
+      Function<Expression, Variable> definer =
+          expression -> projection.define(rewriter.apply(expression));
       List<Variable> keys = group.getKey().keys.stream().map(definer).distinct().toList();
-      List<SortKey> ordering = projection.defineOrdering(SortExpression.mapAll(group.getKey().ordering, rewriter));
+      List<SortKey> ordering =
+          projection.defineOrdering(SortExpression.mapAll(group.getKey().ordering, rewriter));
       List<WindowCall> planCalls =
-          PlanNodes.mapAll(group.getValue(), call -> call.createCall(requireNonNull(calls.get(call)), definer));
+          PlanNodes.mapAll(
+              group.getValue(), call -> call.createCall(requireNonNull(calls.get(call)), definer));
       plan = new PlanNode.Window(projection.build(), keys, ordering, planCalls);
     }
     return plan;
   }
 
   private WindowCall createCall(Variable output, Function<Expression, Variable> definer) {
-    WindowCall.Frame frame = new WindowCall.Frame(unit, start.createBound(definer), end.createBound(definer));
+    WindowCall.Frame frame =
+        new WindowCall.Frame(unit, start.createBound(definer), end.createBound(definer));
     return switch (target) {
       case Builtin(WindowFunction function, List<Expression> arguments) ->
           new WindowCall.Builtin(output, function, PlanNodes.mapAll(arguments, definer), frame);

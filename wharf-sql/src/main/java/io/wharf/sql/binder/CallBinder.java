@@ -1,20 +1,21 @@
 package io.wharf.sql.binder;
 
-import io.wharf.type.TypeKind;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.AggregateFunction;
-import java.util.ArrayList;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.ast.Expr;
-import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.FunctionCatalog;
-import java.util.List;
 import io.wharf.sql.function.ResolvedSignature;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.error.WharfException;
 import io.wharf.sql.function.WindowFunction;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Binds a function call, after deciding its kind from its name. */
 final class CallBinder {
   private CallBinder() {}
@@ -30,9 +31,12 @@ final class CallBinder {
     if (windowFunction != null) {
       if (call.window() == null) {
         throw call.withinGroup()
-            ? new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "hypothetical-set aggregates are not supported")
+            ? new WharfException(
+                SqlState.FEATURE_NOT_SUPPORTED, "hypothetical-set aggregates are not supported")
             : WharfException.format(
-                SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", call.name());
+                SqlState.WRONG_OBJECT_TYPE,
+                "window function %s requires an OVER clause",
+                call.name());
       }
       checkNoAggregateSyntax(call);
       return WindowBinder.bindBuiltin(windowFunction, call, call.window(), scope);
@@ -59,7 +63,8 @@ final class CallBinder {
     List<Expression> coerced = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
       coerced.add(
-          state.coerce(arguments.get(index), signature.argumentTypes().get(index), CastContext.IMPLICIT));
+          state.coerce(
+              arguments.get(index), signature.argumentTypes().get(index), CastContext.IMPLICIT));
     }
     return coerced;
   }
@@ -81,7 +86,8 @@ final class CallBinder {
       return new Expression.Coalesce(operands, operands.getFirst().type());
     }
     if (name.equals("nullif") && argumentCount == 2) {
-      return bindNullIf(state.getSharedOperands().share(arguments.getFirst(), 2), arguments.getLast());
+      return bindNullIf(
+          state.getSharedOperands().share(arguments.getFirst(), 2), arguments.getLast());
     }
     if (name.equals("date") && argumentCount == 1) {
       return Coercions.coerce(arguments.getFirst(), Type.DATE, CastContext.EXPLICIT);
@@ -109,13 +115,17 @@ final class CallBinder {
     if (result.type().kind() == TypeKind.VARCHAR) {
       result = Coercions.coerce(result, Type.TEXT, CastContext.IMPLICIT);
     }
-    Expression equal = new Expression.Comparison(ComparisonOperator.EQUAL, promoted, operands.getLast());
-    return Plans.createCase(List.of(new Expression.When(equal, Plans.createNull(result.type()))), result);
+    Expression equal =
+        new Expression.Comparison(ComparisonOperator.EQUAL, promoted, operands.getLast());
+    return Plans.createCase(
+        List.of(new Expression.When(equal, Plans.createNull(result.type()))), result);
   }
 
   private static Expression bindSeries(Expr.FunctionCall call, Scope scope) {
     if (scope.clause() != Clause.SELECT || scope.calls() == null) {
-      throw scope.clause().createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
+      throw scope
+          .clause()
+          .createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
     }
     return scope.calls().addSeries(SeriesCall.bind(call, scope.withClause(Clause.SERIES)));
   }

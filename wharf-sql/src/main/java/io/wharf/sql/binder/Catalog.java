@@ -1,9 +1,10 @@
 package io.wharf.sql.binder;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The schemas and relations of one snapshot, with the system tables. */
 public interface Catalog {
   /** What a name in a schema refers to. */

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+
 /** Where an expression occurs, which decides the kinds of calls that it may contain. */
 enum Clause {
   /** The select list, ORDER BY or DISTINCT ON. */

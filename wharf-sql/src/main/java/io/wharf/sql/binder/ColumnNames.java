@@ -1,9 +1,10 @@
 package io.wharf.sql.binder;
 
 import io.wharf.sql.ast.Expr;
-import org.jspecify.annotations.Nullable;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.SelectItem;
+import org.jspecify.annotations.Nullable;
+
 /** Derives the name of an output column that has no alias, as PostgreSQL does. */
 final class ColumnNames {
   private static final String ANONYMOUS = "?column?";

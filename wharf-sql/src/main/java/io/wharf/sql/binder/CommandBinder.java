@@ -1,27 +1,28 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.Command;
-import java.time.Duration;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import io.wharf.schema.Field;
-import io.wharf.type.Intervals;
-import java.util.List;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.plan.RowOperation;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
-import java.util.concurrent.TimeUnit;
+import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
-import io.wharf.error.WharfException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
 /** Binds the utility statements. */
 final class CommandBinder {
   /** The size of a COPY's input is unknown when it is planned, so the plan assumes a bulk load. */
@@ -46,11 +47,14 @@ final class CommandBinder {
         yield new BoundStatement.CopyTo(select, copy.location(), copy.options());
       }
       case Command.Explain explain ->
-          new BoundStatement.Explain(Binder.bindStatement(explain.statement(), state), explain.analyze());
+          new BoundStatement.Explain(
+              Binder.bindStatement(explain.statement(), state), explain.analyze());
       case Command.Prepare prepare -> bindPrepare(prepare);
       case Command.Execute execute -> bindExecute(execute);
-      case Command.Truncate truncate -> new BoundStatement.Truncate(resolveTables(truncate.tables()));
-      case Command.Optimize optimize -> new BoundStatement.Optimize(state.getRelations().resolveTable(optimize.table()));
+      case Command.Truncate truncate ->
+          new BoundStatement.Truncate(resolveTables(truncate.tables()));
+      case Command.Optimize optimize ->
+          new BoundStatement.Optimize(state.getRelations().resolveTable(optimize.table()));
       case Command.Vacuum vacuum ->
           new BoundStatement.Vacuum(
               resolveTables(vacuum.tables()),
@@ -80,16 +84,21 @@ final class CommandBinder {
             distributed ? ESTIMATED_COPY_ROW_COUNT : ESTIMATED_STDIN_ROW_COUNT,
             state);
     List<Expression> row = columns.completeRow(fields, input.outputs());
-    ModificationBuilder builder = new ModificationBuilder(table, input, RowOperation.INSERT, row, state);
-    return new BoundStatement.CopyFrom(builder.build(null, List.of()), fields, copy.location(), copy.options());
+    ModificationBuilder builder =
+        new ModificationBuilder(table, input, RowOperation.INSERT, row, state);
+    return new BoundStatement.CopyFrom(
+        builder.build(null, List.of()), fields, copy.location(), copy.options());
   }
 
   private BoundStatement bindPrepare(Command.Prepare prepare) {
-    List<Type> declaredTypes = PlanNodes.mapAll(prepare.parameterTypes(), TypeResolver::resolveParameterType);
+    List<Type> declaredTypes =
+        PlanNodes.mapAll(prepare.parameterTypes(), TypeResolver::resolveParameterType);
     List<Type> types = Binder.bind(prepare.statement(), declaredTypes, context).parameterTypes();
     if (context.findPreparedStatement(prepare.name()) != null) {
       throw WharfException.format(
-          SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists", prepare.name());
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"%s\" already exists",
+          prepare.name());
     }
     return new BoundStatement.Prepare(prepare.name(), prepare.statement(), types);
   }
@@ -99,7 +108,9 @@ final class CommandBinder {
     BoundStatement.Prepare prepared = context.findPreparedStatement(execute.name());
     if (prepared == null) {
       throw WharfException.format(
-          SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist", execute.name());
+          SqlState.INVALID_SQL_STATEMENT_NAME,
+          "prepared statement \"%s\" does not exist",
+          execute.name());
     }
     List<Type> types = prepared.statementParameterTypes();
     if (execute.arguments().size() != types.size()) {
@@ -112,24 +123,28 @@ final class CommandBinder {
     }
     List<Expression> arguments = new ArrayList<>();
     for (Type type : types) {
-      Expression argument = ExpressionBinder.bindConstant(execute.arguments().get(arguments.size()), state);
+      Expression argument =
+          ExpressionBinder.bindConstant(execute.arguments().get(arguments.size()), state);
       arguments.add(
           type.kind() == TypeKind.DECIMAL
               ? Coercions.coerceToNumeric(argument, CastContext.ASSIGNMENT)
               : Coercions.coerce(argument, type, CastContext.ASSIGNMENT));
     }
     state.getParameters().checkUnused();
-    return new BoundStatement.Execute(Binder.bind(prepared.statement(), Expressions.getTypes(arguments), context), arguments);
+    return new BoundStatement.Execute(
+        Binder.bind(prepared.statement(), Expressions.getTypes(arguments), context), arguments);
   }
 
   private Duration evaluateRetention(Expr retention) {
     Value.Int128Value interval =
-        (Value.Int128Value) ExpressionBinder.evaluateConstant(retention, Type.INTERVAL, "RETAIN", state);
+        (Value.Int128Value)
+            ExpressionBinder.evaluateConstant(retention, Type.INTERVAL, "RETAIN", state);
     Duration duration =
         Duration.ofDays(Intervals.normalizeHigh(interval.high(), interval.low()))
             .plusNanos(TimeUnit.MICROSECONDS.toNanos(Intervals.normalizeLow(interval.low())));
     if (duration.isNegative()) {
-      throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "argument of RETAIN must not be negative");
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE, "argument of RETAIN must not be negative");
     }
     return duration;
   }

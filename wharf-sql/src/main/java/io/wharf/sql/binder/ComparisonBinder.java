@@ -1,20 +1,21 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
-import java.util.List;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.ast.Query;
-import io.wharf.error.SqlState;
 import io.wharf.type.Type;
-import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Not;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Binds infix operators and predicates. An operand is a row of fields; a scalar has one field. */
 final class ComparisonBinder {
   private static final int MAX_ORDERED_FIELD_COUNT = 100;
@@ -50,7 +51,8 @@ final class ComparisonBinder {
 
   Expression bindNotDistinct(Expr.NotDistinct test) {
     return Expressions.combineConjuncts(
-        compareFields(ComparisonOperator.NOT_DISTINCT, bindFields(test.left()), bindFields(test.right())));
+        compareFields(
+            ComparisonOperator.NOT_DISTINCT, bindFields(test.left()), bindFields(test.right())));
   }
 
   Expression bindBetween(Expr.Between between) {
@@ -71,7 +73,8 @@ final class ComparisonBinder {
     }
     List<Expression> operand = shareFields(bindFields(in.operand()), in.elements().size());
     return combineDisjuncts(
-        PlanNodes.mapAll(in.elements(), element -> applyOperator("=", operand, bindFields(element))));
+        PlanNodes.mapAll(
+            in.elements(), element -> applyOperator("=", operand, bindFields(element))));
   }
 
   /** ALL is the negation of ANY with the negated test, also in three-valued logic. */
@@ -80,10 +83,14 @@ final class ComparisonBinder {
     PlanNode plan = bindRowSubquery(quantified.query(), operand.size());
     List<Expression> columns = List.copyOf(plan.outputs());
     boolean notIn = quantified.all() && quantified.symbol().equals("<>");
-    Expression test = requireBoolean(applyOperator(notIn ? "=" : quantified.symbol(), operand, columns));
+    Expression test =
+        requireBoolean(applyOperator(notIn ? "=" : quantified.symbol(), operand, columns));
     Expression any =
         new Expression.Subquery(
-            Expression.SubqueryKind.ANY, plan, quantified.all() && !notIn ? new Not(test) : test, Type.BOOLEAN);
+            Expression.SubqueryKind.ANY,
+            plan,
+            quantified.all() && !notIn ? new Not(test) : test,
+            Type.BOOLEAN);
     return quantified.all() ? new Not(any) : any;
   }
 
@@ -103,7 +110,9 @@ final class ComparisonBinder {
         PlanNodes.mapAll(
             elements,
             element ->
-                requireBoolean(FunctionCatalog.resolveOperator(quantified.symbol(), List.of(shared, element))));
+                requireBoolean(
+                    FunctionCatalog.resolveOperator(
+                        quantified.symbol(), List.of(shared, element))));
     return all ? Expressions.combineConjuncts(tests) : combineDisjuncts(tests);
   }
 
@@ -129,18 +138,21 @@ final class ComparisonBinder {
     return Expressions.mapAll(fields, field -> sharedOperands.share(field, useCount));
   }
 
-  private Expression testRange(List<Expression> operand, List<Expression> low, List<Expression> high) {
+  private Expression testRange(
+      List<Expression> operand, List<Expression> low, List<Expression> high) {
     return new Expression.And(
         List.of(applyOperator(">=", operand, low), applyOperator("<=", operand, high)));
   }
 
   private static Expression testMembership(Expression operand, List<Expression> elements) {
     if (elements.size() == 1) {
-      return FunctionCatalog.resolveComparison(ComparisonOperator.EQUAL, operand, elements.getFirst());
+      return FunctionCatalog.resolveComparison(
+          ComparisonOperator.EQUAL, operand, elements.getFirst());
     }
     List<Expression> operands =
         Coercions.coerceComparisonOperands("=", Plans.concatenate(List.of(operand), elements));
-    return new Expression.InList(operands.getFirst(), List.copyOf(operands.subList(1, operands.size())));
+    return new Expression.InList(
+        operands.getFirst(), List.copyOf(operands.subList(1, operands.size())));
   }
 
   private Expression applyOperator(String symbol, List<Expression> left, List<Expression> right) {
@@ -160,7 +172,10 @@ final class ComparisonBinder {
 
   /** The first pair of fields that is not equal decides, and gives NULL if it has a NULL. */
   private Expression compareLexicographically(
-      ComparisonOperator strict, String symbol, List<Expression> leftRow, List<Expression> rightRow) {
+      ComparisonOperator strict,
+      String symbol,
+      List<Expression> leftRow,
+      List<Expression> rightRow) {
     if (leftRow.size() > MAX_ORDERED_FIELD_COUNT) {
       throw WharfException.format(
           SqlState.STATEMENT_TOO_COMPLEX,
@@ -172,10 +187,12 @@ final class ComparisonBinder {
     List<Expression> right = shareFields(rightRow, 2);
     List<Expression> ordered = compareFields(strict, left, right);
     List<Expression> equal = compareFields(ComparisonOperator.EQUAL, left, right);
-    Expression result = FunctionCatalog.resolveOperator(symbol, List.of(left.getLast(), right.getLast()));
+    Expression result =
+        FunctionCatalog.resolveOperator(symbol, List.of(left.getLast(), right.getLast()));
     for (int index = left.size() - 2; index >= 0; index--) {
       result =
-          new Expression.Or(List.of(ordered.get(index), new Expression.And(List.of(equal.get(index), result))));
+          new Expression.Or(
+              List.of(ordered.get(index), new Expression.And(List.of(equal.get(index), result))));
     }
     return result;
   }
@@ -184,12 +201,15 @@ final class ComparisonBinder {
       ComparisonOperator operator, List<Expression> left, List<Expression> right) {
     if (left.size() != right.size()) {
       throw left.size() == 1 || right.size() == 1
-          ? new WharfException(SqlState.UNDEFINED_FUNCTION, "a row cannot be compared with a scalar")
-          : new WharfException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+          ? new WharfException(
+              SqlState.UNDEFINED_FUNCTION, "a row cannot be compared with a scalar")
+          : new WharfException(
+              SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
     }
     List<Expression> comparisons = new ArrayList<>();
     for (int index = 0; index < left.size(); index++) {
-      comparisons.add(FunctionCatalog.resolveComparison(operator, left.get(index), right.get(index)));
+      comparisons.add(
+          FunctionCatalog.resolveComparison(operator, left.get(index), right.get(index)));
     }
     return comparisons;
   }
@@ -201,7 +221,9 @@ final class ComparisonBinder {
   private static Expression requireBoolean(Expression test) {
     if (!test.type().equals(Type.BOOLEAN)) {
       throw WharfException.format(
-          SqlState.DATATYPE_MISMATCH, "the operator of ANY or ALL must yield boolean, not %s", test.type());
+          SqlState.DATATYPE_MISMATCH,
+          "the operator of ANY or ALL must yield boolean, not %s",
+          test.type());
     }
     return test;
   }

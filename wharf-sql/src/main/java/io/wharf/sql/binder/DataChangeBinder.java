@@ -1,25 +1,26 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.binder.BoundStatement.ModifyKind;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import io.wharf.schema.Field;
-import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.RowOperation;
+import io.wharf.type.Type;
 import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.ast.Query;
-import io.wharf.sql.plan.RowOperation;
 import java.util.Set;
-import io.wharf.schema.TableDefinition;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.binder.BoundStatement.ModifyKind;
-import io.wharf.sql.plan.LogicalStatement.Modification;
-import io.wharf.sql.plan.PlanNode.JoinKind;
+import org.jspecify.annotations.Nullable;
+
 /** Binds INSERT, UPDATE and DELETE. */
 final class DataChangeBinder {
   private final DataChange statement;
@@ -41,25 +42,33 @@ final class DataChangeBinder {
       case DataChange.Insert insert -> createResult(ModifyKind.INSERT, bindInsert(insert));
       case DataChange.Update update ->
           createResult(
-              ModifyKind.UPDATE, bindRowChange(RowOperation.UPDATE, update.from(), update.where(), update.assignments()));
+              ModifyKind.UPDATE,
+              bindRowChange(
+                  RowOperation.UPDATE, update.from(), update.where(), update.assignments()));
       case DataChange.Delete delete ->
-          createResult(ModifyKind.DELETE, bindRowChange(RowOperation.DELETE, delete.using(), delete.where(), List.of()));
-      case DataChange.Merge merge -> createResult(ModifyKind.MERGE, new MergeBinder(merge, table, outer).bind());
+          createResult(
+              ModifyKind.DELETE,
+              bindRowChange(RowOperation.DELETE, delete.using(), delete.where(), List.of()));
+      case DataChange.Merge merge ->
+          createResult(ModifyKind.MERGE, new MergeBinder(merge, table, outer).bind());
     };
   }
 
   private BoundStatement createResult(ModifyKind kind, Modification modification) {
-    return new BoundStatement.Modify(kind, modification, state.getParameters().getTypes(), state.isReusable());
+    return new BoundStatement.Modify(
+        kind, modification, state.getParameters().getTypes(), state.isReusable());
   }
 
   private Modification bindInsert(DataChange.Insert insert) {
     BoundQuery source =
-        insert.source().body() instanceof Query.ValuesList values && insert.source().equals(new Query(values))
+        insert.source().body() instanceof Query.ValuesList values
+                && insert.source().equals(new Query(values))
             ? bindInsertValues(values.rows(), insert.columnNames())
             : QueryBinder.bind(insert.source(), outer);
     List<Field> fields = columns.resolveInsertFields(insert.columnNames(), source.columns().size());
     List<Expression> row = columns.completeRow(fields, NamedValue.getValues(source.columns()));
-    ModificationBuilder builder = new ModificationBuilder(table, source.plan(), RowOperation.INSERT, row, state);
+    ModificationBuilder builder =
+        new ModificationBuilder(table, source.plan(), RowOperation.INSERT, row, state);
     return builder.build(null, bindReturning(builder, Namespace.EMPTY));
   }
 
@@ -67,21 +76,29 @@ final class DataChangeBinder {
   private BoundQuery bindInsertValues(List<List<Expr>> rows, List<String> columnNames) {
     List<Field> fields = columns.resolveInsertFields(columnNames, rows.getFirst().size());
     Scope scope = outer.createChild(Namespace.EMPTY, Clause.VALUES);
-    List<List<Expression>> values = PlanNodes.mapAll(rows, row -> columns.bindValues(row, fields, scope));
-    List<Variable> outputs = PlanNodes.mapAll(fields, field -> state.allocateVariable(field.name(), field.type()));
+    List<List<Expression>> values =
+        PlanNodes.mapAll(rows, row -> columns.bindValues(row, fields, scope));
+    List<Variable> outputs =
+        PlanNodes.mapAll(fields, field -> state.allocateVariable(field.name(), field.type()));
     return new BoundQuery(
-        QueryBinder.createValues(values, outputs, state), NamedValue.zip(PlanNodes.mapAll(fields, Field::name), outputs));
+        QueryBinder.createValues(values, outputs, state),
+        NamedValue.zip(PlanNodes.mapAll(fields, Field::name), outputs));
   }
 
   /** A target row that joins several rows of {@code from} is changed once, with any one of them. */
   private Modification bindRowChange(
-      RowOperation operation, List<FromItem> from, @Nullable Expr where, List<DataChange.SetClause> assignments) {
+      RowOperation operation,
+      List<FromItem> from,
+      @Nullable Expr where,
+      List<DataChange.SetClause> assignments) {
     TargetScan target = TargetScan.create(table, state);
     FromBinder.Source source = new FromBinder(outer).bindAll(from);
     Namespace names =
-        ModificationBuilder.createNamespace(table, statement.target(), target.row()).combineWith(source.namespace());
+        ModificationBuilder.createNamespace(table, statement.target(), target.row())
+            .combineWith(source.namespace());
     Expression condition = outer.createChild(names, Clause.WHERE).bindCondition(where, "WHERE");
-    List<Expression> row = columns.bindAssignments(assignments, target.row(), outer.createChild(names, Clause.UPDATE));
+    List<Expression> row =
+        columns.bindAssignments(assignments, target.row(), outer.createChild(names, Clause.UPDATE));
     PlanNode plan;
     if (from.isEmpty()) {
       plan = Plans.createFilter(target.scan(), condition, state);
@@ -89,12 +106,17 @@ final class DataChangeBinder {
       PlanNode matches = Plans.createFilter(source.plan(), condition, state);
       plan =
           new PlanNode.Filter(
-              target.scan(), new Expression.Subquery(Expression.SubqueryKind.EXISTS, matches, null, Type.BOOLEAN));
+              target.scan(),
+              new Expression.Subquery(Expression.SubqueryKind.EXISTS, matches, null, Type.BOOLEAN));
     } else {
-      PlanNode product = Plans.createJoin(JoinKind.INNER, target.scan(), source.plan(), Expression.TRUE);
+      PlanNode product =
+          Plans.createJoin(JoinKind.INNER, target.scan(), source.plan(), Expression.TRUE);
       plan =
           Plans.keepFirstRows(
-              Plans.createFilter(product, condition, state), List.of(target.fileId(), target.position()), List.of(), state);
+              Plans.createFilter(product, condition, state),
+              List.of(target.fileId(), target.position()),
+              List.of(),
+              state);
     }
     ModificationBuilder builder = new ModificationBuilder(table, plan, operation, row, state);
     return builder.build(target, bindReturning(builder, source.namespace()));
@@ -103,11 +125,13 @@ final class DataChangeBinder {
   private boolean mayUseSource(List<Expression> row, Namespace source) {
     Set<Variable> variables = new HashSet<>();
     row.forEach(value -> variables.addAll(Expressions.collectVariables(value)));
-    return source.definesAny(variables) || row.stream().anyMatch(state.getSharedOperands()::needsInput);
+    return source.definesAny(variables)
+        || row.stream().anyMatch(state.getSharedOperands()::needsInput);
   }
 
   private List<NamedValue> bindReturning(ModificationBuilder builder, Namespace source) {
     Namespace names = builder.createResultNamespace(statement.target()).combineWith(source);
-    return SelectBinder.bindItems(statement.returning(), outer.createChild(names, Clause.RETURNING));
+    return SelectBinder.bindItems(
+        statement.returning(), outer.createChild(names, Clause.RETURNING));
   }
 }

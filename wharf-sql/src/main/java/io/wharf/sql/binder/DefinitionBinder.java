@@ -1,23 +1,24 @@
 package io.wharf.sql.binder;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.ast.Definition;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.RowOperation;
 import java.util.ArrayList;
 import java.util.Comparator;
-import io.wharf.sql.ast.Definition;
-import io.wharf.sql.expression.Expression;
-import io.wharf.schema.Field;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.ast.QualifiedName;
-import io.wharf.sql.ast.Query;
-import io.wharf.sql.plan.RowOperation;
 import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.ViewDefinition;
-import io.wharf.error.WharfException;
+import org.jspecify.annotations.Nullable;
+
 /** Binds CREATE, DROP and ALTER. */
 final class DefinitionBinder {
   private final BindState state;
@@ -34,7 +35,8 @@ final class DefinitionBinder {
     Set<String> seen = new HashSet<>();
     for (String name : columnNames) {
       if (!seen.add(name)) {
-        throw WharfException.format(SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
+        throw WharfException.format(
+            SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
       }
     }
   }
@@ -74,7 +76,8 @@ final class DefinitionBinder {
       return new BoundStatement.NoOperation("CREATE TABLE");
     }
     for (Definition.ColumnDefinition column : create.columns()) {
-      definition.addColumn(column.name(), TypeResolver.resolveType(column.type()), column.nullable());
+      definition.addColumn(
+          column.name(), TypeResolver.resolveType(column.type()), column.nullable());
       if (column.defaultValue() != null) {
         setDefault(definition, column.name(), column.defaultValue());
       }
@@ -83,36 +86,48 @@ final class DefinitionBinder {
     return new BoundStatement.CreateTable(definition.build());
   }
 
-  private void setDefault(TableDefinitionBuilder definition, String columnName, Definition.@Nullable StoredExpression value) {
+  private void setDefault(
+      TableDefinitionBuilder definition,
+      String columnName,
+      Definition.@Nullable StoredExpression value) {
     Field field = definition.resolveField(columnName);
     if (value != null) {
-      Expression _ = TargetColumns.convertValue(ExpressionBinder.bindConstant(value.expression(), state), field, state);
+      Expression _ =
+          TargetColumns.convertValue(
+              ExpressionBinder.bindConstant(value.expression(), state), field, state);
       state.getParameters().checkUnused();
     }
     definition.setDefault(field, value == null ? null : value.text());
   }
 
   private BoundStatement bindCreateTableAs(Definition.CreateTableAs create) {
-    BoundQuery query = bindDefiningQuery(create.query(), create.columnNames(), create.header().name());
+    BoundQuery query =
+        bindDefiningQuery(create.query(), create.columnNames(), create.header().name());
     TableDefinitionBuilder definition = startTable(create.header());
     if (definition == null) {
       return new BoundStatement.NoOperation("CREATE TABLE AS");
     }
-    query.columns().forEach(column -> definition.addColumn(column.name(), column.value().type(), true));
+    query
+        .columns()
+        .forEach(column -> definition.addColumn(column.name(), column.value().type(), true));
     create.header().options().forEach(definition::setOption);
     TableDefinition table = definition.build();
     if (!create.withData()) {
       return new BoundStatement.CreateTable(table);
     }
     ModificationBuilder builder =
-        new ModificationBuilder(table, query.plan(), RowOperation.INSERT, NamedValue.getValues(query.columns()), state);
-    return new BoundStatement.CreateTableAs(builder.build(null, List.of()), state.getParameters().getTypes());
+        new ModificationBuilder(
+            table, query.plan(), RowOperation.INSERT, NamedValue.getValues(query.columns()), state);
+    return new BoundStatement.CreateTableAs(
+        builder.build(null, List.of()), state.getParameters().getTypes());
   }
 
-  private BoundQuery bindDefiningQuery(Query definingQuery, List<String> columnNames, QualifiedName name) {
+  private BoundQuery bindDefiningQuery(
+      Query definingQuery, List<String> columnNames, QualifiedName name) {
     BoundQuery query = QueryBinder.bind(definingQuery, Scope.createRoot(state)).project(state);
     if (query.columns().isEmpty()) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "relation \"%s\" would have no columns", name);
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED, "relation \"%s\" would have no columns", name);
     }
     if (columnNames.size() > query.columns().size()) {
       throw new WharfException(SqlState.SYNTAX_ERROR, "too many column names were specified");
@@ -134,10 +149,13 @@ final class DefinitionBinder {
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", name);
     }
     return new BoundStatement.CreateView(
-        new ViewDefinition(schemaName, name, create.columnNames(), qualifyRelationNames(create)), existing != null);
+        new ViewDefinition(schemaName, name, create.columnNames(), qualifyRelationNames(create)),
+        existing != null);
   }
 
-  /** Returns the view's query with schema names added, so that no search path changes its meaning. */
+  /**
+   * Returns the view's query with schema names added, so that no search path changes its meaning.
+   */
   private String qualifyRelationNames(Definition.CreateView create) {
     StringBuilder text = new StringBuilder(create.queryText());
     List<RelationResolver.Reference> references = new ArrayList<>(relations.getReferences());
@@ -145,11 +163,14 @@ final class DefinitionBinder {
     for (RelationResolver.Reference reference : references) {
       if (reference.schemaName().equals(state.getContext().getTemporarySchemaName())) {
         throw WharfException.format(
-            SqlState.FEATURE_NOT_SUPPORTED, "a view cannot use the temporary table \"%s\"", reference.name());
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a view cannot use the temporary table \"%s\"",
+            reference.name());
       }
       if (reference.name().schemaName() == null) {
         text.insert(
-            reference.name().position() - create.queryPosition(), "\"" + reference.schemaName().replace("\"", "\"\"") + "\".");
+            reference.name().position() - create.queryPosition(),
+            "\"" + reference.schemaName().replace("\"", "\"\"") + "\".");
       }
     }
     return text.toString();
@@ -160,11 +181,14 @@ final class DefinitionBinder {
       if (create.ifNotExists()) {
         return new BoundStatement.NoOperation("CREATE SCHEMA");
       }
-      throw WharfException.format(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists", create.name());
+      throw WharfException.format(
+          SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists", create.name());
     }
     if (create.name().startsWith("pg_")) {
       throw WharfException.format(
-          SqlState.RESERVED_NAME, "unacceptable schema name \"%s\": the prefix \"pg_\" is reserved", create.name());
+          SqlState.RESERVED_NAME,
+          "unacceptable schema name \"%s\": the prefix \"pg_\" is reserved",
+          create.name());
     }
     return new BoundStatement.CreateSchema(create.name());
   }
@@ -179,13 +203,16 @@ final class DefinitionBinder {
         if (drop.ifExists()) {
           continue;
         }
-        throw WharfException.format(SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist", kind, name);
+        throw WharfException.format(
+            SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist", kind, name);
       }
       RelationResolver.checkWritable(match.schemaName());
       switch (match.relation()) {
         case Catalog.Table(TableDefinition table) when !drop.view() -> tables.add(table);
         case Catalog.View(ViewDefinition view) when drop.view() -> views.add(view);
-        default -> throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s", name, kind);
+        default ->
+            throw WharfException.format(
+                SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s", name, kind);
       }
     }
     return drop.view()
@@ -194,7 +221,11 @@ final class DefinitionBinder {
   }
 
   private BoundStatement bindDropSchemas(Definition.DropSchemas drop) {
-    List<String> names = drop.names().stream().distinct().filter(name -> !drop.ifExists() || catalog.hasSchema(name)).toList();
+    List<String> names =
+        drop.names().stream()
+            .distinct()
+            .filter(name -> !drop.ifExists() || catalog.hasSchema(name))
+            .toList();
     names.forEach(relations::checkSchemaExists);
     names.forEach(RelationResolver::checkWritable);
     return new BoundStatement.DropSchemas(names, drop.cascade());
@@ -222,21 +253,27 @@ final class DefinitionBinder {
           checkNameAvailable(previous.schemaName(), newName);
           definition.rename(newName);
         }
-        case Definition.RenameColumn(String columnName, String newName) -> definition.renameColumn(columnName, newName);
+        case Definition.RenameColumn(String columnName, String newName) ->
+            definition.renameColumn(columnName, newName);
         case Definition.DropNotNull(String columnName) -> definition.dropNotNull(columnName);
-        case Definition.SetDefault change -> setDefault(definition, change.columnName(), change.defaultValue());
-        case Definition.SetOptions(Map<String, String> options) -> options.forEach(definition::setOption);
+        case Definition.SetDefault change ->
+            setDefault(definition, change.columnName(), change.defaultValue());
+        case Definition.SetOptions(Map<String, String> options) ->
+            options.forEach(definition::setOption);
       }
     }
     TableDefinition table = definition.build();
     if (!table.partitioning().equals(previous.partitioning())) {
       throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED, "the partitioning of table \"%s\" cannot be changed", previous.name());
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the partitioning of table \"%s\" cannot be changed",
+          previous.name());
     }
     return new BoundStatement.AlterTable(previous, table);
   }
 
-  private static void addColumnToExistingRows(TableDefinitionBuilder definition, Definition.ColumnDefinition column) {
+  private static void addColumnToExistingRows(
+      TableDefinitionBuilder definition, Definition.ColumnDefinition column) {
     definition.addColumn(column.name(), TypeResolver.resolveType(column.type()), true);
     if (!column.nullable() || column.defaultValue() != null) {
       throw WharfException.format(

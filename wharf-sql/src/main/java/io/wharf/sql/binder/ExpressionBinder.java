@@ -1,30 +1,31 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.type.Decimals;
-import io.wharf.sql.ast.Expr;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.function.FunctionCatalog;
-import java.util.List;
-import java.util.Locale;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.ast.Query;
 import io.wharf.error.SqlState;
-import io.wharf.text.TextCodec;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
 import io.wharf.error.WharfException;
-import java.time.ZoneOffset;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.SubqueryKind;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.text.TextCodec;
+import io.wharf.type.Decimals;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
 /** Binds scalar expressions. Comparisons and calls have their own binders. */
 final class ExpressionBinder {
   private static final int MAX_LONG_LITERAL_LENGTH = 18;
@@ -91,8 +92,10 @@ final class ExpressionBinder {
       case Expr.NotDistinct test -> new ComparisonBinder(scope).bindNotDistinct(test);
       case Expr.Between between -> new ComparisonBinder(scope).bindBetween(between);
       case Expr.InList in -> new ComparisonBinder(scope).bindInList(in);
-      case Expr.QuantifiedSubquery quantified -> new ComparisonBinder(scope).bindQuantified(quantified);
-      case Expr.QuantifiedArray quantified -> new ComparisonBinder(scope).bindQuantified(quantified);
+      case Expr.QuantifiedSubquery quantified ->
+          new ComparisonBinder(scope).bindQuantified(quantified);
+      case Expr.QuantifiedArray quantified ->
+          new ComparisonBinder(scope).bindQuantified(quantified);
       case Expr.Case conditional -> bindCase(conditional, scope);
       case Expr.ScalarSubquery subquery -> createScalar(bindSubquery(subquery.query(), scope));
       case Expr.Exists exists ->
@@ -138,12 +141,15 @@ final class ExpressionBinder {
   private static Expression bindNumber(String text) {
     boolean whole = text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0;
     if (whole
-        && (text.length() <= MAX_LONG_LITERAL_LENGTH || new BigInteger(text).bitLength() < Long.SIZE)) {
+        && (text.length() <= MAX_LONG_LITERAL_LENGTH
+            || new BigInteger(text).bitLength() < Long.SIZE)) {
       long value = Long.parseLong(text);
       return new Constant(value == (int) value ? Type.INTEGER : Type.BIGINT, Value.of(value));
     }
     BigDecimal value = TextCodec.parseNumeric(text);
-    if (!whole && Math.max(value.scale(), 0) + Math.max(value.precision() - value.scale(), 0) > Type.MAX_DECIMAL_PRECISION
+    if (!whole
+        && Math.max(value.scale(), 0) + Math.max(value.precision() - value.scale(), 0)
+            > Type.MAX_DECIMAL_PRECISION
         && text.toLowerCase(Locale.ROOT).contains("e")) {
       return new Constant(Type.DOUBLE, new TextCodec(ZoneOffset.UTC).parse(Type.DOUBLE, text));
     }

@@ -1,19 +1,20 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.ast.FromItem;
-import io.wharf.sql.function.FunctionCatalog;
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.error.SqlState;
 import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Binds the entries of one FROM clause. */
 final class FromBinder {
   /** The rows of one or more entries, and the names of their columns. */
@@ -53,7 +54,8 @@ final class FromBinder {
         switch (item) {
           case FromItem.Named named -> RelationBinder.bind(named, outer);
           case FromItem.Joined join -> bindJoin(join, lateralNames);
-          case FromItem.FunctionTable function -> bindFunction(function, outer.createChild(lateralNames, Clause.FROM));
+          case FromItem.FunctionTable function ->
+              bindFunction(function, outer.createChild(lateralNames, Clause.FROM));
           case FromItem.Derived derived -> {
             Scope scope = derived.lateral() ? outer.createChild(lateralNames, Clause.FROM) : outer;
             BoundQuery query = QueryBinder.bind(derived.query(), scope).project(state);
@@ -79,31 +81,43 @@ final class FromBinder {
       value = projection.append(name, scope.bind(call));
       plan = projection.build();
     }
-    return new Source(plan, Namespace.of(null, name, List.of(new NamedValue(name, value)), function.alias()));
+    return new Source(
+        plan, Namespace.of(null, name, List.of(new NamedValue(name, value)), function.alias()));
   }
 
   private Source bindJoin(FromItem.Joined join, Namespace lateralNames) {
     Source left = bindItem(join.left(), lateralNames);
     boolean leftIsVisible = join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT;
-    Source right = bindItem(join.right(), leftIsVisible ? lateralNames.combineWith(left.namespace) : lateralNames);
+    Source right =
+        bindItem(
+            join.right(), leftIsVisible ? lateralNames.combineWith(left.namespace) : lateralNames);
     Namespace names = left.namespace.combineWith(right.namespace);
     List<Expression> conjuncts = new ArrayList<>();
     if (join.condition() != null) {
-      conjuncts.add(outer.createChild(names, Clause.JOIN).bindCondition(join.condition(), "JOIN/ON"));
+      conjuncts.add(
+          outer.createChild(names, Clause.JOIN).bindCondition(join.condition(), "JOIN/ON"));
     }
     List<String> usingNames = getUsingNames(join, left.namespace, right.namespace);
     List<NamedValue> columns = new ArrayList<>();
     for (String name : usingNames) {
       Expression leftValue = resolveUsingColumn(name, left.namespace, "left");
       Expression rightValue = resolveUsingColumn(name, right.namespace, "right");
-      List<Expression> values = Coercions.coerceToCommonType("JOIN/USING", List.of(leftValue, rightValue));
-      conjuncts.add(FunctionCatalog.resolveComparison(ComparisonOperator.EQUAL, leftValue, rightValue));
-      columns.add(new NamedValue(name, mergeUsingColumn(join.kind(), values.getFirst(), values.getLast())));
+      List<Expression> values =
+          Coercions.coerceToCommonType("JOIN/USING", List.of(leftValue, rightValue));
+      conjuncts.add(
+          FunctionCatalog.resolveComparison(ComparisonOperator.EQUAL, leftValue, rightValue));
+      columns.add(
+          new NamedValue(name, mergeUsingColumn(join.kind(), values.getFirst(), values.getLast())));
     }
-    names.columns().stream().filter(column -> !usingNames.contains(column.name())).forEach(columns::add);
+    names.columns().stream()
+        .filter(column -> !usingNames.contains(column.name()))
+        .forEach(columns::add);
     return new Source(
-        Plans.createJoin(join.kind(), left.plan, right.plan, Expressions.combineConjuncts(conjuncts), state),
-        join.alias() == null ? new Namespace(names.tables(), columns) : Namespace.of(columns, join.alias()));
+        Plans.createJoin(
+            join.kind(), left.plan, right.plan, Expressions.combineConjuncts(conjuncts), state),
+        join.alias() == null
+            ? new Namespace(names.tables(), columns)
+            : Namespace.of(columns, join.alias()));
   }
 
   private static List<String> getUsingNames(FromItem.Joined join, Namespace left, Namespace right) {
@@ -120,7 +134,10 @@ final class FromBinder {
     Expression value = NamedValue.find(namespace.columns(), name);
     if (value == null) {
       throw WharfException.format(
-          SqlState.UNDEFINED_COLUMN, "column \"%s\" specified in USING clause does not exist in %s table", name, side);
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" specified in USING clause does not exist in %s table",
+          name,
+          side);
     }
     return value;
   }

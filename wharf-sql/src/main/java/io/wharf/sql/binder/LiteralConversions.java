@@ -1,11 +1,12 @@
 package io.wharf.sql.binder;
 
-import io.wharf.type.Decimals;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Expression.Constant;
+
 /**
  * Applies the usual conversions of literals at once, so that a long VALUES list holds constants and
  * needs no evaluator for each value. Other casts are left to the optimizer.
@@ -14,7 +15,8 @@ final class LiteralConversions {
   private LiteralConversions() {}
 
   static Expression fold(Expression expression) {
-    if (!(expression instanceof Expression.Cast(Constant(Type source, Value value), Type target, _))) {
+    if (!(expression
+        instanceof Expression.Cast(Constant(Type source, Value value), Type target, _))) {
       return expression;
     }
     boolean exact = source.isInteger() || source.kind() == TypeKind.DECIMAL;
@@ -22,15 +24,19 @@ final class LiteralConversions {
       return new Constant(target, Decimals.toValue(target, Decimals.toBigDecimal(source, value)));
     }
     if (exact && target.kind() == TypeKind.DOUBLE) {
-      return new Constant(target, new Value.DoubleValue(Decimals.toBigDecimal(source, value).doubleValue()));
+      return new Constant(
+          target, new Value.DoubleValue(Decimals.toBigDecimal(source, value).doubleValue()));
     }
     boolean unchanged =
         switch (value) {
           case Value.LongValue(long number) ->
               source.isInteger()
-                  && (target.kind() == TypeKind.BIGINT || (target.isInteger() && number == (short) number));
+                  && (target.kind() == TypeKind.BIGINT
+                      || (target.isInteger() && number == (short) number));
           case Value.BytesValue(byte[] bytes) ->
-              source.isString() && target.isString() && (target.precision() == 0 || bytes.length <= target.precision());
+              source.isString()
+                  && target.isString()
+                  && (target.precision() == 0 || bytes.length <= target.precision());
           default -> false;
         };
     return unchanged ? new Constant(target, value) : expression;

@@ -1,29 +1,30 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.ast.DataChange;
-import java.util.EnumSet;
-import io.wharf.sql.ast.Expr;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.ast.DataChange;
+import io.wharf.sql.ast.DataChange.MatchKind;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.When;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
-import io.wharf.error.SqlState;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
-import io.wharf.sql.ast.DataChange.MatchKind;
-import io.wharf.sql.expression.Expression.When;
-import io.wharf.sql.plan.PlanNode.JoinKind;
+
 /**
  * Lowers MERGE to a join of the target (left) with the source (right), a projection that selects
  * each row's WHEN clause, and one CASE for each column.
@@ -34,7 +35,8 @@ import io.wharf.sql.plan.PlanNode.JoinKind;
 final class MergeBinder {
   private static final int NO_CLAUSE = -1;
 
-  private record BoundClause(MatchKind kind, Expression condition, RowOperation operation, List<Expression> row) {}
+  private record BoundClause(
+      MatchKind kind, Expression condition, RowOperation operation, List<Expression> row) {}
 
   private final DataChange.Merge merge;
   private final TableDefinition table;
@@ -60,7 +62,8 @@ final class MergeBinder {
     for (DataChange.MergeClause clause : clauses) {
       if (exhausted.contains(clause.kind())) {
         throw new WharfException(
-            SqlState.SYNTAX_ERROR, "unreachable WHEN clause specified after unconditional WHEN clause");
+            SqlState.SYNTAX_ERROR,
+            "unreachable WHEN clause specified after unconditional WHEN clause");
       }
       if (clause.condition() == null) {
         exhausted.add(clause.kind());
@@ -77,26 +80,39 @@ final class MergeBinder {
 
     Projection sourceColumns = Projection.extend(source.plan(), state);
     Expression sourceAbsent =
-        keepsTarget ? new Expression.IsNull(sourceColumns.append("source_present", Expression.TRUE)) : Expression.FALSE;
-    Expression targetAbsent = keepsSource ? new Expression.IsNull(target.fileId()) : Expression.FALSE;
+        keepsTarget
+            ? new Expression.IsNull(sourceColumns.append("source_present", Expression.TRUE))
+            : Expression.FALSE;
+    Expression targetAbsent =
+        keepsSource ? new Expression.IsNull(target.fileId()) : Expression.FALSE;
     PlanNode join =
-        Plans.createJoin(getJoinKind(keepsTarget, keepsSource), target.scan(), sourceColumns.build(), condition, state);
+        Plans.createJoin(
+            getJoinKind(keepsTarget, keepsSource),
+            target.scan(),
+            sourceColumns.build(),
+            condition,
+            state);
 
     List<When> unmatchedCases = new ArrayList<>();
     if (keepsSource) {
-      unmatchedCases.add(new When(targetAbsent, selectClause(clauses, MatchKind.NOT_MATCHED_BY_TARGET)));
+      unmatchedCases.add(
+          new When(targetAbsent, selectClause(clauses, MatchKind.NOT_MATCHED_BY_TARGET)));
     }
     if (keepsTarget) {
-      unmatchedCases.add(new When(sourceAbsent, selectClause(clauses, MatchKind.NOT_MATCHED_BY_SOURCE)));
+      unmatchedCases.add(
+          new When(sourceAbsent, selectClause(clauses, MatchKind.NOT_MATCHED_BY_SOURCE)));
     }
     Projection selection = Projection.extend(join, state);
     Variable clauseIndex =
-        selection.append("clause", Plans.createCase(unmatchedCases, selectClause(clauses, MatchKind.MATCHED)));
+        selection.append(
+            "clause", Plans.createCase(unmatchedCases, selectClause(clauses, MatchKind.MATCHED)));
     PlanNode plan = selection.build();
     if (!unmatchedCases.isEmpty()) {
       Expression matched =
-          Expressions.combineConjuncts(PlanNodes.mapAll(unmatchedCases, absent -> new Expression.Not(absent.condition())));
-      Expression hasClause = Plans.compareWith(clauseIndex, ComparisonOperator.NOT_EQUAL, NO_CLAUSE);
+          Expressions.combineConjuncts(
+              PlanNodes.mapAll(unmatchedCases, absent -> new Expression.Not(absent.condition())));
+      Expression hasClause =
+          Plans.compareWith(clauseIndex, ComparisonOperator.NOT_EQUAL, NO_CLAUSE);
       plan = new PlanNode.Filter(plan, new Expression.Or(List.of(matched, hasClause)));
     }
     return applyClauses(plan, clauseIndex, clauses);
@@ -123,8 +139,10 @@ final class MergeBinder {
     Expression condition = scope.bindCondition(clause.condition(), "WHEN");
     TargetColumns columns = new TargetColumns(table, state);
     return switch (clause.action()) {
-      case DataChange.NoAction() -> new BoundClause(kind, condition, RowOperation.NONE, target.row());
-      case DataChange.DeleteAction() -> new BoundClause(kind, condition, RowOperation.DELETE, target.row());
+      case DataChange.NoAction() ->
+          new BoundClause(kind, condition, RowOperation.NONE, target.row());
+      case DataChange.DeleteAction() ->
+          new BoundClause(kind, condition, RowOperation.DELETE, target.row());
       case DataChange.UpdateAction(List<DataChange.SetClause> assignments) ->
           new BoundClause(
               kind,
@@ -133,14 +151,17 @@ final class MergeBinder {
               columns.bindAssignments(assignments, target.row(), scope.withClause(Clause.UPDATE)));
       case DataChange.InsertAction(List<String> columnNames, List<Expr> values) -> {
         List<Field> fields = columns.resolveInsertFields(columnNames, values.size());
-        List<Expression> bound = columns.bindValues(values, fields, scope.withClause(Clause.VALUES));
-        yield new BoundClause(kind, condition, RowOperation.INSERT, columns.completeRow(fields, bound));
+        List<Expression> bound =
+            columns.bindValues(values, fields, scope.withClause(Clause.VALUES));
+        yield new BoundClause(
+            kind, condition, RowOperation.INSERT, columns.completeRow(fields, bound));
       }
     };
   }
 
   private static boolean hasAction(List<BoundClause> clauses, MatchKind kind) {
-    return clauses.stream().anyMatch(clause -> clause.kind == kind && clause.operation != RowOperation.NONE);
+    return clauses.stream()
+        .anyMatch(clause -> clause.kind == kind && clause.operation != RowOperation.NONE);
   }
 
   /** Returns the index of the first clause of {@code kind} that applies, unless it does nothing. */
@@ -149,7 +170,8 @@ final class MergeBinder {
     for (int index = 0; index < clauses.size(); index++) {
       BoundClause clause = clauses.get(index);
       if (clause.kind == kind) {
-        Expression result = Plans.createInteger(clause.operation == RowOperation.NONE ? NO_CLAUSE : index);
+        Expression result =
+            Plans.createInteger(clause.operation == RowOperation.NONE ? NO_CLAUSE : index);
         if (clause.condition.equals(Expression.TRUE)) {
           return Plans.createCase(branches, result);
         }
@@ -161,18 +183,23 @@ final class MergeBinder {
 
   /** Returns the value that {@code valueOf} gives for a row's clause, or else {@code otherwise}. */
   private static Expression switchOnClause(
-      Variable clauseIndex, List<BoundClause> clauses, Function<BoundClause, Expression> valueOf, Expression otherwise) {
+      Variable clauseIndex,
+      List<BoundClause> clauses,
+      Function<BoundClause, Expression> valueOf,
+      Expression otherwise) {
     List<When> branches = new ArrayList<>();
     for (int index = 0; index < clauses.size(); index++) {
       Expression value = valueOf.apply(clauses.get(index));
       if (!value.equals(otherwise)) {
-        branches.add(new When(Plans.compareWith(clauseIndex, ComparisonOperator.EQUAL, index), value));
+        branches.add(
+            new When(Plans.compareWith(clauseIndex, ComparisonOperator.EQUAL, index), value));
       }
     }
     return Plans.createCase(branches, otherwise);
   }
 
-  private LogicalStatement.Modification applyClauses(PlanNode input, Variable clauseIndex, List<BoundClause> clauses) {
+  private LogicalStatement.Modification applyClauses(
+      PlanNode input, Variable clauseIndex, List<BoundClause> clauses) {
     Set<RowOperation> operations = EnumSet.of(RowOperation.NONE);
     clauses.forEach(clause -> operations.add(clause.operation));
     Expression operationCode =
@@ -183,14 +210,24 @@ final class MergeBinder {
             Plans.createInteger(RowOperation.NONE.getCode()));
     List<Expression> row =
         IntStream.range(0, target.row().size())
-            .mapToObj(index -> switchOnClause(clauseIndex, clauses, clause -> clause.row.get(index), target.row().get(index)))
+            .mapToObj(
+                index ->
+                    switchOnClause(
+                        clauseIndex,
+                        clauses,
+                        clause -> clause.row.get(index),
+                        target.row().get(index)))
             .toList();
-    ModificationBuilder builder = new ModificationBuilder(table, input, operations, operationCode, row, state);
+    ModificationBuilder builder =
+        new ModificationBuilder(table, input, operations, operationCode, row, state);
 
     Expression actionName =
         Plans.createCase(
             Stream.of(RowOperation.INSERT, RowOperation.UPDATE)
-                .map(operation -> new When(builder.testOperation(operation), Plans.createText(operation.name())))
+                .map(
+                    operation ->
+                        new When(
+                            builder.testOperation(operation), Plans.createText(operation.name())))
                 .toList(),
             Plans.createText(RowOperation.DELETE.name()));
     Namespace names = source.namespace().combineWith(builder.createResultNamespace(merge.target()));

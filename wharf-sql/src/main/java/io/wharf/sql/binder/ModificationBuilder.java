@@ -1,28 +1,29 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.schema.Field;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import io.wharf.schema.Field;
-import io.wharf.sql.ast.FromItem;
-import io.wharf.sql.function.FunctionCatalog;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import io.wharf.schema.PartitionField;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.RowOperation;
-import java.util.Set;
-import io.wharf.schema.TableDefinition;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.LogicalStatement.RowColumns;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.RowOperation;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Adds the projections that all DML statements end with. */
 final class ModificationBuilder {
   private final TableDefinition table;
@@ -58,12 +59,17 @@ final class ModificationBuilder {
 
   /** Starts a statement that applies {@code only} to every row of {@code input}. */
   ModificationBuilder(
-      TableDefinition table, PlanNode input, RowOperation only, List<Expression> values, BindState state) {
+      TableDefinition table,
+      PlanNode input,
+      RowOperation only,
+      List<Expression> values,
+      BindState state) {
     this(table, input, Set.of(only), Plans.createInteger(only.getCode()), values, state);
   }
 
   /** Returns the namespace in which the target table of a statement has the values {@code row}. */
-  static Namespace createNamespace(TableDefinition table, FromItem.Named target, List<? extends Expression> row) {
+  static Namespace createNamespace(
+      TableDefinition table, FromItem.Named target, List<? extends Expression> row) {
     List<NamedValue> columns = NamedValue.zip(PlanNodes.mapAll(table.fields(), Field::name), row);
     return Namespace.of(table.schemaName(), table.name(), columns, target.alias());
   }
@@ -90,18 +96,24 @@ final class ModificationBuilder {
         target == null
             ? null
             : new MarkerColumns(
-                target.scan().scanId(), projection.define(target.fileId()), projection.define(target.position()));
+                target.scan().scanId(),
+                projection.define(target.fileId()),
+                projection.define(target.position()));
     boolean updates = operations.contains(RowOperation.UPDATE);
     RowColumns newRows = null;
     if (updates || operations.contains(RowOperation.INSERT)) {
       newRows =
           new RowColumns(
               PlanNodes.mapAll(row, value -> projection.append(value.name(), value)),
-              PlanNodes.mapAll(table.partitioning(), field -> projection.append("partition", applyTransform(field))),
+              PlanNodes.mapAll(
+                  table.partitioning(),
+                  field -> projection.append("partition", applyTransform(field))),
               updates && target != null ? projection.define(target.rowId()) : null);
     }
     List<Variable> returned =
-        PlanNodes.mapAll(returning, column -> projection.append(column.name(), skipUnchangedRows(column.value())));
+        PlanNodes.mapAll(
+            returning,
+            column -> projection.append(column.name(), skipUnchangedRows(column.value())));
     return new Modification(
         projection.build(),
         table,
@@ -120,7 +132,10 @@ final class ModificationBuilder {
     }
     Expression resolved = state.resolveUnknown(value);
     return Plans.createCase(
-        List.of(new Expression.When(testOperation(RowOperation.NONE), Plans.createNull(resolved.type()))), resolved);
+        List.of(
+            new Expression.When(
+                testOperation(RowOperation.NONE), Plans.createNull(resolved.type()))),
+        resolved);
   }
 
   /** A time transform gives the first date of the period, in UTC. */
@@ -136,7 +151,8 @@ final class ModificationBuilder {
       Expression unit = Plans.createText(partition.transform().name().toLowerCase(Locale.ROOT));
       value =
           FunctionCatalog.resolveFunction(
-              "date_trunc", List.of(unit, Coercions.coerce(value, Type.TIMESTAMP, CastContext.IMPLICIT)));
+              "date_trunc",
+              List.of(unit, Coercions.coerce(value, Type.TIMESTAMP, CastContext.IMPLICIT)));
     }
     return Coercions.coerce(value, Type.DATE, CastContext.ASSIGNMENT);
   }

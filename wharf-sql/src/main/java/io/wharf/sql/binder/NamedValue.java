@@ -1,12 +1,13 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.expression.Expression;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A column that a query can refer to or returns. */
 record NamedValue(String name, Expression value) {
   static List<NamedValue> zip(List<String> names, List<? extends Expression> values) {
@@ -26,7 +27,8 @@ record NamedValue(String name, Expression value) {
   }
 
   /** Gives the first columns of the relation {@code relationName} the names {@code aliases}. */
-  static List<NamedValue> rename(List<NamedValue> columns, List<String> aliases, String relationName) {
+  static List<NamedValue> rename(
+      List<NamedValue> columns, List<String> aliases, String relationName) {
     if (aliases.size() > columns.size()) {
       throw WharfException.format(
           SqlState.INVALID_COLUMN_REFERENCE,

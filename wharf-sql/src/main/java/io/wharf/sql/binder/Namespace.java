@@ -1,14 +1,15 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.ast.FromItem;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.wharf.error.SqlState;
-import java.util.stream.Stream;
-import io.wharf.sql.expression.Variable;
 import io.wharf.error.WharfException;
+import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The names that FROM entries make visible.
  *
@@ -27,24 +28,32 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
 
   /** Returns the namespace of one entry, which is known only by {@code alias} if it has one. */
   static Namespace of(
-      @Nullable String schemaName, String name, List<NamedValue> columns, FromItem.@Nullable Alias alias) {
+      @Nullable String schemaName,
+      String name,
+      List<NamedValue> columns,
+      FromItem.@Nullable Alias alias) {
     Table table =
         alias == null
             ? new Table(schemaName, name, columns)
-            : new Table(null, alias.name(), NamedValue.rename(columns, alias.columnNames(), alias.name()));
+            : new Table(
+                null, alias.name(), NamedValue.rename(columns, alias.columnNames(), alias.name()));
     return new Namespace(List.of(table), table.columns);
   }
 
   /** Returns the namespace of a subquery or a join, which has no name without {@code alias}. */
   static Namespace of(List<NamedValue> columns, FromItem.@Nullable Alias alias) {
-    return alias == null ? new Namespace(List.of(), columns) : of(null, alias.name(), columns, alias);
+    return alias == null
+        ? new Namespace(List.of(), columns)
+        : of(null, alias.name(), columns, alias);
   }
 
   Namespace combineWith(Namespace other) {
     for (Table left : tables) {
       for (Table right : other.tables) {
         boolean differentSchemas =
-            left.schemaName != null && right.schemaName != null && !left.schemaName.equals(right.schemaName);
+            left.schemaName != null
+                && right.schemaName != null
+                && !left.schemaName.equals(right.schemaName);
         if (left.name.equals(right.name) && !differentSchemas) {
           throw WharfException.format(
               SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", left.name);
@@ -60,7 +69,8 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
     Table match = null;
     for (Table table : tables) {
       if (table.name.equals(qualifiers.getLast())
-          && (qualifiers.size() == 1 || qualifiers.get(qualifiers.size() - 2).equals(table.schemaName))) {
+          && (qualifiers.size() == 1
+              || qualifiers.get(qualifiers.size() - 2).equals(table.schemaName))) {
         if (match != null) {
           throw WharfException.format(
               SqlState.AMBIGUOUS_ALIAS, "table reference \"%s\" is ambiguous", table.name);

@@ -1,11 +1,14 @@
 package io.wharf.sql.binder;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.expression.Expression;
 import java.util.List;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
-/** Binds the keys of ORDER BY, DISTINCT ON and GROUP BY, which may name or number an output column. */
+
+/**
+ * Binds the keys of ORDER BY, DISTINCT ON and GROUP BY, which may name or number an output column.
+ */
 final class OutputReferences {
   private OutputReferences() {}
 
@@ -19,7 +22,8 @@ final class OutputReferences {
   static int findGroupingOutputIndex(Expr key, List<NamedValue> outputs, Scope scope) {
     boolean inputColumn =
         key instanceof Expr.ColumnReference column
-            && scope.namespace().columns().stream().anyMatch(input -> input.name().equals(column.name()));
+            && scope.namespace().columns().stream()
+                .anyMatch(input -> input.name().equals(column.name()));
     return inputColumn ? -1 : findOutputIndex(key, outputs, "GROUP BY");
   }
 
@@ -33,7 +37,8 @@ final class OutputReferences {
       for (int index = outputs.size() - 1; index >= 0; index--) {
         if (outputs.get(index).name().equals(column.name())) {
           if (match >= 0 && !outputs.get(match).value().equals(outputs.get(index).value())) {
-            throw WharfException.format(SqlState.AMBIGUOUS_COLUMN, "%s \"%s\" is ambiguous", construct, column.name())
+            throw WharfException.format(
+                    SqlState.AMBIGUOUS_COLUMN, "%s \"%s\" is ambiguous", construct, column.name())
                 .withPosition(key.position());
           }
           match = index;
@@ -56,7 +61,10 @@ final class OutputReferences {
     int ordinal = Integer.parseInt(text);
     if (ordinal < 1 || ordinal > outputCount) {
       throw WharfException.format(
-              SqlState.INVALID_COLUMN_REFERENCE, "%s position %d is not in select list", construct, ordinal)
+              SqlState.INVALID_COLUMN_REFERENCE,
+              "%s position %d is not in select list",
+              construct,
+              ordinal)
           .withPosition(literal.position());
     }
     return ordinal;

@@ -1,14 +1,15 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import java.util.BitSet;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import io.wharf.error.SqlState;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
 /**
  * The declared and inferred types of a statement's parameters. The first conversion of a parameter
  * decides its type. Earlier references still have the type unknown, so a statement with inferred
@@ -49,7 +50,8 @@ final class ParameterTypes {
   /** Refuses parameters in a statement that cannot have any. */
   void checkUnused() {
     if (!referenced.isEmpty()) {
-      throw WharfException.format(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", referenced.length());
+      throw WharfException.format(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", referenced.length());
     }
   }
 

@@ -1,19 +1,20 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import java.util.List;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.SortKey;
-import io.wharf.error.SqlState;
+import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
-import io.wharf.sql.plan.WindowCall;
-import io.wharf.sql.function.WindowFunction;
-import io.wharf.sql.plan.PlanNode.JoinKind;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Builds the plan fragments and constants that several binders need. */
 final class Plans {
   /** The input of a SELECT without FROM. */
@@ -40,7 +41,9 @@ final class Plans {
   }
 
   static Expression createCase(List<Expression.When> branches, Expression otherwise) {
-    return branches.isEmpty() ? otherwise : new Expression.Case(branches, otherwise, otherwise.type());
+    return branches.isEmpty()
+        ? otherwise
+        : new Expression.Case(branches, otherwise, otherwise.type());
   }
 
   static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
@@ -58,7 +61,13 @@ final class Plans {
 
   static PlanNode createJoin(JoinKind kind, PlanNode left, PlanNode right, Expression condition) {
     return new PlanNode.Join(
-        kind, left, right, List.of(), condition, null, concatenate(left.outputs(), right.outputs()));
+        kind,
+        left,
+        right,
+        List.of(),
+        condition,
+        null,
+        concatenate(left.outputs(), right.outputs()));
   }
 
   /** Joins on a {@code condition} that the user wrote, which may use shared operands. */

@@ -1,17 +1,18 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.plan.Assignment;
-import java.util.BitSet;
 import io.wharf.sql.expression.Expression;
-import java.util.List;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
-import io.wharf.sql.expression.Variable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
 /**
- * Builds a Project node. Every variable that it returns is an output of that node, so a reference to
- * an enclosing query never becomes a key or an argument of another operator.
+ * Builds a Project node. Every variable that it returns is an output of that node, so a reference
+ * to an enclosing query never becomes a key or an argument of another operator.
  */
 final class Projection {
   private final PlanNode input;
@@ -30,7 +31,8 @@ final class Projection {
   /** Returns a projection that starts with all columns of {@code input}. */
   static Projection extend(PlanNode input, BindState state) {
     Projection projection = new Projection(input, state);
-    projection.inputs.forEach(variable -> projection.assignments.add(new Assignment(variable, variable)));
+    projection.inputs.forEach(
+        variable -> projection.assignments.add(new Assignment(variable, variable)));
     projection.availableIds.clear();
     return projection;
   }

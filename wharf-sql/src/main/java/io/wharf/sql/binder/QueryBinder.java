@@ -1,24 +1,25 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.Query;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.type.Type;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.ast.Query;
 import java.util.Set;
-import io.wharf.sql.plan.SortKey;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+import org.jspecify.annotations.Nullable;
+
 /** Binds a query: its WITH clause, its body, and the ordering and limit of its result. */
 final class QueryBinder {
   /** The depth that one query adds, for the several plan nodes that it becomes. */
@@ -57,12 +58,17 @@ final class QueryBinder {
     for (Query.CommonTable table : with) {
       int previousCount = state.getRelationCount();
       BoundQuery query = bind(table.query(), scope).project(state);
-      List<String> names = NamedValue.getNames(NamedValue.rename(query.columns(), table.columnNames(), table.name()));
+      List<String> names =
+          NamedValue.getNames(
+              NamedValue.rename(query.columns(), table.columnNames(), table.name()));
       Scope.CommonTable defined =
-          new Scope.DefinedTable(state.allocateCteId(), query.plan(), names, state.getRelationCount() - previousCount);
+          new Scope.DefinedTable(
+              state.allocateCteId(), query.plan(), names, state.getRelationCount() - previousCount);
       if (tables.put(table.name(), defined) instanceof Scope.DefinedTable) {
         throw WharfException.format(
-                SqlState.DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", table.name())
+                SqlState.DUPLICATE_ALIAS,
+                "WITH query name \"%s\" specified more than once",
+                table.name())
             .withPosition(table.position());
       }
     }
@@ -80,27 +86,33 @@ final class QueryBinder {
       outputs.add(state.allocateVariable("column" + (index + 1), type));
     }
     return new BoundQuery(
-        createValues(rows, outputs, state), NamedValue.zip(PlanNodes.mapAll(outputs, Variable::name), outputs));
+        createValues(rows, outputs, state),
+        NamedValue.zip(PlanNodes.mapAll(outputs, Variable::name), outputs));
   }
 
   /** Converts column {@code index} of all {@code rows} to its common type, which it returns. */
-  static Type unifyColumn(String construct, List<List<Expression>> rows, int index, BindState state) {
+  static Type unifyColumn(
+      String construct, List<List<Expression>> rows, int index, BindState state) {
     Type type = Coercions.getCommonType(construct, PlanNodes.mapAll(rows, row -> row.get(index)));
     for (List<Expression> row : rows) {
-      row.set(index, LiteralConversions.fold(state.coerce(row.get(index), type, CastContext.IMPLICIT)));
+      row.set(
+          index, LiteralConversions.fold(state.coerce(row.get(index), type, CastContext.IMPLICIT)));
     }
     return type;
   }
 
   /** Returns the plan of {@code rows}. A Values node cannot hold a row with a subquery. */
-  static PlanNode createValues(List<List<Expression>> rows, List<Variable> outputs, BindState state) {
+  static PlanNode createValues(
+      List<List<Expression>> rows, List<Variable> outputs, BindState state) {
     if (rows.stream().flatMap(List::stream).noneMatch(state.getSharedOperands()::needsInput)) {
       return new PlanNode.Values(rows, outputs);
     }
     state.addRelations(rows.size());
     List<String> names = PlanNodes.mapAll(outputs, Variable::name);
     return new PlanNode.UnionAll(
-        PlanNodes.mapAll(rows, row -> new BoundQuery(Plans.ONE_ROW, NamedValue.zip(names, row)).project(state).plan()),
+        PlanNodes.mapAll(
+            rows,
+            row -> new BoundQuery(Plans.ONE_ROW, NamedValue.zip(names, row)).project(state).plan()),
         outputs);
   }
 
@@ -108,7 +120,9 @@ final class QueryBinder {
   private static BoundQuery orderAndLimit(BoundQuery body, Query query, Scope outer) {
     Scope scope = outer.createChild(Namespace.of(body.columns(), null), Clause.VALUES);
     List<SortExpression> ordering =
-        SortExpression.bindAll(query.orderBy(), key -> OutputReferences.bindSortKey(key, body.columns(), scope, "ORDER BY"));
+        SortExpression.bindAll(
+            query.orderBy(),
+            key -> OutputReferences.bindSortKey(key, body.columns(), scope, "ORDER BY"));
     PlanNode plan = body.plan();
     if (!ordering.isEmpty()) {
       Projection projection = Projection.extend(plan, scope.state());
@@ -122,7 +136,9 @@ final class QueryBinder {
     return query.limit() == null && query.offset() == null
         ? input
         : new PlanNode.Limit(
-            input, bindRowCount(query.limit(), "LIMIT", scope), bindRowCount(query.offset(), "OFFSET", scope));
+            input,
+            bindRowCount(query.limit(), "LIMIT", scope),
+            bindRowCount(query.offset(), "OFFSET", scope));
   }
 
   private static Expression bindRowCount(@Nullable Expr count, String construct, Scope scope) {
@@ -133,7 +149,9 @@ final class QueryBinder {
     Set<Variable> variables = Expressions.collectVariables(bound);
     if (!variables.isEmpty()) {
       throw WharfException.format(
-              scope.namespace().definesAny(variables) ? SqlState.INVALID_COLUMN_REFERENCE : SqlState.FEATURE_NOT_SUPPORTED,
+              scope.namespace().definesAny(variables)
+                  ? SqlState.INVALID_COLUMN_REFERENCE
+                  : SqlState.FEATURE_NOT_SUPPORTED,
               "argument of %s must not contain variables",
               construct)
           .withPosition(count.position());

@@ -1,23 +1,24 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.expression.Expression;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.FromItem;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.binder.FromBinder.Source;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.ast.QualifiedName;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.schema.ViewDefinition;
-import io.wharf.error.WharfException;
-import io.wharf.sql.binder.FromBinder.Source;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Binds a reference to a table, a view, a system table or a WITH query. */
 final class RelationBinder {
   private RelationBinder() {}
@@ -25,7 +26,8 @@ final class RelationBinder {
   static Source bind(FromItem.Named reference, Scope scope) {
     BindState state = scope.state();
     QualifiedName name = reference.name();
-    Scope.CommonTable commonTable = name.schemaName() == null ? scope.findCommonTable(name.name()) : null;
+    Scope.CommonTable commonTable =
+        name.schemaName() == null ? scope.findCommonTable(name.name()) : null;
     if (commonTable != null) {
       checkNoAsOf(reference);
       return createSource(bindCommonTable(commonTable, name, state), null, reference);
@@ -42,7 +44,8 @@ final class RelationBinder {
     }
     BoundQuery relation =
         switch (match.relation()) {
-          case Catalog.Table(TableDefinition table) -> exposeOutputs(createScan(table, version, List.of(), state));
+          case Catalog.Table(TableDefinition table) ->
+              exposeOutputs(createScan(table, version, List.of(), state));
           case Catalog.View(ViewDefinition view) -> bindView(view, name.position(), state);
           case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
               exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
@@ -51,11 +54,13 @@ final class RelationBinder {
   }
 
   /** Returns a scan that outputs all fields of {@code table}, and then {@code systemFields}. */
-  static PlanNode.Scan createScan(TableDefinition table, long version, List<Field> systemFields, BindState state) {
+  static PlanNode.Scan createScan(
+      TableDefinition table, long version, List<Field> systemFields, BindState state) {
     List<PlanNode.ScanColumn> columns =
         PlanNodes.mapAll(
             Plans.concatenate(table.fields(), systemFields),
-            field -> new PlanNode.ScanColumn(state.allocateVariable(field.name(), field.type()), field));
+            field ->
+                new PlanNode.ScanColumn(state.allocateVariable(field.name(), field.type()), field));
     return new PlanNode.Scan(
         state.allocateScanId(),
         table.id(),
@@ -69,7 +74,11 @@ final class RelationBinder {
   }
 
   static PlanNode createExternalInput(
-      String sourceName, List<ResultColumn> columns, boolean distributed, long estimatedRowCount, BindState state) {
+      String sourceName,
+      List<ResultColumn> columns,
+      boolean distributed,
+      long estimatedRowCount,
+      BindState state) {
     return new PlanNode.ExternalInput(
         sourceName,
         IntStream.range(0, columns.size()).boxed().toList(),
@@ -79,45 +88,65 @@ final class RelationBinder {
   }
 
   private static BoundQuery exposeOutputs(PlanNode plan) {
-    return new BoundQuery(plan, PlanNodes.mapAll(plan.outputs(), output -> new NamedValue(output.name(), output)));
+    return new BoundQuery(
+        plan, PlanNodes.mapAll(plan.outputs(), output -> new NamedValue(output.name(), output)));
   }
 
-  private static Source createSource(BoundQuery relation, @Nullable String schemaName, FromItem.Named reference) {
+  private static Source createSource(
+      BoundQuery relation, @Nullable String schemaName, FromItem.Named reference) {
     return new Source(
-        relation.plan(), Namespace.of(schemaName, reference.name().name(), relation.columns(), reference.alias()));
+        relation.plan(),
+        Namespace.of(schemaName, reference.name().name(), relation.columns(), reference.alias()));
   }
 
-  private static BoundQuery bindCommonTable(Scope.CommonTable commonTable, QualifiedName name, BindState state) {
+  private static BoundQuery bindCommonTable(
+      Scope.CommonTable commonTable, QualifiedName name, BindState state) {
     if (!(commonTable instanceof Scope.DefinedTable table)) {
       throw WharfException.format(
-              SqlState.FEATURE_NOT_SUPPORTED, "recursive reference to WITH query \"%s\" is not supported", name)
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "recursive reference to WITH query \"%s\" is not supported",
+              name)
           .withPosition(name.position());
     }
     state.addRelations(table.relationCount());
     List<Variable> outputs = state.copyVariables(table.plan().outputs());
     return new BoundQuery(
-        new PlanNode.CteReference(table.cteId(), table.plan(), outputs), NamedValue.zip(table.columnNames(), outputs));
+        new PlanNode.CteReference(table.cteId(), table.plan(), outputs),
+        NamedValue.zip(table.columnNames(), outputs));
   }
 
   /** An error inside the view is reported at {@code position}, that of the reference. */
   private static BoundQuery bindView(ViewDefinition view, int position, BindState state) {
     try {
-      BoundQuery query = state.getRelations().bindWithoutRecording(() -> QueryBinder.bind(Parser.parseQuery(view.queryText()), Scope.createRoot(state)).project(state));
-      return new BoundQuery(query.plan(), NamedValue.rename(query.columns(), view.columnNames(), view.name()));
+      BoundQuery query =
+          state
+              .getRelations()
+              .bindWithoutRecording(
+                  () ->
+                      QueryBinder.bind(Parser.parseQuery(view.queryText()), Scope.createRoot(state))
+                          .project(state));
+      return new BoundQuery(
+          query.plan(), NamedValue.rename(query.columns(), view.columnNames(), view.name()));
     } catch (WharfException e) {
-      String prefix = e.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX ? "" : "in view \"" + view.name() + "\": ";
+      String prefix =
+          e.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX
+              ? ""
+              : "in view \"" + view.name() + "\": ";
       throw new WharfException(e.getSqlState(), prefix + e.getMessage(), e).withPosition(position);
     }
   }
 
   private static long resolveVersion(FromItem.AsOf asOf, BindState state) {
     Type type = asOf.byTimestamp() ? Type.TIMESTAMPTZ : Type.BIGINT;
-    long value = ((Value.LongValue) ExpressionBinder.evaluateConstant(asOf.value(), type, "AS OF", state)).value();
+    long value =
+        ((Value.LongValue) ExpressionBinder.evaluateConstant(asOf.value(), type, "AS OF", state))
+            .value();
     if (asOf.byTimestamp()) {
       return state.getContext().getCatalog().getSequenceAt(value);
     }
     if (value < 0) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "version %d is negative", value);
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE, "version %d is negative", value);
     }
     return value;
   }
@@ -125,7 +154,9 @@ final class RelationBinder {
   private static void checkNoAsOf(FromItem.Named reference) {
     if (reference.asOf() != null) {
       throw WharfException.format(
-              SqlState.WRONG_OBJECT_TYPE, "AS OF applies only to tables, and \"%s\" is not one", reference.name())
+              SqlState.WRONG_OBJECT_TYPE,
+              "AS OF applies only to tables, and \"%s\" is not one",
+              reference.name())
           .withPosition(reference.name().position());
     }
   }

@@ -1,17 +1,16 @@
 package io.wharf.sql.binder;
 
-import java.util.HashSet;
-import java.util.function.Supplier;
-import java.util.IdentityHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.ast.QualifiedName;
-import java.util.Set;
 import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
 import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Finds relations by the search path, and decides the schema of new ones. */
 final class RelationResolver {
   static final String CATALOG_SCHEMA = "pg_catalog";
@@ -39,8 +38,8 @@ final class RelationResolver {
       Catalog.Relation relation = catalog.findRelation(schemaName, name.name());
       if (relation != null) {
         if (viewDepth == 0) {
- references.add(new Reference(name, schemaName));
-}
+          references.add(new Reference(name, schemaName));
+        }
         return new Match(schemaName, relation);
       }
     }

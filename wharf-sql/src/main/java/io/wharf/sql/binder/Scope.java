@@ -1,21 +1,22 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What an expression or a query can refer to: one query level, and through {@code parent} the
  * enclosing ones.
@@ -126,7 +127,9 @@ record Scope(
 
   Namespace.Table resolveTable(List<String> qualifiers) {
     if (qualifiers.size() > 2) {
-      state.getRelations().checkDatabase(String.join(".", qualifiers.subList(0, qualifiers.size() - 2)));
+      state
+          .getRelations()
+          .checkDatabase(String.join(".", qualifiers.subList(0, qualifiers.size() - 2)));
     }
     for (Scope level = this; level != null; level = level.parent) {
       Namespace.Table table = level.namespace.findTable(qualifiers);
@@ -135,7 +138,9 @@ record Scope(
       }
     }
     throw WharfException.format(
-        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"", qualifiers.getLast());
+        SqlState.UNDEFINED_TABLE,
+        "missing FROM-clause entry for table \"%s\"",
+        qualifiers.getLast());
   }
 
   /** Returns null if no enclosing WITH clause defines {@code name}. */

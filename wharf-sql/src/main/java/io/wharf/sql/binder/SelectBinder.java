@@ -1,24 +1,25 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.SelectItem;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import java.util.function.Function;
-import java.util.IdentityHashMap;
-import java.util.List;
-import java.util.Map;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.ast.Query;
-import io.wharf.sql.ast.SelectItem;
 import io.wharf.sql.plan.SortKey;
-import io.wharf.error.SqlState;
 import io.wharf.type.TypeKind;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+
 /** Binds one SELECT with the ORDER BY and LIMIT that follow it. */
 final class SelectBinder {
   private final Query.Select select;
@@ -54,7 +55,9 @@ final class SelectBinder {
   static void checkColumnCount(int columnCount) {
     if (columnCount > Parser.MAX_COLUMN_COUNT) {
       throw WharfException.format(
-          SqlState.TOO_MANY_COLUMNS, "a table or a query can have at most %d columns", Parser.MAX_COLUMN_COUNT);
+          SqlState.TOO_MANY_COLUMNS,
+          "a table or a query can have at most %d columns",
+          Parser.MAX_COLUMN_COUNT);
     }
   }
 
@@ -63,7 +66,8 @@ final class SelectBinder {
       return scope.resolveTable(star.qualifiers()).columns();
     }
     if (scope.namespace().equals(Namespace.EMPTY)) {
-      throw new WharfException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
+      throw new WharfException(
+              SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
           .withPosition(star.position());
     }
     return scope.namespace().columns();
@@ -76,10 +80,13 @@ final class SelectBinder {
     Expression having = scope.withClause(Clause.HAVING).bindCondition(select.having(), "HAVING");
     checkColumnCount(Math.max(query.orderBy().size(), select.distinctOn().size()));
     List<SortExpression> ordering =
-        SortExpression.bindAll(query.orderBy(), key -> OutputReferences.bindSortKey(key, outputs, scope, "ORDER BY"));
+        SortExpression.bindAll(
+            query.orderBy(), key -> OutputReferences.bindSortKey(key, outputs, scope, "ORDER BY"));
     List<List<Expression>> groupingSets = bindGroupingSets(outputs);
     List<Expression> distinctOn =
-        PlanNodes.mapAll(select.distinctOn(), key -> OutputReferences.bindSortKey(key, outputs, scope, "DISTINCT ON"));
+        PlanNodes.mapAll(
+            select.distinctOn(),
+            key -> OutputReferences.bindSortKey(key, outputs, scope, "DISTINCT ON"));
     checkDistinctOrdering(NamedValue.getValues(outputs), distinctOn, ordering);
 
     PlanNode plan = Plans.createFilter(source, where, state);
@@ -101,7 +108,9 @@ final class SelectBinder {
     if (select.distinct() || !distinctOn.isEmpty() || !ordering.isEmpty()) {
       result =
           deduplicateAndSort(
-              result, Expressions.mapAll(distinctOn, rewriter), SortExpression.mapAll(ordering, rewriter));
+              result,
+              Expressions.mapAll(distinctOn, rewriter),
+              SortExpression.mapAll(ordering, rewriter));
     }
     return new BoundQuery(QueryBinder.applyLimit(result.plan(), query, scope), result.columns());
   }
@@ -125,7 +134,8 @@ final class SelectBinder {
           return value;
         };
     return PlanNodes.mapAll(
-        select.groupBy(), set -> PlanNodes.mapAll(set, key -> boundKeys.computeIfAbsent(key, keyBinder)));
+        select.groupBy(),
+        set -> PlanNodes.mapAll(set, key -> boundKeys.computeIfAbsent(key, keyBinder)));
   }
 
   private void checkDistinctOrdering(
@@ -133,24 +143,30 @@ final class SelectBinder {
     List<Expression> sortKeys = PlanNodes.mapAll(ordering, SortExpression::expression);
     if (select.distinct() && !outputs.containsAll(sortKeys)) {
       throw new WharfException(
-          SqlState.INVALID_COLUMN_REFERENCE, "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
     List<Expression> unmatched = new ArrayList<>(distinctOn);
     for (Expression key : sortKeys) {
       if (!unmatched.isEmpty() && !distinctOn.contains(key)) {
         throw new WharfException(
-            SqlState.INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
       }
       unmatched.removeIf(key::equals);
     }
   }
 
-  private BoundQuery deduplicateAndSort(BoundQuery input, List<Expression> distinctOn, List<SortExpression> ordering) {
+  private BoundQuery deduplicateAndSort(
+      BoundQuery input, List<Expression> distinctOn, List<SortExpression> ordering) {
     Projection projection = new Projection(input.plan(), state);
     List<NamedValue> columns = new ArrayList<>();
     for (NamedValue column : input.columns()) {
       boolean keepsUnknown = column.value().type().kind() == TypeKind.UNKNOWN && !select.distinct();
-      columns.add(keepsUnknown ? column : new NamedValue(column.name(), projection.append(column.name(), column.value())));
+      columns.add(
+          keepsUnknown
+              ? column
+              : new NamedValue(column.name(), projection.append(column.name(), column.value())));
     }
     List<Variable> distinctKeys = projection.defineAll(distinctOn).stream().distinct().toList();
     List<SortKey> sortKeys = projection.defineOrdering(ordering);
@@ -158,7 +174,8 @@ final class SelectBinder {
     if (select.distinct()) {
       plan = Plans.removeDuplicates(plan);
     } else if (!distinctKeys.isEmpty()) {
-      List<SortKey> tieBreakers = sortKeys.stream().filter(key -> !distinctKeys.contains(key.variable())).toList();
+      List<SortKey> tieBreakers =
+          sortKeys.stream().filter(key -> !distinctKeys.contains(key.variable())).toList();
       plan = Plans.keepFirstRows(plan, distinctKeys, tieBreakers, state);
     }
     return new BoundQuery(sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys), columns);

@@ -1,16 +1,17 @@
 package io.wharf.sql.binder;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.type.Type;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
-import io.wharf.sql.ast.WindowSpecification;
+
 /**
  * The calls in one SELECT that plan nodes compute, each with the variable that stands for it in the
  * query's expressions. Equal calls share a variable.
@@ -27,7 +28,8 @@ final class SelectCalls {
     this.state = state;
     this.namedWindows = new HashMap<>();
     windowDefinitions.forEach(
-        (name, window) -> namedWindows.put(name, WindowBinder.inheritClauses(window, namedWindows)));
+        (name, window) ->
+            namedWindows.put(name, WindowBinder.inheritClauses(window, namedWindows)));
   }
 
   Variable addAggregate(BoundAggregate call) {
@@ -36,7 +38,8 @@ final class SelectCalls {
   }
 
   Variable addGrouping(List<Expression> arguments) {
-    return groupings.computeIfAbsent(arguments, _ -> state.allocateVariable("grouping", Type.INTEGER));
+    return groupings.computeIfAbsent(
+        arguments, _ -> state.allocateVariable("grouping", Type.INTEGER));
   }
 
   Variable addWindowCall(BoundWindowCall call, String name, Type type) {
@@ -80,12 +83,17 @@ final class SelectCalls {
       } else if (windowCalls.containsValue(variable)) {
         throw Clause.GROUP_BY.createMisplacedError(SqlState.WINDOWING_ERROR, "window functions");
       } else if (series.containsValue(variable)) {
-        throw Clause.GROUP_BY.createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
+        throw Clause.GROUP_BY.createMisplacedError(
+            SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
       }
-      state.getSharedOperands().mapDefinition(variable, definition -> {
-        checkGroupingKey(definition);
-        return definition;
-      });
+      state
+          .getSharedOperands()
+          .mapDefinition(
+              variable,
+              definition -> {
+                checkGroupingKey(definition);
+                return definition;
+              });
     }
   }
 }

@@ -1,21 +1,22 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.type.Decimals;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.error.SqlState;
+import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import java.util.List;
 import java.util.function.UnaryOperator;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+import org.jspecify.annotations.Nullable;
+
 /** A bound call of {@code generate_series}. */
 record SeriesCall(Expression start, Expression stop, Expression step) {
   static final String FUNCTION_NAME = "generate_series";
@@ -28,7 +29,9 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
               SqlState.UNDEFINED_FUNCTION,
               "function %s(%s) does not exist",
               FUNCTION_NAME,
-              String.join(", ", PlanNodes.mapAll(arguments, argument -> argument.type().kind().getSqlName())))
+              String.join(
+                  ", ",
+                  PlanNodes.mapAll(arguments, argument -> argument.type().kind().getSqlName())))
           .withPosition(call.position());
     }
     BindState state = scope.state();
@@ -80,6 +83,7 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
     Variable startColumn = projection.append("start", start);
     Variable stopColumn = projection.append("stop", stop);
     Variable stepColumn = projection.append("step", step);
-    return new PlanNode.Series(projection.build(), startColumn, stopColumn, stepColumn, value, false);
+    return new PlanNode.Series(
+        projection.build(), startColumn, stopColumn, stepColumn, value, false);
   }
 }

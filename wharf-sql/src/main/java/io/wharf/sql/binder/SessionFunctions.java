@@ -1,17 +1,18 @@
 package io.wharf.sql.binder;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Constant;
+
 /** Binds the functions that describe the session to constants. */
 final class SessionFunctions {
   private SessionFunctions() {}
@@ -47,14 +48,17 @@ final class SessionFunctions {
   private static @Nullable Expression findSessionProperty(String name, BindState state) {
     BindContext context = state.getContext();
     return switch (name) {
-      case "current_user", "current_role", "session_user", "user" -> Plans.createText(context.getUserName());
+      case "current_user", "current_role", "session_user", "user" ->
+          Plans.createText(context.getUserName());
       case "current_database", "current_catalog" -> Plans.createText(context.getDatabaseName());
       case "version" -> Plans.createText(context.getVersionText());
       case "pg_backend_pid" -> Plans.createInteger(context.getBackendProcessId());
       case "pg_is_in_recovery" -> Expression.FALSE;
       case "current_schema" -> {
         List<String> schemas = state.getRelations().getExistingSchemas();
-        yield schemas.isEmpty() ? Plans.createNull(Type.TEXT) : Plans.createText(schemas.getFirst());
+        yield schemas.isEmpty()
+            ? Plans.createNull(Type.TEXT)
+            : Plans.createText(schemas.getFirst());
       }
       default -> null;
     };

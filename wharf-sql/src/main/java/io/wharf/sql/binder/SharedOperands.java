@@ -1,20 +1,21 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.Assignment;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Subquery;
+import io.wharf.sql.expression.Expression.SubqueryKind;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.VariableAllocator;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.error.SqlState;
 import java.util.function.UnaryOperator;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.expression.VariableAllocator;
-import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.sql.expression.Expression.SubqueryKind;
+
 /**
  * Evaluates the volatile calls and subqueries of an operand once, when BETWEEN, NULLIF and the like
  * repeat the operand. They become variables, which {@link #defineUsed} computes below the node that

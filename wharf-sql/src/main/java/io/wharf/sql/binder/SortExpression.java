@@ -1,18 +1,21 @@
 package io.wharf.sql.binder;
 
 import io.wharf.sql.ast.Expr;
-import io.wharf.sql.expression.Expression;
-import java.util.function.Function;
-import java.util.List;
 import io.wharf.sql.ast.OrderItem;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNodes;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+
 /** A bound ORDER BY item, before it is projected to a column. */
 record SortExpression(Expression expression, boolean descending, boolean nullsFirst) {
   static List<SortExpression> bindAll(List<OrderItem> items, Function<Expr, Expression> binder) {
     return PlanNodes.mapAll(
         items,
-        item -> new SortExpression(binder.apply(item.expression()), item.descending(), item.nullsFirst()));
+        item ->
+            new SortExpression(
+                binder.apply(item.expression()), item.descending(), item.nullsFirst()));
   }
 
   static List<SortExpression> mapAll(List<SortExpression> keys, UnaryOperator<Expression> mapper) {

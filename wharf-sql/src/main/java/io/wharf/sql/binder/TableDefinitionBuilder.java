@@ -1,34 +1,36 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import io.wharf.sql.ast.Expr;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import java.util.function.Function;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionField.Transform;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.parser.Parser;
-import io.wharf.schema.PartitionField;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.Set;
-import io.wharf.error.SqlState;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableProperty;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
-import io.wharf.schema.PartitionField.Transform;
+import org.jspecify.annotations.Nullable;
+
 /** Builds the next definition of a table, and keeps it valid after every change. */
 final class TableDefinitionBuilder {
   private static final Set<String> SYSTEM_COLUMN_NAMES =
       Stream.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION)
           .map(Field::name)
           .collect(Collectors.toUnmodifiableSet());
-  private static final Set<TypeKind> PERIODIC_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+  private static final Set<TypeKind> PERIODIC_KINDS =
+      Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
   private final TableDefinition previous;
   private final List<Field> fields;
@@ -52,7 +54,9 @@ final class TableDefinitionBuilder {
 
   /** Starts a new table, whose first definition has the schema version 1. */
   TableDefinitionBuilder(long tableId, String schemaName, String name) {
-    this(new TableDefinition(tableId, schemaName, name, 0, List.of(), 0, List.of(), List.of(), List.of(), Map.of()));
+    this(
+        new TableDefinition(
+            tableId, schemaName, name, 0, List.of(), 0, List.of(), List.of(), List.of(), Map.of()));
   }
 
   TableDefinition build() {
@@ -98,7 +102,8 @@ final class TableDefinitionBuilder {
           columnName);
     }
     if (fields.size() == 1) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "cannot drop the only column of table \"%s\"", name);
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot drop the only column of table \"%s\"", name);
     }
     fields.remove(field);
   }
@@ -121,7 +126,8 @@ final class TableDefinitionBuilder {
 
   void setOption(String option, String value) {
     switch (option) {
-      case "partitioning" -> partitioning = parseEntries(option, value, this::resolvePartitionField);
+      case "partitioning" ->
+          partitioning = parseEntries(option, value, this::resolvePartitionField);
       case "sorted_by" -> sortFieldIds = parseEntries(option, value, this::resolveFieldId);
       case "index_columns" -> indexFieldIds = parseEntries(option, value, this::resolveFieldId);
       default -> {
@@ -130,34 +136,48 @@ final class TableDefinitionBuilder {
                 .filter(candidate -> candidate.name().equals(option))
                 .findFirst()
                 .orElseThrow(
-                    () -> WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "unrecognized table option \"%s\"", option));
+                    () ->
+                        WharfException.format(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "unrecognized table option \"%s\"",
+                            option));
         properties.put(option, String.valueOf(property.parse(value)));
       }
     }
   }
 
-  private void replaceField(Field field, String columnName, boolean nullable, @Nullable String defaultText) {
-    fields.set(fields.indexOf(field), new Field(field.id(), columnName, field.type(), nullable, defaultText));
+  private void replaceField(
+      Field field, String columnName, boolean nullable, @Nullable String defaultText) {
+    fields.set(
+        fields.indexOf(field),
+        new Field(field.id(), columnName, field.type(), nullable, defaultText));
   }
 
   private void checkNameAvailable(String columnName) {
     if (hasColumn(columnName) || SYSTEM_COLUMN_NAMES.contains(columnName)) {
       throw WharfException.format(
-          SqlState.DUPLICATE_COLUMN, "column \"%s\" of relation \"%s\" already exists", columnName, name);
+          SqlState.DUPLICATE_COLUMN,
+          "column \"%s\" of relation \"%s\" already exists",
+          columnName,
+          name);
     }
   }
 
   private static <T> List<T> parseEntries(String option, String value, Function<Expr, T> resolver) {
     try {
-      List<T> entries = value.isBlank() ? List.of() : PlanNodes.mapAll(Parser.parseExpressions(value), resolver);
+      List<T> entries =
+          value.isBlank() ? List.of() : PlanNodes.mapAll(Parser.parseExpressions(value), resolver);
       if (Set.copyOf(entries).size() < entries.size()) {
         throw new WharfException(SqlState.DUPLICATE_COLUMN, "an entry is repeated");
       }
       return List.copyOf(entries);
     } catch (WharfException e) {
       throw new WharfException(
-          e.getSqlState() == SqlState.SYNTAX_ERROR ? SqlState.INVALID_PARAMETER_VALUE : e.getSqlState(),
-          "invalid value \"%s\" for table option \"%s\": %s".formatted(value, option, e.getMessage()),
+          e.getSqlState() == SqlState.SYNTAX_ERROR
+              ? SqlState.INVALID_PARAMETER_VALUE
+              : e.getSqlState(),
+          "invalid value \"%s\" for table option \"%s\": %s"
+              .formatted(value, option, e.getMessage()),
           e);
     }
   }
@@ -174,12 +194,16 @@ final class TableDefinitionBuilder {
       return new PartitionField(resolveFieldId(entry), Transform.IDENTITY);
     }
     if (!call.name().matches("day|month|year") || call.arguments().size() != 1) {
-      throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "expected day(column), month(column) or year(column)");
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE, "expected day(column), month(column) or year(column)");
     }
     Field field = build().getField(resolveFieldId(call.arguments().getFirst()));
     if (!PERIODIC_KINDS.contains(field.type().kind())) {
       throw WharfException.format(
-          SqlState.DATATYPE_MISMATCH, "column \"%s\" is of type %s, not a date or a timestamp", field.name(), field.type());
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is of type %s, not a date or a timestamp",
+          field.name(),
+          field.type());
     }
     return new PartitionField(field.id(), Transform.valueOf(call.name().toUpperCase(Locale.ROOT)));
   }

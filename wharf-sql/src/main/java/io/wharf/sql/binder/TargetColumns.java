@@ -1,22 +1,25 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.expression.Expression;
-import io.wharf.schema.Field;
-import java.util.HashSet;
-import java.util.List;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
-import io.wharf.error.WharfException;
-/** Binds what a statement stores in the columns of one table. A row has one value for each field. */
+
+/**
+ * Binds what a statement stores in the columns of one table. A row has one value for each field.
+ */
 final class TargetColumns {
   private final TableDefinition table;
   private final BindState state;
@@ -30,7 +33,10 @@ final class TargetColumns {
     Field field = table.findField(columnName);
     if (field == null) {
       throw WharfException.format(
-          SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist", columnName, table.name());
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist",
+          columnName,
+          table.name());
     }
     return field;
   }
@@ -59,10 +65,12 @@ final class TargetColumns {
   List<Field> resolveInsertFields(List<String> columnNames, int valueCount) {
     List<Field> fields = resolveFields(columnNames);
     if (valueCount > fields.size()) {
-      throw new WharfException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+      throw new WharfException(
+          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
     }
     if (valueCount < columnNames.size()) {
-      throw new WharfException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+      throw new WharfException(
+          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
     }
     return fields.subList(0, valueCount);
   }
@@ -73,7 +81,10 @@ final class TargetColumns {
     for (Expr value : values) {
       Field field = fields.get(bound.size());
       try {
-        bound.add(value instanceof Expr.Default ? bindDefault(field) : convertValue(scope.bind(value), field, state));
+        bound.add(
+            value instanceof Expr.Default
+                ? bindDefault(field)
+                : convertValue(scope.bind(value), field, state));
       } catch (WharfException e) {
         throw e.withPosition(value.position());
       }
@@ -92,11 +103,13 @@ final class TargetColumns {
   }
 
   /** Returns {@code oldRow} changed by a SET list. */
-  List<Expression> bindAssignments(List<DataChange.SetClause> clauses, List<Expression> oldRow, Scope scope) {
+  List<Expression> bindAssignments(
+      List<DataChange.SetClause> clauses, List<Expression> oldRow, Scope scope) {
     List<Expression> row = new ArrayList<>(oldRow);
     Set<Field> assigned = new HashSet<>();
     for (DataChange.SetClause clause : clauses) {
-      List<Field> fields = PlanNodes.mapAll(clause.columnNames(), name -> resolveField(table, name));
+      List<Field> fields =
+          PlanNodes.mapAll(clause.columnNames(), name -> resolveField(table, name));
       List<Expression> values = bindAssignedValues(clause, fields, scope);
       for (int index = 0; index < fields.size(); index++) {
         Field field = fields.get(index);
@@ -110,7 +123,8 @@ final class TargetColumns {
     return row;
   }
 
-  private List<Expression> bindAssignedValues(DataChange.SetClause clause, List<Field> fields, Scope scope) {
+  private List<Expression> bindAssignedValues(
+      DataChange.SetClause clause, List<Field> fields, Scope scope) {
     if (!clause.parenthesized()) {
       return bindValues(List.of(clause.value()), fields, scope);
     }
@@ -130,7 +144,8 @@ final class TargetColumns {
 
   private static void checkValueCount(int valueCount, List<Field> fields) {
     if (valueCount != fields.size()) {
-      throw new WharfException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+      throw new WharfException(
+          SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
     }
   }
 

@@ -1,11 +1,12 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.expression.Expression;
 import io.wharf.schema.Field;
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
 import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
+import java.util.List;
+
 /**
  * The scan of the table that an UPDATE, DELETE or MERGE changes.
  *
@@ -16,7 +17,10 @@ record TargetScan(
   static TargetScan create(TableDefinition table, BindState state) {
     PlanNode.Scan scan =
         RelationBinder.createScan(
-            table, PlanNode.Scan.CURRENT_VERSION, List.of(Field.FILE_ID, Field.POSITION, Field.ROW_ID), state);
+            table,
+            PlanNode.Scan.CURRENT_VERSION,
+            List.of(Field.FILE_ID, Field.POSITION, Field.ROW_ID),
+            state);
     int fieldCount = table.fields().size();
     List<Variable> outputs = scan.outputs();
     return new TargetScan(

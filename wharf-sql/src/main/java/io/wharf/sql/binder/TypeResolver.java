@@ -1,15 +1,16 @@
 package io.wharf.sql.binder;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.TypeName;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.Expression;
-import java.util.List;
-import java.util.regex.Pattern;
-import io.wharf.error.SqlState;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.sql.ast.TypeName;
-import io.wharf.error.WharfException;
+import java.util.List;
+import java.util.regex.Pattern;
+
 /** Maps type names to types. */
 final class TypeResolver {
   private static final Type DEFAULT_NUMERIC = Type.decimal(Type.MAX_DECIMAL_PRECISION, 9);
@@ -81,8 +82,10 @@ final class TypeResolver {
       case "uuid" -> Type.UUID;
       default ->
           throw UNSUPPORTED_TYPES.matcher(name).matches()
-              ? WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "type \"%s\" is not supported", name)
-              : WharfException.format(SqlState.UNDEFINED_OBJECT, "type \"%s\" does not exist", name);
+              ? WharfException.format(
+                  SqlState.FEATURE_NOT_SUPPORTED, "type \"%s\" is not supported", name)
+              : WharfException.format(
+                  SqlState.UNDEFINED_OBJECT, "type \"%s\" does not exist", name);
     };
   }
 
@@ -91,7 +94,9 @@ final class TypeResolver {
     return modifiers.isEmpty()
         ? DEFAULT_NUMERIC
         : checkModifierCount(
-            type, 2, Type.decimal(modifiers.getFirst(), modifiers.size() > 1 ? modifiers.get(1) : 0));
+            type,
+            2,
+            Type.decimal(modifiers.getFirst(), modifiers.size() > 1 ? modifiers.get(1) : 0));
   }
 
   private static Type resolveVarchar(TypeName type) {
@@ -112,7 +117,10 @@ final class TypeResolver {
   private static Type checkModifierCount(TypeName name, int maximumCount, Type type) {
     if (name.modifiers().size() > maximumCount) {
       throw WharfException.format(
-          SqlState.SYNTAX_ERROR, "type \"%s\" takes at most %d modifiers", name.name(), maximumCount);
+          SqlState.SYNTAX_ERROR,
+          "type \"%s\" takes at most %d modifiers",
+          name.name(),
+          maximumCount);
     }
     return type;
   }

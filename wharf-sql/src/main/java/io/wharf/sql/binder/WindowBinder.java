@@ -1,36 +1,39 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.AggregateFunction;
-import java.util.ArrayList;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.type.Decimals;
-import io.wharf.sql.ast.Expr;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.function.FunctionCatalog;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.ast.OrderItem;
-import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
 import io.wharf.error.WharfException;
-import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.OrderItem;
 import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.ast.WindowSpecification.FrameBound;
 import io.wharf.sql.ast.WindowSpecification.FrameClause;
 import io.wharf.sql.binder.BoundWindowCall.Edge;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.ResolvedSignature;
+import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.WindowCall.BoundKind;
 import io.wharf.sql.plan.WindowCall.Unit;
+import io.wharf.type.Decimals;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
 /** Binds calls with an OVER clause. */
 final class WindowBinder {
   private static final FrameClause DEFAULT_FRAME =
       new FrameClause(
-          Unit.RANGE, new FrameBound(BoundKind.UNBOUNDED_PRECEDING, null), new FrameBound(BoundKind.CURRENT_ROW, null));
+          Unit.RANGE,
+          new FrameBound(BoundKind.UNBOUNDED_PRECEDING, null),
+          new FrameBound(BoundKind.CURRENT_ROW, null));
 
   private final Scope scope;
   private final BindState state;
@@ -40,7 +43,8 @@ final class WindowBinder {
     Clause clause = callScope.clause();
     if (!clause.allowsWindowFunctions() || callScope.calls() == null) {
       throw clause.createMisplacedError(
-          clause == Clause.AGGREGATE ? SqlState.GROUPING_ERROR : SqlState.WINDOWING_ERROR, "window functions");
+          clause == Clause.AGGREGATE ? SqlState.GROUPING_ERROR : SqlState.WINDOWING_ERROR,
+          "window functions");
     }
     this.calls = callScope.calls();
     this.scope = callScope.withClause(Clause.WINDOW);
@@ -56,7 +60,8 @@ final class WindowBinder {
           SqlState.FEATURE_NOT_SUPPORTED,
           "DISTINCT, ORDER BY and WITHIN GROUP are not implemented for window functions");
     }
-    return binder.addCall(new BoundWindowCall.Aggregated(aggregate), window, call.name(), aggregate.resultType());
+    return binder.addCall(
+        new BoundWindowCall.Aggregated(aggregate), window, call.name(), aggregate.resultType());
   }
 
   static Expression bindBuiltin(
@@ -65,12 +70,15 @@ final class WindowBinder {
     List<Expression> arguments = binder.scope.bindAll(call.arguments());
     List<Type> types = new ArrayList<>(Expressions.getTypes(arguments));
     if (arguments.size() == 3) {
-      types.set(0, Coercions.getCommonType(call.name(), List.of(arguments.getFirst(), arguments.getLast())));
+      types.set(
+          0,
+          Coercions.getCommonType(call.name(), List.of(arguments.getFirst(), arguments.getLast())));
       types.set(2, types.getFirst());
     }
     ResolvedSignature signature = function.resolve(types);
     BoundWindowCall.Target target =
-        new BoundWindowCall.Builtin(function, CallBinder.coerceArguments(arguments, signature, scope.state()));
+        new BoundWindowCall.Builtin(
+            function, CallBinder.coerceArguments(arguments, signature, scope.state()));
     return binder.addCall(target, window, call.name(), signature.resultType());
   }
 
@@ -82,7 +90,8 @@ final class WindowBinder {
     }
     WindowSpecification base = namedWindows.get(window.baseName());
     if (base == null) {
-      throw WharfException.format(SqlState.UNDEFINED_OBJECT, "window \"%s\" does not exist", window.baseName());
+      throw WharfException.format(
+          SqlState.UNDEFINED_OBJECT, "window \"%s\" does not exist", window.baseName());
     }
     if (!window.parenthesized()) {
       return base;
@@ -99,9 +108,11 @@ final class WindowBinder {
     return new WindowSpecification(null, true, base.partitionBy(), orderBy, window.frame());
   }
 
-  private Expression addCall(BoundWindowCall.Target target, WindowSpecification over, String name, Type type) {
+  private Expression addCall(
+      BoundWindowCall.Target target, WindowSpecification over, String name, Type type) {
     WindowSpecification window = inheritClauses(over, calls.getNamedWindows());
-    List<Expression> keys = Expressions.mapAll(scope.bindAll(window.partitionBy()), state::resolveUnknown);
+    List<Expression> keys =
+        Expressions.mapAll(scope.bindAll(window.partitionBy()), state::resolveUnknown);
     List<SortExpression> ordering =
         SortExpression.bindAll(window.orderBy(), key -> state.resolveUnknown(scope.bind(key)));
     FrameClause frame = window.frame() == null ? DEFAULT_FRAME : window.frame();
@@ -110,7 +121,8 @@ final class WindowBinder {
     }
     Edge start;
     Edge end;
-    if (frame.unit() == Unit.RANGE && (frame.start().offset() != null || frame.end().offset() != null)) {
+    if (frame.unit() == Unit.RANGE
+        && (frame.start().offset() != null || frame.end().offset() != null)) {
       if (ordering.size() != 1) {
         throw new WharfException(
             SqlState.WINDOWING_ERROR,
@@ -120,7 +132,11 @@ final class WindowBinder {
       key = key.withExpression(state.getSharedOperands().share(key.expression(), 3));
       List<Expression> values =
           Coercions.coerceComparisonOperands(
-              "<", List.of(key.expression(), bindBoundary(frame.start(), key), bindBoundary(frame.end(), key)));
+              "<",
+              List.of(
+                  key.expression(),
+                  bindBoundary(frame.start(), key),
+                  bindBoundary(frame.end(), key)));
       ordering = List.of(key.withExpression(values.getFirst()));
       start = new Edge(frame.start().kind(), frame.start().offset() == null ? null : values.get(1));
       end = new Edge(frame.end().kind(), frame.end().offset() == null ? null : values.get(2));
@@ -129,13 +145,16 @@ final class WindowBinder {
       end = bindCountedEdge(frame.end(), frame.unit());
     }
     BoundWindowCall.Partitioning partitioning = new BoundWindowCall.Partitioning(keys, ordering);
-    return calls.addWindowCall(new BoundWindowCall(target, partitioning, frame.unit(), start, end), name, type);
+    return calls.addWindowCall(
+        new BoundWindowCall(target, partitioning, frame.unit(), start, end), name, type);
   }
 
   private Edge bindCountedEdge(FrameBound bound, Unit unit) {
     return new Edge(
         bound.kind(),
-        bound.offset() == null ? null : checkOffset(scope.bindArgument(bound.offset(), Type.BIGINT, unit.name())));
+        bound.offset() == null
+            ? null
+            : checkOffset(scope.bindArgument(bound.offset(), Type.BIGINT, unit.name())));
   }
 
   /** Returns the value of the sort key at a RANGE bound; the key itself if it has no offset. */
@@ -153,7 +172,8 @@ final class WindowBinder {
           case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> Type.INTERVAL;
           default -> null;
         };
-    if (offsetType == null || !Coercions.canCoerce(offset.type(), offsetType, CastContext.IMPLICIT)) {
+    if (offsetType == null
+        || !Coercions.canCoerce(offset.type(), offsetType, CastContext.IMPLICIT)) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
           "RANGE with offset PRECEDING/FOLLOWING is not supported for column type %s and offset type %s",
@@ -166,13 +186,15 @@ final class WindowBinder {
             : Coercions.coerce(offset, offsetType, CastContext.IMPLICIT);
     state.getParameters().inferFrom(offset);
     boolean subtracts = (bound.kind() == BoundKind.PRECEDING) != key.descending();
-    return FunctionCatalog.resolveOperator(subtracts ? "-" : "+", List.of(value, checkOffset(offset)));
+    return FunctionCatalog.resolveOperator(
+        subtracts ? "-" : "+", List.of(value, checkOffset(offset)));
   }
 
   /** Returns {@code offset}, guarded against NULL and negative values. */
   private Expression checkOffset(Expression unchecked) {
     if (scope.namespace().definesAny(Expressions.collectVariables(unchecked))) {
-      throw new WharfException(SqlState.INVALID_COLUMN_REFERENCE, "a frame offset must not contain variables");
+      throw new WharfException(
+          SqlState.INVALID_COLUMN_REFERENCE, "a frame offset must not contain variables");
     }
     Expression offset = state.getSharedOperands().share(unchecked, 3);
     Type type = offset.type();
@@ -181,11 +203,14 @@ final class WindowBinder {
         List.of(
             new Expression.When(
                 new Expression.IsNull(offset),
-                new Expression.Fail(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null", type)),
+                new Expression.Fail(
+                    SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null", type)),
             new Expression.When(
                 FunctionCatalog.resolveComparison(ComparisonOperator.LESS, offset, zero),
                 new Expression.Fail(
-                    SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative", type))),
+                    SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                    "frame offset must not be negative",
+                    type))),
         offset);
   }
 }

@@ -1,18 +1,19 @@
 package io.wharf.sql.parser;
 
-import java.util.ArrayList;
-import io.wharf.sql.ast.Expr;
-import java.util.List;
-import java.util.Locale;
-import io.wharf.sql.ast.OrderItem;
-import java.util.Set;
 import io.wharf.error.SqlState;
-import io.wharf.sql.ast.WindowSpecification;
+import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Expr.FunctionCall;
+import io.wharf.sql.ast.OrderItem;
+import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.ast.WindowSpecification.FrameBound;
 import io.wharf.sql.ast.WindowSpecification.FrameClause;
 import io.wharf.sql.plan.WindowCall.BoundKind;
 import io.wharf.sql.plan.WindowCall.Unit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
 /** Parses function calls, the functions that have their own syntax, and window specifications. */
 final class CallParser {
   private static final Set<String> VALUE_FUNCTIONS =
@@ -74,7 +75,8 @@ final class CallParser {
 
   private List<Expr> parseExtractArguments() {
     int position = tokens.peek().position();
-    String field = tokens.isAt(Token.Kind.STRING) ? tokens.expectString() : tokens.expectIdentifier();
+    String field =
+        tokens.isAt(Token.Kind.STRING) ? tokens.expectString() : tokens.expectIdentifier();
     tokens.expect("from");
     return List.of(
         new Expr.Literal(Expr.LiteralKind.STRING, field, position), expressions.parseExpression());
@@ -166,7 +168,8 @@ final class CallParser {
       window =
           tokens.isAt("(")
               ? parseWindowSpecification()
-              : new WindowSpecification(tokens.expectIdentifier(), false, List.of(), List.of(), null);
+              : new WindowSpecification(
+                  tokens.expectIdentifier(), false, List.of(), List.of(), null);
     }
     return new FunctionCall(
         name, arguments, star, distinct, orderBy, withinGroup, filter, window, position);

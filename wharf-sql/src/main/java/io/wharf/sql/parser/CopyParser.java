@@ -1,13 +1,14 @@
 package io.wharf.sql.parser;
 
+import io.wharf.error.SqlState;
 import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.wharf.sql.ast.QualifiedName;
-import io.wharf.sql.ast.Query;
-import io.wharf.error.SqlState;
+
 /** Parses COPY. The syntax of PostgreSQL before 9.0 gives the same options as the current one. */
 final class CopyParser {
   private final TokenStream tokens;
@@ -85,13 +86,17 @@ final class CopyParser {
       default -> {
         tokens.expect("force");
         String name =
-            tokens.accept("quote") ? "force_quote" : tokens.accept("not") ? "force_not_null" : "force_null";
+            tokens.accept("quote")
+                ? "force_quote"
+                : tokens.accept("not") ? "force_not_null" : "force_null";
         if (!name.equals("force_quote")) {
           tokens.expect("null");
         }
         addOption(
             name,
-            tokens.accept("*") ? "*" : String.join(",", tokens.parseList(tokens::expectIdentifier)));
+            tokens.accept("*")
+                ? "*"
+                : String.join(",", tokens.parseList(tokens::expectIdentifier)));
       }
     }
   }

@@ -1,19 +1,20 @@
 package io.wharf.sql.parser;
 
-import java.util.ArrayList;
-import io.wharf.sql.ast.DataChange;
-import io.wharf.sql.ast.Expr;
-import io.wharf.sql.ast.FromItem;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.ast.QualifiedName;
-import io.wharf.sql.ast.Query;
-import io.wharf.sql.ast.SelectItem;
 import io.wharf.error.SqlState;
-import io.wharf.sql.ast.Statement;
+import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.DataChange.MatchKind;
 import io.wharf.sql.ast.DataChange.SetClause;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.Query.CommonTable;
+import io.wharf.sql.ast.SelectItem;
+import io.wharf.sql.ast.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Parses INSERT, UPDATE, DELETE and MERGE. */
 final class DataChangeParser {
   private final TokenStream tokens;
@@ -127,7 +128,8 @@ final class DataChangeParser {
     tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
     boolean hasAlias =
-        tokens.accept("as") || (allowsBareAlias && tokens.peek().isIdentifier() && !tokens.isAt("set"));
+        tokens.accept("as")
+            || (allowsBareAlias && tokens.peek().isIdentifier() && !tokens.isAt("set"));
     return new FromItem.Named(
         name, null, hasAlias ? new FromItem.Alias(tokens.expectIdentifier(), List.of()) : null);
   }
@@ -143,7 +145,8 @@ final class DataChangeParser {
         parenthesized ? tokens.parseColumnNames() : List.of(tokens.expectIdentifier());
     if (tokens.isAt(".")) {
       throw tokens.createError(
-          SqlState.UNDEFINED_COLUMN, "SET target columns cannot be qualified with the relation name");
+          SqlState.UNDEFINED_COLUMN,
+          "SET target columns cannot be qualified with the relation name");
     }
     tokens.expect("=");
     return new SetClause(columnNames, parenthesized, expressions.parseExpression());

@@ -1,21 +1,22 @@
 package io.wharf.sql.parser;
 
-import io.wharf.sql.ast.Definition;
-import io.wharf.sql.ast.Expr;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import io.wharf.sql.ast.QualifiedName;
-import io.wharf.sql.ast.Query;
-import java.util.Set;
 import io.wharf.error.SqlState;
-import io.wharf.sql.ast.TypeName;
 import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Definition.Alteration;
 import io.wharf.sql.ast.Definition.ColumnDefinition;
 import io.wharf.sql.ast.Definition.StoredExpression;
 import io.wharf.sql.ast.Definition.TableHeader;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.TypeName;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
 /** Parses CREATE, DROP and ALTER. A constraint that Wharf does not enforce is refused. */
 final class DefinitionParser {
   private static final Set<String> UNSUPPORTED_CONSTRAINTS =
@@ -90,7 +91,8 @@ final class DefinitionParser {
 
   private WharfException createObjectError(String command) {
     return tokens.peek().isKeywordIn(UNSUPPORTED_OBJECTS)
-        ? tokens.createUnsupportedError(command + " " + tokens.peek().text().toUpperCase(Locale.ROOT))
+        ? tokens.createUnsupportedError(
+            command + " " + tokens.peek().text().toUpperCase(Locale.ROOT))
         : tokens.createSyntaxError();
   }
 
@@ -140,7 +142,8 @@ final class DefinitionParser {
       String name = tokens.expectLabel();
       if (options.put(name, tokens.accept("=") ? tokens.expectOptionValue() : "true") != null) {
         throw tokens.createError(
-            SqlState.INVALID_PARAMETER_VALUE, "parameter \"" + name + "\" specified more than once");
+            SqlState.INVALID_PARAMETER_VALUE,
+            "parameter \"" + name + "\" specified more than once");
       }
     } while (tokens.accept(","));
     tokens.expect(")");

@@ -1,16 +1,17 @@
 package io.wharf.sql.parser;
 
-import java.util.ArrayList;
-import io.wharf.sql.ast.Expr;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.ast.OrderItem;
-import java.util.Set;
 import io.wharf.error.SqlState;
-import io.wharf.sql.ast.TypeName;
-import io.wharf.sql.ast.WindowSpecification;
+import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Expr.Literal;
 import io.wharf.sql.ast.Expr.LiteralKind;
+import io.wharf.sql.ast.OrderItem;
+import io.wharf.sql.ast.TypeName;
+import io.wharf.sql.ast.WindowSpecification;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Parses scalar expressions by precedence climbing. */
 final class ExpressionParser {
   /** PostgreSQL's levels, loosest first. */
@@ -223,7 +224,8 @@ final class ExpressionParser {
         boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
         Expr low = parseOperand();
         tokens.expect("and");
-        yield negateIf(negated, new Expr.Between(operand, low, parseOperand(), symmetric, position));
+        yield negateIf(
+            negated, new Expr.Between(operand, low, parseOperand(), symmetric, position));
       }
       case "in" -> {
         List<Expr> elements = parseParenthesizedElements();
@@ -246,7 +248,8 @@ final class ExpressionParser {
         Expr match = parseRightOperand(operand, symbol, Precedence.MEMBERSHIP, position);
         if (match instanceof Expr.Binary binary && tokens.accept("escape")) {
           Expr pattern =
-              new Expr.FunctionCall("like_escape", List.of(binary.right(), parseOperand()), position);
+              new Expr.FunctionCall(
+                  "like_escape", List.of(binary.right(), parseOperand()), position);
           yield new Expr.Binary(symbol, operand, pattern, position);
         }
         yield match;
@@ -290,8 +293,11 @@ final class ExpressionParser {
     Precedence precedence = getInfixPrecedence();
     tokens.require(precedence == Precedence.ADDITION || precedence == Precedence.OTHER_OPERATOR);
     String symbol = parseOperatorSymbol();
-    Expr operand = parseTighterThan(precedence == Precedence.ADDITION ? Precedence.SIGN : precedence);
-    if (symbol.equals("-") && operand instanceof Literal number && number.kind() == LiteralKind.NUMBER) {
+    Expr operand =
+        parseTighterThan(precedence == Precedence.ADDITION ? Precedence.SIGN : precedence);
+    if (symbol.equals("-")
+        && operand instanceof Literal number
+        && number.kind() == LiteralKind.NUMBER) {
       String text = number.text();
       return new Literal(
           LiteralKind.NUMBER, text.startsWith("-") ? text.substring(1) : "-" + text, position);

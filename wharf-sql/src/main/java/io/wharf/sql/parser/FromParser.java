@@ -2,14 +2,15 @@ package io.wharf.sql.parser;
 
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+import io.wharf.sql.ast.FromItem.Alias;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Query;
-import java.util.Set;
-import io.wharf.sql.ast.FromItem.Alias;
 import io.wharf.sql.plan.PlanNode.JoinKind;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Parses the entries of FROM and USING clauses. */
 final class FromParser {
   private static final Set<String> JOIN_KEYWORDS =
@@ -44,7 +45,8 @@ final class FromParser {
 
   private FromItem parseJoin(FromItem left) {
     if (tokens.accept("cross", "join")) {
-      return new FromItem.Joined(JoinKind.INNER, left, parsePrimary(), null, List.of(), false, null);
+      return new FromItem.Joined(
+          JoinKind.INNER, left, parsePrimary(), null, List.of(), false, null);
     }
     boolean natural = tokens.accept("natural");
     JoinKind kind = parseJoinKind();

@@ -1,9 +1,10 @@
 package io.wharf.sql.parser;
 
-import java.util.ArrayList;
-import io.wharf.sql.ast.Expr;
-import java.util.List;
 import io.wharf.error.SqlState;
+import io.wharf.sql.ast.Expr;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Parses a GROUP BY clause and expands it to its grouping sets. */
 final class GroupingParser {
   private static final int MAX_GROUPING_SET_COUNT = 4096;

@@ -1,6 +1,7 @@
 package io.wharf.sql.parser;
 
 import java.util.Set;
+
 /** The keyword categories of PostgreSQL 17 that restrict where a word can be a name. */
 final class Keywords {
   static final Set<String> RESERVED =

@@ -1,13 +1,15 @@
 package io.wharf.sql.parser;
 
-import java.math.BigInteger;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import io.wharf.error.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.parser.Token.Kind;
+import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+
 /** Splits text into tokens on demand, as PostgreSQL does with standard_conforming_strings on. */
 final class Lexer {
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
@@ -273,7 +275,9 @@ final class Lexer {
 
   private int readUnicodeEscape(int digitCount) {
     long value = readEscapeDigits(16, digitCount, digitCount);
-    if (digitCount == 4 && Character.isHighSurrogate((char) value) && text.startsWith("\\u", index)) {
+    if (digitCount == 4
+        && Character.isHighSurrogate((char) value)
+        && text.startsWith("\\u", index)) {
       index += 2;
       char low = (char) readEscapeDigits(16, 4, 4);
       if (Character.isLowSurrogate(low)) {

@@ -1,18 +1,19 @@
 package io.wharf.sql.parser;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
-import java.util.List;
-import java.util.Locale;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Query;
-import java.util.Set;
-import io.wharf.error.SqlState;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.ast.TypeName;
-import io.wharf.error.WharfException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
 /** Parses SQL text, in time and memory linear in its length. */
 public final class Parser {
   /** The most columns of a table, a select list or a grouping set. */
@@ -108,7 +109,9 @@ public final class Parser {
   private Command parseExplain() {
     tokens.expect("explain");
     boolean analyze;
-    if (tokens.isAt("(") && tokens.peek(1).isLabel() && !QueryParser.startsQuery(tokens.peek(1), tokens.peek(2))) {
+    if (tokens.isAt("(")
+        && tokens.peek(1).isLabel()
+        && !QueryParser.startsQuery(tokens.peek(1), tokens.peek(2))) {
       analyze = tokens.parseParenthesizedList(this::parseExplainOption).contains(true);
     } else {
       analyze = tokens.acceptEither("analyze", "analyse");
@@ -156,7 +159,9 @@ public final class Parser {
     tokens.refuse("transaction", "two-phase commit");
     String name = tokens.expectIdentifier();
     List<TypeName> types =
-        tokens.isAt("(") ? tokens.parseParenthesizedList(new TypeParser(tokens)::parseType) : List.of();
+        tokens.isAt("(")
+            ? tokens.parseParenthesizedList(new TypeParser(tokens)::parseType)
+            : List.of();
     tokens.expect("as");
     return new Command.Prepare(
         name, types, new DataChangeParser(tokens, queries).parseQueryOrDataChange());

@@ -1,23 +1,24 @@
 package io.wharf.sql.parser;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.ast.OrderItem;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.Query.CommonTable;
+import io.wharf.sql.ast.Query.SetOperator;
+import io.wharf.sql.ast.SelectItem;
+import io.wharf.sql.ast.WindowSpecification;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.wharf.sql.ast.OrderItem;
-import io.wharf.sql.ast.QualifiedName;
-import io.wharf.sql.ast.Query;
-import io.wharf.sql.ast.SelectItem;
 import java.util.Set;
-import io.wharf.error.SqlState;
 import java.util.function.Supplier;
-import io.wharf.error.WharfException;
-import io.wharf.sql.ast.WindowSpecification;
-import io.wharf.sql.ast.Query.CommonTable;
-import io.wharf.sql.ast.Query.SetOperator;
+
 /** Parses queries: WITH, SELECT, VALUES, set operations, ORDER BY and LIMIT. */
 final class QueryParser {
   private static final Set<String> DATA_CHANGE_KEYWORDS =
@@ -254,7 +255,9 @@ final class QueryParser {
       return new SelectItem(new Expr.Star(List.of(), tokens.next().position()), null);
     }
     Expr expression = expressions.parseExpression();
-    boolean hasAlias = tokens.accept("as") || (tokens.peek().isLabel() && !tokens.peek().isKeywordIn(Keywords.REQUIRING_AS));
+    boolean hasAlias =
+        tokens.accept("as")
+            || (tokens.peek().isLabel() && !tokens.peek().isKeywordIn(Keywords.REQUIRING_AS));
     return new SelectItem(expression, hasAlias ? tokens.expectLabel() : null);
   }
 

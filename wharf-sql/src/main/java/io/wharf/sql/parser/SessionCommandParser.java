@@ -1,12 +1,13 @@
 package io.wharf.sql.parser;
 
-import java.util.List;
-import java.util.Locale;
 import io.wharf.sql.ast.SessionCommand;
-import java.util.Set;
-import java.util.StringJoiner;
 import io.wharf.sql.ast.SessionCommand.IsolationLevel;
 import io.wharf.sql.ast.SessionCommand.TransactionModes;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.StringJoiner;
+
 /** Parses transaction control and the statements that change or show session state. */
 final class SessionCommandParser {
   static final Set<String> KEYWORDS =
@@ -43,8 +44,10 @@ final class SessionCommandParser {
       case "savepoint" -> new SessionCommand.Savepoint(tokens.expectIdentifier());
       case "release" -> new SessionCommand.ReleaseSavepoint(parseSavepointName());
       case "set" -> parseSet();
-      case "reset" -> new SessionCommand.ResetVariable(tokens.accept("all") ? null : parseSettingName());
-      case "show" -> new SessionCommand.ShowVariable(tokens.accept("all") ? null : parseSettingName());
+      case "reset" ->
+          new SessionCommand.ResetVariable(tokens.accept("all") ? null : parseSettingName());
+      case "show" ->
+          new SessionCommand.ShowVariable(tokens.accept("all") ? null : parseSettingName());
       case "discard" -> {
         if (!tokens.accept("all")) {
           throw tokens.createUnsupportedError("DISCARD other than DISCARD ALL");
@@ -53,7 +56,8 @@ final class SessionCommandParser {
       }
       default -> {
         tokens.accept("prepare");
-        yield new SessionCommand.Deallocate(tokens.accept("all") ? null : tokens.expectIdentifier());
+        yield new SessionCommand.Deallocate(
+            tokens.accept("all") ? null : tokens.expectIdentifier());
       }
     };
   }

@@ -1,6 +1,7 @@
 package io.wharf.sql.parser;
 
 import java.util.Set;
+
 /**
  * A lexical unit.
  *

@@ -1,12 +1,13 @@
 package io.wharf.sql.parser;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
-import io.wharf.sql.ast.QualifiedName;
-import io.wharf.error.SqlState;
 import java.util.function.Supplier;
-import io.wharf.error.WharfException;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 /** A cursor over tokens with bounded lookahead. It never backtracks, so parsing is linear. */
 final class TokenStream {
   private static final int LOOKAHEAD_COUNT = 4;
@@ -123,7 +124,8 @@ final class TokenStream {
     String sign = accept("-") ? "-" : "";
     accept("+");
     require(
-        isAt(Token.Kind.NUMBER) || (sign.isEmpty() && (peek().isLabel() || isAt(Token.Kind.STRING))));
+        isAt(Token.Kind.NUMBER)
+            || (sign.isEmpty() && (peek().isLabel() || isAt(Token.Kind.STRING))));
     return sign + next().text();
   }
 

@@ -1,9 +1,10 @@
 package io.wharf.sql.parser;
 
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.TypeName;
 import java.util.List;
 import java.util.regex.Pattern;
-import io.wharf.sql.ast.TypeName;
+
 /** Parses type names and typed literals. */
 final class TypeParser {
   private static final List<String> INTERVAL_FIELDS =

@@ -1,24 +1,26 @@
 package io.wharf.sql.binder;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import io.wharf.sql.expression.Expression;
-import io.wharf.schema.Field;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.wharf.schema.PartitionField;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableProperty;
-import org.junit.jupiter.api.Test;
-import io.wharf.type.Type;
-import io.wharf.error.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class BinderTest {
   private final FakeSession session =
       new FakeSession(
@@ -32,7 +34,8 @@ class BinderTest {
     TableDefinition table = session.getTable("t");
     assertThat(table.partitioning())
         .containsExactly(
-            new PartitionField(3, PartitionField.Transform.IDENTITY), new PartitionField(4, PartitionField.Transform.MONTH));
+            new PartitionField(3, PartitionField.Transform.IDENTITY),
+            new PartitionField(4, PartitionField.Transform.MONTH));
     assertThat(table.sortFieldIds()).containsExactly(1);
     assertThat(table.indexFieldIds()).containsExactly(1, 3);
     assertThat(table.getProperty(TableProperty.AUTO_COMPACTION)).isFalse();
@@ -44,8 +47,11 @@ class BinderTest {
 
   @Test
   void neverReusesTheIdOfADroppedColumn() {
-    session.execute("ALTER TABLE s DROP COLUMN x; ALTER TABLE s ADD COLUMN x integer; ALTER TABLE s RENAME a TO k");
-    assertThat(session.getTable("s").fields()).map(field -> field.id() + field.name()).containsExactly("1k", "3x");
+    session.execute(
+        "ALTER TABLE s DROP COLUMN x; ALTER TABLE s ADD COLUMN x integer; ALTER TABLE s RENAME a TO k");
+    assertThat(session.getTable("s").fields())
+        .map(field -> field.id() + field.name())
+        .containsExactly("1k", "3x");
     assertThat(session.getTable("s").schemaVersion()).isEqualTo(4);
   }
 
@@ -86,7 +92,8 @@ class BinderTest {
   @Test
   void findsATemporaryTableBeforeAPermanentOne() {
     session.execute("CREATE TEMP TABLE s (z date)");
-    assertThat(session.bind("TABLE s").resultColumns()).containsExactly(new ResultColumn("z", Type.DATE));
+    assertThat(session.bind("TABLE s").resultColumns())
+        .containsExactly(new ResultColumn("z", Type.DATE));
     assertFails("CREATE VIEW v AS TABLE pg_temp.s", "0A000");
   }
 
@@ -94,14 +101,16 @@ class BinderTest {
   void joinsNoMoreRowsThanTheMergeClausesActOn() {
     String insert = " WHEN NOT MATCHED THEN INSERT (a) VALUES (1)";
     String delete = " WHEN NOT MATCHED BY SOURCE THEN DELETE";
-    assertThat(getMergeJoinKind(" WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING")).isEqualTo(JoinKind.INNER);
+    assertThat(getMergeJoinKind(" WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING"))
+        .isEqualTo(JoinKind.INNER);
     assertThat(getMergeJoinKind(insert)).isEqualTo(JoinKind.RIGHT);
     assertThat(getMergeJoinKind(delete)).isEqualTo(JoinKind.LEFT);
     assertThat(getMergeJoinKind(insert + delete)).isEqualTo(JoinKind.FULL);
   }
 
   private JoinKind getMergeJoinKind(String clauses) {
-    BoundStatement.Modify merge = (BoundStatement.Modify) session.bind("MERGE INTO t USING s ON t.a = s.a" + clauses);
+    BoundStatement.Modify merge =
+        (BoundStatement.Modify) session.bind("MERGE INTO t USING s ON t.a = s.a" + clauses);
     PlanInvariants.check(merge);
     Modification modification = merge.modification();
     assertThat(modification.markers()).isNotNull();
@@ -117,7 +126,8 @@ class BinderTest {
             "CASE random() WHEN 0 THEN true WHEN 1 THEN false END",
             "(random(), 1) < (0.5, 2)",
             "random() < ANY (ARRAY[0.1, 0.2])")) {
-      BoundStatement.Select select = (BoundStatement.Select) session.bind("SELECT 1 FROM s WHERE " + predicate);
+      BoundStatement.Select select =
+          (BoundStatement.Select) session.bind("SELECT 1 FROM s WHERE " + predicate);
       PlanInvariants.check(select);
       assertThat(select.query().root().toString()).containsOnlyOnce("RANDOM");
     }
@@ -132,7 +142,11 @@ class BinderTest {
 
   @Test
   void scansTheRequestedVersion() {
-    PlanNode root = session.bindLogical("SELECT 1 FROM t FOR VERSION AS OF 42 x, t AS y FOR TIMESTAMP AS OF '1970-01-01 00:00:01', t").root();
+    PlanNode root =
+        session
+            .bindLogical(
+                "SELECT 1 FROM t FOR VERSION AS OF 42 x, t AS y FOR TIMESTAMP AS OF '1970-01-01 00:00:01', t")
+            .root();
     assertThat(PlanNodes.collect(root, PlanNode.Scan.class))
         .map(PlanNode.Scan::version)
         .containsExactly(42L, 1_000_000L, PlanNode.Scan.CURRENT_VERSION);
@@ -143,21 +157,34 @@ class BinderTest {
   void bindsMaintenanceAndCopyStatements() {
     assertThat(session.bind("VACUUM RETAIN '1 day 1 hour' DRY RUN"))
         .isEqualTo(new BoundStatement.Vacuum(List.of(), Duration.ofHours(25), true));
-    BoundStatement.CopyFrom copy = (BoundStatement.CopyFrom) session.bind("COPY t (c, a) FROM 'x.csv' WITH CSV HEADER DELIMITER AS ';'");
+    BoundStatement.CopyFrom copy =
+        (BoundStatement.CopyFrom)
+            session.bind("COPY t (c, a) FROM 'x.csv' WITH CSV HEADER DELIMITER AS ';'");
     PlanInvariants.check(copy);
     assertThat(copy.fields()).map(Field::name).containsExactly("c", "a");
-    assertThat(copy.options()).isEqualTo(Map.of("format", "csv", "header", "true", "delimiter", ";"));
+    assertThat(copy.options())
+        .isEqualTo(Map.of("format", "csv", "header", "true", "delimiter", ";"));
   }
 
   @Test
   void bindsLongListsWithoutRecursion() {
-    PlanNode insert = session.bindLogical("INSERT INTO t VALUES (1, 2.5, 'a')" + ", (2, 3, NULL)".repeat(100_000)).root();
-    assertThat(PlanNodes.getExpressions(PlanNodes.collect(insert, PlanNode.Values.class).getFirst()))
+    PlanNode insert =
+        session
+            .bindLogical("INSERT INTO t VALUES (1, 2.5, 'a')" + ", (2, 3, NULL)".repeat(100_000))
+            .root();
+    assertThat(
+            PlanNodes.getExpressions(PlanNodes.collect(insert, PlanNode.Values.class).getFirst()))
         .hasSize(300_003)
         .allMatch(Expression.Constant.class::isInstance);
-    assertThat(session.bind("SELECT a IN (0" + ", 1".repeat(100_000) + ") FROM t").resultColumns()).hasSize(1);
-    assertThat(session.bind("SELECT a = 0" + " OR a = 1 AND b = 2".repeat(20_000) + " FROM t").resultColumns()).hasSize(1);
-    assertThat(session.bind("SELECT 0" + " UNION ALL SELECT 1".repeat(5_000)).resultColumns()).hasSize(1);
+    assertThat(session.bind("SELECT a IN (0" + ", 1".repeat(100_000) + ") FROM t").resultColumns())
+        .hasSize(1);
+    assertThat(
+            session
+                .bind("SELECT a = 0" + " OR a = 1 AND b = 2".repeat(20_000) + " FROM t")
+                .resultColumns())
+        .hasSize(1);
+    assertThat(session.bind("SELECT 0" + " UNION ALL SELECT 1".repeat(5_000)).resultColumns())
+        .hasSize(1);
   }
 
   @Test
@@ -169,7 +196,8 @@ class BinderTest {
     assertFails("SELECT " + "nullif(".repeat(60) + "1 + 1" + ", 1)".repeat(60), "54001");
     String doubling =
         IntStream.range(0, 40)
-            .mapToObj(index -> ", c%d AS (SELECT 1 FROM c%d x, c%d y)".formatted(index + 1, index, index))
+            .mapToObj(
+                index -> ", c%d AS (SELECT 1 FROM c%d x, c%d y)".formatted(index + 1, index, index))
             .collect(Collectors.joining());
     assertFails("WITH c0 AS (SELECT 1)" + doubling + " TABLE c40", "54001");
     session.execute("CREATE VIEW v AS SELECT 1; CREATE OR REPLACE VIEW v AS TABLE v");
@@ -179,12 +207,17 @@ class BinderTest {
   @Test
   void reportsThePositionOfAnUnknownName() {
     assertThatThrownBy(() -> session.bind("SELECT a + missing FROM t"))
-        .isInstanceOfSatisfying(WharfException.class, error -> assertThat(error.getPosition()).isEqualTo(12));
+        .isInstanceOfSatisfying(
+            WharfException.class, error -> assertThat(error.getPosition()).isEqualTo(12));
   }
 
   private void assertFails(String sql, String expectedCode) {
     assertThatThrownBy(() -> session.bind(sql), "%.100s", sql)
         .isInstanceOfSatisfying(
-            WharfException.class, error -> assertThat(error.getSqlState().getCode()).as("%.100s", sql).isEqualTo(expectedCode));
+            WharfException.class,
+            error ->
+                assertThat(error.getSqlState().getCode())
+                    .as("%.100s", sql)
+                    .isEqualTo(expectedCode));
   }
 }

@@ -1,27 +1,31 @@
 package io.wharf.sql.binder;
 
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.ast.SessionCommand;
+import io.wharf.sql.ast.Statement;
 import io.wharf.sql.expression.ConstantEvaluator;
 import io.wharf.sql.expression.Expression;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import io.wharf.sql.plan.LogicalStatement;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.wharf.sql.parser.Parser;
-import io.wharf.sql.ast.SessionCommand;
-import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.sql.ast.Statement;
-import io.wharf.schema.TableDefinition;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.schema.ViewDefinition;
-import io.wharf.error.WharfException;
 import java.time.ZoneOffset;
-import static java.util.Objects.requireNonNull;
-/** A session and its in-memory catalog, for tests that start from SQL text. Table ids start at 1. */
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session and its in-memory catalog, for tests that start from SQL text. Table ids start at 1.
+ */
 public final class FakeSession implements BindContext, Catalog {
   private final Set<String> schemas = new HashSet<>(Set.of("public", "pg_catalog", "system"));
   private final Map<List<String>, Relation> relations = new HashMap<>();
@@ -32,7 +36,8 @@ public final class FakeSession implements BindContext, Catalog {
   /** Starts with the objects that the statements of {@code definitions} create. */
   public FakeSession(String definitions) {
     List<ResultColumn> nodeColumns =
-        List.of(new ResultColumn("node_id", Type.TEXT), new ResultColumn("core_count", Type.INTEGER));
+        List.of(
+            new ResultColumn("node_id", Type.TEXT), new ResultColumn("core_count", Type.INTEGER));
     relations.put(List.of("system", "nodes"), new External("system.nodes", nodeColumns, 10));
     execute(definitions);
   }
@@ -154,8 +159,11 @@ public final class FakeSession implements BindContext, Catalog {
   @Override
   public ConstantEvaluator getConstantEvaluator() {
     return expression -> {
-      if (expression instanceof Expression.Cast(Expression.Constant(_, Value value), Type type, _)) {
-        return value instanceof Value.BytesValue ? new TextCodec(ZoneOffset.UTC).parse(type, value.toString()) : value;
+      if (expression
+          instanceof Expression.Cast(Expression.Constant(_, Value value), Type type, _)) {
+        return value instanceof Value.BytesValue
+            ? new TextCodec(ZoneOffset.UTC).parse(type, value.toString())
+            : value;
       }
       throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cannot evaluate " + expression);
     };

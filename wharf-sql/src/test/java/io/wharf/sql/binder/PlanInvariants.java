@@ -1,23 +1,27 @@
 package io.wharf.sql.binder;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.schema.Field;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import io.wharf.schema.Field;
-import java.util.HashSet;
-import java.util.List;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import java.util.Set;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.type.TypeKind;
-import io.wharf.sql.expression.Variable;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Checks what the optimizer assumes about the binder's plans. */
 final class PlanInvariants {
   private PlanInvariants() {}
 
-  /** Fails if a plan of {@code statement} uses a variable that is not in scope, or an unknown type. */
+  /**
+   * Fails if a plan of {@code statement} uses a variable that is not in scope, or an unknown type.
+   */
   static void check(BoundStatement statement) {
     switch (statement) {
       case BoundStatement.Select select -> checkNode(select.query().root(), Set.of());
@@ -30,10 +34,12 @@ final class PlanInvariants {
 
   private static void checkModification(LogicalStatement.Modification modification) {
     checkNode(modification.root(), Set.of());
-    List<Variable> used = Plans.concatenate(List.of(modification.operation()), modification.returning());
+    List<Variable> used =
+        Plans.concatenate(List.of(modification.operation()), modification.returning());
     LogicalStatement.RowColumns rows = modification.newRows();
     if (rows != null) {
-      assertThat(Expressions.getTypes(rows.values())).isEqualTo(PlanNodes.mapAll(modification.table().fields(), Field::type));
+      assertThat(Expressions.getTypes(rows.values()))
+          .isEqualTo(PlanNodes.mapAll(modification.table().fields(), Field::type));
       used.addAll(rows.values());
       used.addAll(rows.partitionValues());
     }
@@ -51,7 +57,12 @@ final class PlanInvariants {
     assertThat(node.outputs()).doesNotHaveDuplicates().noneMatch(outer::contains);
     assertThat(inputs.containsAll(getInputColumns(node))).as("inputs of %s", node).isTrue();
     if (node instanceof PlanNode.UnionAll union) {
-      union.inputs().forEach(input -> assertThat(Expressions.getTypes(input.outputs())).isEqualTo(Expressions.getTypes(union.outputs())));
+      union
+          .inputs()
+          .forEach(
+              input ->
+                  assertThat(Expressions.getTypes(input.outputs()))
+                      .isEqualTo(Expressions.getTypes(union.outputs())));
     }
     PlanNodes.getExpressions(node).forEach(expression -> checkExpression(expression, visible));
   }
@@ -60,15 +71,21 @@ final class PlanInvariants {
     return switch (node) {
       case PlanNode.Sort sort -> PlanNodes.mapAll(sort.keys(), SortKey::variable);
       case PlanNode.Series series -> List.of(series.start(), series.stop(), series.step());
-      case PlanNode.Window window -> Plans.concatenate(window.partitionKeys(), PlanNodes.mapAll(window.ordering(), SortKey::variable));
+      case PlanNode.Window window ->
+          Plans.concatenate(
+              window.partitionKeys(), PlanNodes.mapAll(window.ordering(), SortKey::variable));
       case PlanNode.Aggregate aggregate ->
-          Plans.concatenate(aggregate.keys(), aggregate.calls().stream().flatMap(call -> call.arguments().stream()).toList());
+          Plans.concatenate(
+              aggregate.keys(),
+              aggregate.calls().stream().flatMap(call -> call.arguments().stream()).toList());
       default -> List.of();
     };
   }
 
   private static void checkExpression(Expression expression, Set<Variable> visible) {
-    assertThat(expression.type().kind()).as("type of %s", expression).isNotEqualTo(TypeKind.UNKNOWN);
+    assertThat(expression.type().kind())
+        .as("type of %s", expression)
+        .isNotEqualTo(TypeKind.UNKNOWN);
     if (expression instanceof Variable variable) {
       assertThat(visible).contains(variable);
     } else if (expression instanceof Expression.Subquery subquery) {

@@ -1,30 +1,35 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Statement;
+import io.wharf.sql.parser.Parser;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.sql.parser.Parser;
-import java.util.regex.Pattern;
-import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import io.wharf.sql.ast.Statement;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.UncheckedIOException;
-import io.wharf.error.WharfException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+
 class PostgresConformanceTest {
   private static final Pattern TOKEN = Pattern.compile("'[^']*'|[\\w$]+|::|[<>=]+|\\S");
 
   private final FakeSession session = new FakeSession(readResource("schema.sql"));
   private final List<String> lines =
-      readResource("statements.txt").lines().filter(line -> !line.isEmpty() && !line.startsWith("#")).toList();
+      readResource("statements.txt")
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .toList();
 
   @TestFactory
   Stream<DynamicTest> reportsTheColumnsAndErrorsThatPostgresReports() {
@@ -32,7 +37,12 @@ class PostgresConformanceTest {
         .mapToObj(
             index -> {
               String sql = lines.get(2 * index);
-              return DynamicTest.dynamicTest(sql, () -> assertThat("  -> " + describe(sql)).as(sql).isEqualTo(lines.get(2 * index + 1)));
+              return DynamicTest.dynamicTest(
+                  sql,
+                  () ->
+                      assertThat("  -> " + describe(sql))
+                          .as(sql)
+                          .isEqualTo(lines.get(2 * index + 1)));
             });
   }
 
@@ -52,7 +62,9 @@ class PostgresConformanceTest {
         int start = random.nextInt(tokens.size() + 1);
         int donorStart = random.nextInt(donor.size());
         tokens.subList(start, Math.min(tokens.size(), start + random.nextInt(4))).clear();
-        tokens.addAll(start, donor.subList(donorStart, Math.min(donor.size(), donorStart + random.nextInt(8))));
+        tokens.addAll(
+            start,
+            donor.subList(donorStart, Math.min(donor.size(), donorStart + random.nextInt(8))));
       }
       String sql = String.join(" ", tokens);
       try {
@@ -74,8 +86,12 @@ class PostgresConformanceTest {
       BoundStatement statement = session.bind(sql);
       PlanInvariants.check(statement);
       List<String> parts = new ArrayList<>();
-      statement.parameterTypes().forEach(type -> parts.add("$" + (parts.size() + 1) + " " + type.kind().getSqlName()));
-      statement.resultColumns().forEach(column -> parts.add(column.name() + " " + column.type().kind().getSqlName()));
+      statement
+          .parameterTypes()
+          .forEach(type -> parts.add("$" + (parts.size() + 1) + " " + type.kind().getSqlName()));
+      statement
+          .resultColumns()
+          .forEach(column -> parts.add(column.name() + " " + column.type().kind().getSqlName()));
       return parts.isEmpty() ? "ok" : String.join(", ", parts);
     } catch (WharfException e) {
       return e.getSqlState().getCode();
@@ -83,7 +99,8 @@ class PostgresConformanceTest {
   }
 
   private static String readResource(String name) {
-    try (InputStream input = requireNonNull(PostgresConformanceTest.class.getResourceAsStream(name))) {
+    try (InputStream input =
+        requireNonNull(PostgresConformanceTest.class.getResourceAsStream(name))) {
       return new String(input.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,15 +1,17 @@
 package io.wharf.sql.parser;
 
-import java.util.List;
-import io.wharf.sql.ast.SessionCommand;
-import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
-import io.wharf.error.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.SessionCommand.IsolationLevel;
 import io.wharf.sql.ast.SessionCommand.TransactionModes;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
 class ParserTest {
   @Test
   void appliesPostgresPrecedence() {
@@ -44,7 +46,8 @@ class ParserTest {
                 SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE; SHOW TRANSACTION ISOLATION LEVEL;
                 ROLLBACK WORK TO SAVEPOINT a; RESET ALL; END"""))
         .containsExactly(
-            new SessionCommand.Begin(new TransactionModes(IsolationLevel.REPEATABLE_READ, true), "BEGIN"),
+            new SessionCommand.Begin(
+                new TransactionModes(IsolationLevel.REPEATABLE_READ, true), "BEGIN"),
             new SessionCommand.SetVariable("timezone", List.of("Asia/Tokyo"), true),
             new SessionCommand.SetVariable("wharf.read_mode", List.of(), false),
             new SessionCommand.SetVariable("search_path", List.of("$user", "public"), false),
@@ -60,15 +63,18 @@ class ParserTest {
   void reportsTheTokenAndPositionOfASyntaxError() {
     assertThatThrownBy(() -> Parser.parse("SELECT 1; SELECT 1 + From t"))
         .hasMessage("syntax error at or near \"From\"")
-        .isInstanceOfSatisfying(WharfException.class, error -> assertThat(error.getPosition()).isEqualTo(22));
+        .isInstanceOfSatisfying(
+            WharfException.class, error -> assertThat(error.getPosition()).isEqualTo(22));
   }
 
   @Test
   void refusesDeepNestingBeforeTheStackOverflows() {
-    for (String prefix : List.of("(", "NOT ", "(SELECT ", "abs(", "* FROM (SELECT ", "1 UNION (SELECT ", "CASE ")) {
+    for (String prefix :
+        List.of("(", "NOT ", "(SELECT ", "abs(", "* FROM (SELECT ", "1 UNION (SELECT ", "CASE ")) {
       assertThatThrownBy(() -> Parser.parse("SELECT " + prefix.repeat(100_000)))
           .isInstanceOfSatisfying(
-              WharfException.class, error -> assertThat(error.getSqlState()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX));
+              WharfException.class,
+              error -> assertThat(error.getSqlState()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX));
     }
   }
 
@@ -79,7 +85,9 @@ class ParserTest {
     int parsedCount = 0;
     for (int iteration = 0; iteration < 50_000; iteration++) {
       StringBuilder sql = new StringBuilder(random.nextBoolean() ? "SELECT " : "SELECT E'");
-      random.ints(random.nextInt(12), 0, alphabet.length()).forEach(index -> sql.append(alphabet.charAt(index)));
+      random
+          .ints(random.nextInt(12), 0, alphabet.length())
+          .forEach(index -> sql.append(alphabet.charAt(index)));
       try {
         parsedCount += Parser.parse(sql.toString()).size();
       } catch (WharfException e) {

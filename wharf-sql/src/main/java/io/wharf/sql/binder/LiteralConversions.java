@@ -15,10 +15,12 @@ final class LiteralConversions {
   private LiteralConversions() {}
 
   static Expression fold(Expression expression) {
-    if (!(expression
-        instanceof Expression.Cast(Constant(Type source, Value value), Type target, _))) {
+    if (!(expression instanceof Expression.Cast cast && cast.operand() instanceof Constant literal)) {
       return expression;
     }
+    Type source = literal.type();
+    Type target = cast.type();
+    Value value = literal.value();
     boolean exact = source.isInteger() || source.kind() == TypeKind.DECIMAL;
     if (exact && target.kind() == TypeKind.DECIMAL) {
       return new Constant(target, Decimals.toValue(target, Decimals.toBigDecimal(source, value)));
@@ -28,7 +30,7 @@ final class LiteralConversions {
           target, new Value.DoubleValue(Decimals.toBigDecimal(source, value).doubleValue()));
     }
     boolean unchanged =
-        switch (value) {
+        switch (literal.value()) {
           case Value.LongValue(long number) ->
               source.isInteger()
                   && (target.kind() == TypeKind.BIGINT

@@ -121,7 +121,7 @@ final class SelectBinder {
       return List.of(List.of());
     }
     Scope keyScope = scope.withClause(Clause.GROUP_BY);
-    Map<Expr, Expression> boundKeys = new IdentityHashMap<>();
+    IdentityHashMap<Expr, Expression> boundKeys = new IdentityHashMap<>();
     Function<Expr, Expression> keyBinder =
         key -> {
           int index = OutputReferences.findGroupingOutputIndex(key, outputs, scope);

@@ -14,6 +14,7 @@ import io.wharf.sql.expression.Expression.Cast;
 /** The casts that have an unchecked loop for batches whose bounds allow it. */
 final class CastEvaluators {
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
+  private static final long DAY_RECIPROCAL = (long) (0x1p67 / DateTimes.MICROSECONDS_PER_DAY);
 
   private CastEvaluators() {}
 
@@ -93,7 +94,10 @@ final class CastEvaluators {
     long[] source = timestamps.values();
     long[] dates = buffers.getLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
-      dates[row] = DateTimes.getDate(source[row]);
+      // A division is not vectorized. This estimate is at most one day off, and its remainder corrects it.
+      long estimate = ((source[row] >> 32) * DAY_RECIPROCAL) >> 35;
+      long remainder = source[row] - estimate * DateTimes.MICROSECONDS_PER_DAY;
+      dates[row] = estimate + (remainder >> 63) - ((DateTimes.MICROSECONDS_PER_DAY - 1 - remainder) >> 63);
     }
     return new LongColumn(dates, timestamps.nulls(), DateTimes.getDate(timestamps.minimum()), DateTimes.getDate(timestamps.maximum()));
   }

@@ -66,7 +66,7 @@ final class MathFunctions {
     if (isDecimal(call)) {
       returnBounded(call, exponent, () -> BigDecimalMath.exp(call.getBigDecimal(0), PRECISION));
     } else {
-      call.returnFloat(StrictMath.exp(exponent), Double.isInfinite(exponent), Double.isInfinite(exponent));
+      call.returnFloat(Math.exp(exponent), Double.isInfinite(exponent), Double.isInfinite(exponent));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import io.wharf.exec.pipeline.MorselScheduler;
 import java.math.BigInteger;
 import io.wharf.vector.ColumnVector;
 import io.wharf.type.DateTimes;
@@ -136,7 +137,7 @@ final class RowFunctions {
       case JUSTIFY_INTERVAL -> ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justify);
 
       case GEN_RANDOM_UUID -> RowFunctions::generateUuid;
-      case PG_SLEEP -> RowFunctions::sleep;
+      case PG_SLEEP -> call -> call.returnString(MorselScheduler.callBlocking(() -> sleepSeconds(call.getDouble(0))));
     };
   }
 
@@ -157,13 +158,13 @@ final class RowFunctions {
     call.getOutput().appendInt128(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
   }
 
-  private static void sleep(Invocation call) {
+  private static String sleepSeconds(double seconds) {
     try {
-      TimeUnit.MICROSECONDS.sleep((long) (call.getDouble(0) * DateTimes.MICROSECONDS_PER_SECOND));
+      TimeUnit.MICROSECONDS.sleep((long) (seconds * DateTimes.MICROSECONDS_PER_SECOND));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw WharfException.from(e);
     }
-    call.returnString("");
+    return "";
   }
 }

@@ -75,6 +75,15 @@ class ExpressionCompilerTest {
     assertThat(ExpressionCompiler.compile(selection, INPUTS, CONTEXT).evaluate(batch)).isSameAs(batch.getColumn(4));
   }
 
+  @Test
+  void convertsTimestampsOnBothSidesOfMidnightToTheirDates() {
+    long[] timestamps = random.longs(100_000, DateTimes.MIN_DATE + 1, DateTimes.MAX_TIMESTAMP_DATE).map(date -> date * DateTimes.MICROSECONDS_PER_DAY - random.nextInt(2)).toArray();
+    Variable timestamp = new Variable(0, "timestamp", Type.TIMESTAMP);
+    Evaluator evaluator = ExpressionCompiler.compile(Coercions.coerce(timestamp, Type.DATE, CastContext.EXPLICIT), List.of(timestamp), CONTEXT);
+    LongColumn dates = (LongColumn) evaluator.evaluate(new Batch(timestamps.length, new LongColumn(timestamps, null)));
+    assertThat(dates.values()).isEqualTo(Arrays.stream(timestamps).map(DateTimes::getDate).toArray());
+  }
+
   private static void assertAgreement(Expression expression, Evaluator evaluator, RowFilter filter, Batch batch) {
     List<Object> expected = new ArrayList<>();
     try {

@@ -1,10 +1,11 @@
 package io.wharf.text;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.TypeKind;
 import java.util.HexFormat;
 import java.util.Locale;
-import io.wharf.error.SqlState;
-import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
+
 /** The hex and escape encodings of bytea. */
 public final class ByteaText {
   private static final HexFormat HEX = HexFormat.of();
@@ -26,10 +27,16 @@ public final class ByteaText {
         index++;
         continue;
       }
-      if (index + 1 == end || !HexFormat.isHexDigit(data[index]) || !HexFormat.isHexDigit(data[index + 1])) {
-        throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "invalid hexadecimal data: expected two digits at offset %d", index - start);
+      if (index + 1 == end
+          || !HexFormat.isHexDigit(data[index])
+          || !HexFormat.isHexDigit(data[index + 1])) {
+        throw WharfException.format(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "invalid hexadecimal data: expected two digits at offset %d",
+            index - start);
       }
-      output.appendByte((HexFormat.fromHexDigit(data[index]) << 4) | HexFormat.fromHexDigit(data[index + 1]));
+      output.appendByte(
+          (HexFormat.fromHexDigit(data[index]) << 4) | HexFormat.fromHexDigit(data[index + 1]));
       index += 2;
     }
   }
@@ -55,11 +62,16 @@ public final class ByteaText {
       } else if (index + 1 < end && data[index + 1] == '\\') {
         output.appendByte('\\');
         index += 2;
-      } else if (index + 3 < end && (data[index + 1] & ~3) == '0' && (data[index + 2] & ~7) == '0' && (data[index + 3] & ~7) == '0') {
-        output.appendByte(((data[index + 1] & 3) << 6) | ((data[index + 2] & 7) << 3) | (data[index + 3] & 7));
+      } else if (index + 3 < end
+          && (data[index + 1] & ~3) == '0'
+          && (data[index + 2] & ~7) == '0'
+          && (data[index + 3] & ~7) == '0') {
+        output.appendByte(
+            ((data[index + 1] & 3) << 6) | ((data[index + 2] & 7) << 3) | (data[index + 3] & 7));
         index += 4;
       } else {
-        throw TextCodec.createSyntaxError(SqlState.INVALID_TEXT_REPRESENTATION, TypeKind.BYTEA, Utf8.decode(data, start, end));
+        throw TextCodec.createSyntaxError(
+            SqlState.INVALID_TEXT_REPRESENTATION, TypeKind.BYTEA, Utf8.decode(data, start, end));
       }
     }
   }

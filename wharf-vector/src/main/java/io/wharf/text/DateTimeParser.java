@@ -1,43 +1,45 @@
 package io.wharf.text;
 
-import java.util.ArrayList;
-import io.wharf.type.DateTimes;
-import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import io.wharf.error.SqlState;
-import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
-import io.wharf.type.ZoneConverter;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.DateTimes;
+import io.wharf.type.TypeKind;
+import io.wharf.type.ZoneConverter;
 import java.time.DayOfWeek;
 import java.time.Month;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads dates, times and timestamps. ISO 8601 is read directly from bytes; other spellings are split
- * into tokens. Not thread-safe.
+ * Reads dates, times and timestamps. ISO 8601 is read directly from bytes; other spellings are
+ * split into tokens. Not thread-safe.
  */
 final class DateTimeParser {
   private static final long ABSENT = Long.MIN_VALUE;
-  private static final Pattern TOKEN = Pattern.compile(
-      "[\\s,]+"
-      + "|t?(?<hour>\\d{1,2}):(?<minute>\\d{1,2})(?::(?<second>\\d{1,2}(?:\\.\\d*)?))?"
-      + "|t(?<compactTime>\\d{6}(?:\\.\\d*)?)"
-      + "|(?<date>(?:\\d{1,9}|[a-z]{3,9})[-/.](?:\\d{1,2}|[a-z]{3,9})[-/.]\\d{1,9})"
-      + "|(?<sign>[+-])(?<offsetHour>\\d{1,2}?)(?::?(?<offsetMinute>\\d\\d)(?::(?<offsetSecond>\\d\\d))?)?(?!\\d)"
-      + "|(?<number>\\d{1,9})(?!\\d)(?:st|nd|rd|th)?"
-      + "|(?<word>[a-z]+/[a-z0-9_+/-]+|(?:utc|gmt)[+-][\\d:]+|[a-z]+)\\.?");
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "[\\s,]+"
+              + "|t?(?<hour>\\d{1,2}):(?<minute>\\d{1,2})(?::(?<second>\\d{1,2}(?:\\.\\d*)?))?"
+              + "|t(?<compactTime>\\d{6}(?:\\.\\d*)?)"
+              + "|(?<date>(?:\\d{1,9}|[a-z]{3,9})[-/.](?:\\d{1,2}|[a-z]{3,9})[-/.]\\d{1,9})"
+              + "|(?<sign>[+-])(?<offsetHour>\\d{1,2}?)(?::?(?<offsetMinute>\\d\\d)(?::(?<offsetSecond>\\d\\d))?)?(?!\\d)"
+              + "|(?<number>\\d{1,9})(?!\\d)(?:st|nd|rd|th)?"
+              + "|(?<word>[a-z]+/[a-z0-9_+/-]+|(?:utc|gmt)[+-][\\d:]+|[a-z]+)\\.?");
 
   private final ZoneConverter sessionZone;
   private final DateOrder dateOrder;
   private long date;
   private long time;
+
   /** The zone that the text names, or null if it names none. */
   private @Nullable ZoneId zone;
 
@@ -61,7 +63,8 @@ final class DateTimeParser {
       return timestamp;
     }
     if (zone instanceof ZoneOffset offset) {
-      return DateTimes.requireTimestamp(timestamp - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND);
+      return DateTimes.requireTimestamp(
+          timestamp - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND);
     }
     return (zone == null ? sessionZone : new ZoneConverter(zone)).toUtc(timestamp);
   }
@@ -81,7 +84,10 @@ final class DateTimeParser {
     time = ABSENT;
     zone = null;
     int index = start + 10;
-    if (end - index >= 9 && (data[index] == ' ' || data[index] == 'T') && data[index + 3] == ':' && data[index + 6] == ':') {
+    if (end - index >= 9
+        && (data[index] == ' ' || data[index] == 'T')
+        && data[index + 3] == ':'
+        && data[index + 6] == ':') {
       int hour = readTwoDigits(data, index + 1);
       int minute = readTwoDigits(data, index + 4);
       int second = readTwoDigits(data, index + 7);
@@ -92,7 +98,9 @@ final class DateTimeParser {
       index += 9;
       if (index < end && data[index] == '.') {
         index++;
-        for (int weight = 100_000; weight > 0 && index < end && isDigit(data[index]); weight /= 10) {
+        for (int weight = 100_000;
+            weight > 0 && index < end && isDigit(data[index]);
+            weight /= 10) {
           microseconds += (long) (data[index++] - '0') * weight;
         }
       }
@@ -111,7 +119,8 @@ final class DateTimeParser {
       zone = ZoneOffset.UTC;
       return true;
     }
-    if ((data[start] != '+' && data[start] != '-') || (length != 3 && (length != 6 || data[start + 3] != ':'))) {
+    if ((data[start] != '+' && data[start] != '-')
+        || (length != 3 && (length != 6 || data[start + 3] != ':'))) {
       return false;
     }
     int hours = readTwoDigits(data, start + 1);
@@ -123,17 +132,25 @@ final class DateTimeParser {
     return true;
   }
 
-  private static boolean isDigit(byte value) { return value >= '0' && value <= '9'; }
+  private static boolean isDigit(byte value) {
+    return value >= '0' && value <= '9';
+  }
 
   /** Returns -1 unless both bytes are digits. */
   private static int readTwoDigits(byte[] data, int index) {
-    return isDigit(data[index]) && isDigit(data[index + 1]) ? (data[index] - '0') * 10 + data[index + 1] - '0' : -1;
+    return isDigit(data[index]) && isDigit(data[index + 1])
+        ? (data[index] - '0') * 10 + data[index + 1] - '0'
+        : -1;
   }
 
   private void parseTokens(TypeKind kind, String text) {
     String lowerCase = text.strip().toLowerCase(Locale.ROOT);
     if (lowerCase.matches("[+-]?infinity")) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "infinite value \"%s\" is not supported for type %s", text, kind.getSqlName());
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "infinite value \"%s\" is not supported for type %s",
+          text,
+          kind.getSqlName());
     }
     date = ABSENT;
     time = ABSENT;
@@ -148,12 +165,20 @@ final class DateTimeParser {
       String word = token.group("word");
       if (token.group("date") != null) {
         dateFields.addAll(List.of(token.group("date").split("[-/.]")));
-      } else if (token.group("number") != null && token.group("number").length() == 6 && time == ABSENT && (kind == TypeKind.TIME || !dateFields.isEmpty()) && dateFields.size() != 2) {
+      } else if (token.group("number") != null
+          && token.group("number").length() == 6
+          && time == ABSENT
+          && (kind == TypeKind.TIME || !dateFields.isEmpty())
+          && dateFields.size() != 2) {
         time = createCompactTime(token.group("number"));
       } else if (token.group("number") != null) {
         dateFields.add(token.group("number"));
       } else if (token.group("hour") != null && time == ABSENT) {
-        time = createTime(token.group("hour"), token.group("minute"), Objects.requireNonNullElse(token.group("second"), "0"));
+        time =
+            createTime(
+                token.group("hour"),
+                token.group("minute"),
+                Objects.requireNonNullElse(token.group("second"), "0"));
       } else if (token.group("compactTime") != null && time == ABSENT) {
         time = createCompactTime(token.group("compactTime"));
       } else if (token.group("sign") != null && zone == null) {
@@ -169,7 +194,9 @@ final class DateTimeParser {
         if (zone == null) {
           throw createSyntaxError(kind, text);
         }
-      } else if (word == null ? !token.group().replace(',', ' ').isBlank() : findName(DayOfWeek.values(), word) == 0) {
+      } else if (word == null
+          ? !token.group().replace(',', ' ').isBlank()
+          : findName(DayOfWeek.values(), word) == 0) {
         throw createSyntaxError(kind, text);
       }
       token.region(token.end(), token.regionEnd());
@@ -184,14 +211,20 @@ final class DateTimeParser {
   }
 
   private static long createTime(String hour, String minute, String second) {
-    return DateTimes.createTime(Integer.parseInt(hour), Integer.parseInt(minute), (long) Math.rint(Double.parseDouble(second) * MICROSECONDS_PER_SECOND));
+    return DateTimes.createTime(
+        Integer.parseInt(hour),
+        Integer.parseInt(minute),
+        (long) Math.rint(Double.parseDouble(second) * MICROSECONDS_PER_SECOND));
   }
 
   private static ZoneOffset createOffset(Matcher token, String text) {
     int minutes = Integer.parseInt(Objects.requireNonNullElse(token.group("offsetMinute"), "0"));
     int seconds = Integer.parseInt(Objects.requireNonNullElse(token.group("offsetSecond"), "0"));
     if (minutes > 59 || seconds > 59) {
-      throw WharfException.format(SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range: \"%s\"", text);
+      throw WharfException.format(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+          "time zone displacement out of range: \"%s\"",
+          text);
     }
     int total = Integer.parseInt(token.group("offsetHour")) * 3600 + minutes * 60 + seconds;
     return TimeZones.createOffset(token.group("sign").equals("-") ? -total : total);
@@ -215,14 +248,19 @@ final class DateTimeParser {
     return 0;
   }
 
-  private long resolveDate(List<String> dateFields, boolean beforeCommonEra, TypeKind kind, String text) {
+  private long resolveDate(
+      List<String> dateFields, boolean beforeCommonEra, TypeKind kind, String text) {
     List<String> fields = new ArrayList<>(dateFields);
     String first = fields.getFirst();
     if (fields.size() == 1 && first.length() == 8 && isNumber(first)) {
-      fields = new ArrayList<>(List.of(first.substring(0, 4), first.substring(4, 6), first.substring(6)));
+      fields =
+          new ArrayList<>(
+              List.of(first.substring(0, 4), first.substring(4, 6), first.substring(6)));
     }
     List<String> words = fields.stream().filter(field -> !isNumber(field)).toList();
-    if (fields.size() != 3 || words.size() > 1 || (words.size() == 1 && findName(Month.values(), words.getFirst()) == 0)) {
+    if (fields.size() != 3
+        || words.size() > 1
+        || (words.size() == 1 && findName(Month.values(), words.getFirst()) == 0)) {
       throw createSyntaxError(kind, text);
     }
     fields.removeAll(words);
@@ -256,15 +294,21 @@ final class DateTimeParser {
     }
     // With a two-digit year, 13/01/26 could also start with the year.
     if (right <= 12 && (left <= 12 ? left != right || twoDigitYear : twoDigitYear)) {
-      throw WharfException.format(SqlState.INVALID_DATETIME_FORMAT, "date \"%s\" is ambiguous: write it as YYYY-MM-DD, or specify the field order MDY or DMY", text);
+      throw WharfException.format(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "date \"%s\" is ambiguous: write it as YYYY-MM-DD, or specify the field order MDY or DMY",
+          text);
     }
     return left <= 12;
   }
 
-  private static boolean isNumber(String field) { return Character.isDigit(field.charAt(0)); }
+  private static boolean isNumber(String field) {
+    return Character.isDigit(field.charAt(0));
+  }
 
   private static WharfException createOverflowError(String text) {
-    return WharfException.format(SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"%s\"", text);
+    return WharfException.format(
+        SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"%s\"", text);
   }
 
   private static WharfException createSyntaxError(TypeKind kind, String text) {

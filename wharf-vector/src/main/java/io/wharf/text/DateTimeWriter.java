@@ -1,13 +1,14 @@
 package io.wharf.text;
 
-import io.wharf.type.DateTimes;
-import io.wharf.type.Intervals;
-import java.time.LocalDate;
-import io.wharf.type.TypeKind;
-import io.wharf.type.ZoneConverter;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_HOUR;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_MINUTE;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
+
+import io.wharf.type.DateTimes;
+import io.wharf.type.Intervals;
+import io.wharf.type.TypeKind;
+import io.wharf.type.ZoneConverter;
+import java.time.LocalDate;
 
 /** Writes dates and times with DateStyle ISO, and intervals with IntervalStyle postgres. */
 public final class DateTimeWriter {
@@ -16,7 +17,8 @@ public final class DateTimeWriter {
   /** Writes a date, a timestamp, or a timestamptz in {@code zone}. */
   static void writeDateTime(TypeKind kind, long value, ZoneConverter zone, TextBuffer output) {
     long offset = kind == TypeKind.TIMESTAMPTZ ? zone.getOffset(value) : 0;
-    LocalDate date = LocalDate.ofEpochDay(kind == TypeKind.DATE ? value : DateTimes.getDate(value + offset));
+    LocalDate date =
+        LocalDate.ofEpochDay(kind == TypeKind.DATE ? value : DateTimes.getDate(value + offset));
     output.appendPadded(date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4);
     writeTwoDigits('-', date.getMonthValue(), output);
     writeTwoDigits('-', date.getDayOfMonth(), output);
@@ -78,7 +80,9 @@ public final class DateTimeWriter {
     }
   }
 
-  /** Writes {@code value} unless it is zero, and returns the last value written, or 0 if none was. */
+  /**
+   * Writes {@code value} unless it is zero, and returns the last value written, or 0 if none was.
+   */
   private static int writeIntervalField(int value, String unit, int previous, TextBuffer output) {
     if (value == 0) {
       return previous;

@@ -1,30 +1,44 @@
 package io.wharf.text;
 
-import java.math.BigDecimal;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.type.DateTimes;
-import java.util.EnumSet;
 import io.wharf.type.Int128;
 import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Intervals;
+import io.wharf.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.math.RoundingMode;
-import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
+
 /** Reads one interval in PostgreSQL's, the SQL standard's or ISO 8601's notation. */
 final class IntervalParser {
   private static final String NUMBER = "[+-]?\\s*(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
-  private static final Pattern TOKEN = Pattern.compile(
-      "[\\s,@]+|(?<ago>ago$)"
-      + "|(?<sign>[+-]?)(?:(?<clock>\\d{1,18}:\\d{1,9}(?::\\d{1,9})?(?:\\.\\d{0,30})?)|(?<years>\\d{1,18})-(?<months>\\d{1,9}))"
-      + "|(?<number>" + NUMBER + ")(?![\\d.])\\s*(?!ago$)(?<unit>[a-z]*)");
-  private static final Pattern ISO_8601 = Pattern.compile(
-      "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?".replace("#", NUMBER));
-  private static final List<TimeUnitName> ISO_UNITS = List.of(TimeUnitName.YEAR, TimeUnitName.MONTH, TimeUnitName.WEEK, TimeUnitName.DAY, TimeUnitName.HOUR, TimeUnitName.MINUTE, TimeUnitName.SECOND);
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "[\\s,@]+|(?<ago>ago$)"
+              + "|(?<sign>[+-]?)(?:(?<clock>\\d{1,18}:\\d{1,9}(?::\\d{1,9})?(?:\\.\\d{0,30})?)|(?<years>\\d{1,18})-(?<months>\\d{1,9}))"
+              + "|(?<number>"
+              + NUMBER
+              + ")(?![\\d.])\\s*(?!ago$)(?<unit>[a-z]*)");
+  private static final Pattern ISO_8601 =
+      Pattern.compile(
+          "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?"
+              .replace("#", NUMBER));
+  private static final List<TimeUnitName> ISO_UNITS =
+      List.of(
+          TimeUnitName.YEAR,
+          TimeUnitName.MONTH,
+          TimeUnitName.WEEK,
+          TimeUnitName.DAY,
+          TimeUnitName.HOUR,
+          TimeUnitName.MINUTE,
+          TimeUnitName.SECOND);
 
   private final String text;
   private final Set<TimeUnitName> seenUnits = EnumSet.noneOf(TimeUnitName.class);
@@ -32,13 +46,18 @@ final class IntervalParser {
   private long days;
   private long microseconds;
 
-  private IntervalParser(String text) { this.text = text; }
+  private IntervalParser(String text) {
+    this.text = text;
+  }
 
   static void parse(String text, Int128 result) {
     try {
       new IntervalParser(text).parseInto(result);
     } catch (ArithmeticException e) {
-      throw new WharfException(SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"", e);
+      throw new WharfException(
+          SqlState.INTERVAL_FIELD_OVERFLOW,
+          "interval field value out of range: \"" + text + "\"",
+          e);
     }
   }
 
@@ -81,8 +100,10 @@ final class IntervalParser {
         addField(token.group("sign") + token.group("months"), TimeUnitName.MONTH);
       } else if (token.group("number") != null) {
         // A number without a unit counts days before a clock time, and else seconds.
-        TimeUnitName unit = !token.group("unit").isEmpty() ? TimeUnitName.find(token.group("unit"))
-            : lowerCase.indexOf(':', token.end()) >= 0 ? TimeUnitName.DAY : TimeUnitName.SECOND;
+        TimeUnitName unit =
+            !token.group("unit").isEmpty()
+                ? TimeUnitName.find(token.group("unit"))
+                : lowerCase.indexOf(':', token.end()) >= 0 ? TimeUnitName.DAY : TimeUnitName.SECOND;
         if (unit == null) {
           throw createSyntaxError();
         }
@@ -151,7 +172,10 @@ final class IntervalParser {
   }
 
   private static long multiplyRounded(BigDecimal quantity, long factor) {
-    return quantity.multiply(BigDecimal.valueOf(factor)).setScale(0, RoundingMode.HALF_EVEN).longValueExact();
+    return quantity
+        .multiply(BigDecimal.valueOf(factor))
+        .setScale(0, RoundingMode.HALF_EVEN)
+        .longValueExact();
   }
 
   private WharfException createSyntaxError() {

@@ -3,6 +3,7 @@ package io.wharf.text;
 import io.wharf.type.Decimals;
 import io.wharf.type.Int128;
 import io.wharf.type.Type;
+
 /** Writes decimals and floats. Not thread-safe. */
 final class NumberFormatter {
   private final StringBuilder digits = new StringBuilder();
@@ -85,7 +86,9 @@ final class NumberFormatter {
   }
 
   private void appendDigits(int exponent, TextBuffer output) {
-    for (int index = Math.min(exponent, 0); index <= Math.max(exponent, digits.length() - 1); index++) {
+    for (int index = Math.min(exponent, 0);
+        index <= Math.max(exponent, digits.length() - 1);
+        index++) {
       if (index == exponent + 1) {
         output.appendByte('.');
       }

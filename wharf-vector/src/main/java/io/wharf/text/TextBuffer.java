@@ -1,10 +1,12 @@
 package io.wharf.text;
 
-import java.util.Arrays;
-import io.wharf.type.Decimals;
-import io.wharf.error.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.type.Decimals;
+import java.util.Arrays;
+
 /** A growable, reusable array of bytes. Not thread-safe. */
 public final class TextBuffer {
   /** The longest buffer, which is also PostgreSQL's limit on one value. */
@@ -14,14 +16,22 @@ public final class TextBuffer {
   private int length;
 
   /** Returns the backing array, which is valid until the next append. */
-  public byte[] getData() { return data; }
+  public byte[] getData() {
+    return data;
+  }
 
-  public int getLength() { return length; }
+  public int getLength() {
+    return length;
+  }
 
   /** Truncates the content, or extends it over bytes written after {@link #reserve}. */
-  public void setLength(int newLength) { length = newLength; }
+  public void setLength(int newLength) {
+    length = newLength;
+  }
 
-  public void reset() { length = 0; }
+  public void reset() {
+    length = 0;
+  }
 
   /** Returns the backing array, with capacity for {@code byteCount} more bytes. */
   public byte[] reserve(long byteCount) {
@@ -33,9 +43,14 @@ public final class TextBuffer {
 
   private void grow(long requiredLength) {
     if (requiredLength > MAX_LENGTH) {
-      throw WharfException.format(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length of %d bytes exceeds the limit of %d", requiredLength, MAX_LENGTH);
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length of %d bytes exceeds the limit of %d",
+          requiredLength,
+          MAX_LENGTH);
     }
-    data = Arrays.copyOf(data, Math.clamp(Math.max(2L * data.length, requiredLength), 64, MAX_LENGTH));
+    data =
+        Arrays.copyOf(data, Math.clamp(Math.max(2L * data.length, requiredLength), 64, MAX_LENGTH));
   }
 
   public void appendByte(int value) {
@@ -77,5 +92,7 @@ public final class TextBuffer {
   }
 
   @Override
-  public String toString() { return new String(data, 0, length, UTF_8); }
+  public String toString() {
+    return new String(data, 0, length, UTF_8);
+  }
 }

@@ -1,26 +1,28 @@
 package io.wharf.text;
 
-import java.math.BigDecimal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.Int128;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import io.wharf.type.ZoneConverter;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
-import java.util.HexFormat;
-import io.wharf.type.Int128;
 import io.wharf.vector.Int128Column;
-import java.util.Locale;
 import io.wharf.vector.LongColumn;
-import java.util.regex.Pattern;
-import io.wharf.type.PhysicalType;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import io.wharf.type.ZoneConverter;
+import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
 /**
  * PostgreSQL's text input and output. Parsing the output of a value gives that value. An instance
  * is cheap, reuses its buffers and is not thread-safe.
@@ -36,7 +38,9 @@ public final class TextCodec {
   private final Int128 wide = new Int128();
   private final TextBuffer scratch = new TextBuffer();
 
-  public TextCodec(ZoneId timeZone) { this(timeZone, DateOrder.UNSPECIFIED); }
+  public TextCodec(ZoneId timeZone) {
+    this(timeZone, DateOrder.UNSPECIFIED);
+  }
 
   public TextCodec(ZoneId timeZone, DateOrder dateOrder) {
     zone = new ZoneConverter(timeZone);
@@ -48,7 +52,8 @@ public final class TextCodec {
     TypeKind kind = type.kind();
     switch (kind) {
       case BOOLEAN -> output.appendLong(parseBoolean(data, start, end) ? 1 : 0);
-      case SMALLINT, INTEGER, BIGINT -> output.appendLong(numberParser.parseInteger(kind, data, start, end));
+      case SMALLINT, INTEGER, BIGINT ->
+          output.appendLong(numberParser.parseInteger(kind, data, start, end));
       case REAL, DOUBLE -> output.appendDouble(numberParser.parseFloat(kind, data, start, end));
       case DECIMAL -> {
         numberParser.parseDecimal(type, data, start, end, wide);
@@ -71,7 +76,8 @@ public final class TextCodec {
         }
         output.appendBytes(scratch.getData(), 0, scratch.getLength());
       }
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> output.appendLong(dateTimeParser.parse(kind, data, start, end));
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          output.appendLong(dateTimeParser.parse(kind, data, start, end));
       case INTERVAL -> {
         IntervalParser.parse(Utf8.decode(data, start, end), wide);
         output.appendInt128(wide.getHigh(), wide.getLow());
@@ -88,17 +94,21 @@ public final class TextCodec {
   }
 
   /** Reads a numeric with the scale that it is written with. */
-  public static BigDecimal parseNumeric(String text) { return NumberParser.parseNumeric(text); }
+  public static BigDecimal parseNumeric(String text) {
+    return NumberParser.parseNumeric(text);
+  }
 
   /**
    * Returns the end of the characters that fit the string {@code type}. Throws 22001 unless the
    * excess is all spaces.
    */
   public static int fitLength(Type type, byte[] data, int start, int end) {
-    int fittingEnd = type.precision() == 0 ? end : Utf8.skipCharacters(data, start, end, type.precision());
+    int fittingEnd =
+        type.precision() == 0 ? end : Utf8.skipCharacters(data, start, end, type.precision());
     for (int index = fittingEnd; index < end; index++) {
       if (data[index] != ' ') {
-        throw WharfException.format(SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type %s", type);
+        throw WharfException.format(
+            SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type %s", type);
       }
     }
     return fittingEnd;
@@ -108,7 +118,8 @@ public final class TextCodec {
   public void format(Type type, ColumnVector column, int row, TextBuffer output) {
     switch (column) {
       case LongColumn longs -> formatLong(type, longs.values()[row], output);
-      case DoubleColumn doubles -> numberFormatter.formatFloat(doubles.values()[row], type.kind() == TypeKind.REAL, output);
+      case DoubleColumn doubles ->
+          numberFormatter.formatFloat(doubles.values()[row], type.kind() == TypeKind.REAL, output);
       case Int128Column words -> formatInt128(type, words.high()[row], words.low()[row], output);
       case BytesColumn bytes -> {
         if (type.kind() == TypeKind.BYTEA) {
@@ -134,7 +145,8 @@ public final class TextCodec {
     switch (type.kind()) {
       case BOOLEAN -> output.appendByte(value == 0 ? 'f' : 't');
       case DECIMAL -> numberFormatter.formatDecimal(value >> 63, value, type.scale(), output);
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeWriter.writeDateTime(type.kind(), value, zone, output);
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          DateTimeWriter.writeDateTime(type.kind(), value, zone, output);
       case TIME -> DateTimeWriter.writeTime(value, output);
       default -> output.appendLong(value);
     }
@@ -156,20 +168,28 @@ public final class TextCodec {
     return switch (text.trim().toLowerCase(Locale.ROOT)) {
       case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
       case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
-      default -> throw createSyntaxError(SqlState.INVALID_TEXT_REPRESENTATION, TypeKind.BOOLEAN, text);
+      default ->
+          throw createSyntaxError(SqlState.INVALID_TEXT_REPRESENTATION, TypeKind.BOOLEAN, text);
     };
   }
 
   private static void parseUuid(String text, ColumnBuilder output) {
-    String unbraced = text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
+    String unbraced =
+        text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
     if (!UUID_TEXT.matcher(unbraced).matches()) {
       throw createSyntaxError(SqlState.INVALID_TEXT_REPRESENTATION, TypeKind.UUID, text);
     }
     String digits = unbraced.replace("-", "");
-    output.appendInt128(HexFormat.fromHexDigitsToLong(digits, 0, 16), HexFormat.fromHexDigitsToLong(digits, 16, 32));
+    output.appendInt128(
+        HexFormat.fromHexDigitsToLong(digits, 0, 16),
+        HexFormat.fromHexDigitsToLong(digits, 16, 32));
   }
 
   static WharfException createSyntaxError(SqlState sqlState, TypeKind kind, String text) {
-    return WharfException.format(sqlState, "invalid input syntax for type %s: \"%s\"", kind.getSqlName(), text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text);
+    return WharfException.format(
+        sqlState,
+        "invalid input syntax for type %s: \"%s\"",
+        kind.getSqlName(),
+        text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text);
   }
 }

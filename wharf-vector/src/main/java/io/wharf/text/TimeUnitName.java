@@ -1,11 +1,12 @@
 package io.wharf.text;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
+
 /** The units of interval literals and the fields of {@code extract} and {@code date_trunc}. */
 public enum TimeUnitName {
   MICROSECOND("microsecond microseconds us usec usecs usecond useconds"),
@@ -42,7 +43,9 @@ public enum TimeUnitName {
 
   private final String spellings;
 
-  TimeUnitName(String spellings) { this.spellings = spellings; }
+  TimeUnitName(String spellings) {
+    this.spellings = spellings;
+  }
 
   /** Returns null if {@code spelling} names no unit. */
   public static @Nullable TimeUnitName find(String spelling) {
@@ -53,7 +56,8 @@ public enum TimeUnitName {
   public static TimeUnitName parse(String spelling) {
     TimeUnitName unit = find(spelling);
     if (unit == null) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized", spelling);
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized", spelling);
     }
     return unit;
   }

@@ -1,30 +1,32 @@
 package io.wharf.text;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.DateTimeException;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves time zone names, in any letter case. */
 public final class TimeZones {
-  private static final Pattern POSIX_OFFSET = Pattern.compile("[a-z]*([+-]?)(\\d{1,2})(?::(\\d\\d))?");
+  private static final Pattern POSIX_OFFSET =
+      Pattern.compile("[a-z]*([+-]?)(\\d{1,2})(?::(\\d\\d))?");
   private static final String ABBREVIATIONS =
       "z=Z utc=Z ut=Z gmt=Z wet=Z west=+01 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=+03 sast=+02 sgt=+08 hkt=+08 jst=+09 kst=+09"
-      + " awst=+08 acst=+09:30 aest=+10 aedt=+11 nzst=+12 nzdt=+13 ast=-04 adt=-03 brt=-03 est=-05 edt=-04 cst=-06 cdt=-05 mst=-07 mdt=-06"
-      + " pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10";
+          + " awst=+08 acst=+09:30 aest=+10 aedt=+11 nzst=+12 nzdt=+13 ast=-04 adt=-03 brt=-03 est=-05 edt=-04 cst=-06 cdt=-05 mst=-07 mdt=-06"
+          + " pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10";
   private static final Map<String, String> IDS_BY_NAME = new HashMap<>();
 
   static {
     ZoneId.getAvailableZoneIds().forEach(id -> IDS_BY_NAME.put(id.toLowerCase(Locale.ROOT), id));
     for (String entry : ABBREVIATIONS.split(" ", -1)) {
-      IDS_BY_NAME.put(entry.substring(0, entry.indexOf('=')), entry.substring(entry.indexOf('=') + 1));
+      IDS_BY_NAME.put(
+          entry.substring(0, entry.indexOf('=')), entry.substring(entry.indexOf('=') + 1));
     }
   }
 
@@ -44,7 +46,9 @@ public final class TimeZones {
     if (!offset.matches()) {
       return null;
     }
-    int seconds = Integer.parseInt(offset.group(2)) * 3600 + (offset.group(3) == null ? 0 : Integer.parseInt(offset.group(3)) * 60);
+    int seconds =
+        Integer.parseInt(offset.group(2)) * 3600
+            + (offset.group(3) == null ? 0 : Integer.parseInt(offset.group(3)) * 60);
     return createOffset(offset.group(1).equals("-") ? seconds : -seconds);
   }
 
@@ -52,7 +56,8 @@ public final class TimeZones {
   public static ZoneId parse(String name) {
     ZoneId zone = find(name);
     if (zone == null) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "time zone \"%s\" not recognized", name);
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE, "time zone \"%s\" not recognized", name);
     }
     return zone;
   }
@@ -61,7 +66,10 @@ public final class TimeZones {
     try {
       return ZoneOffset.ofTotalSeconds(secondsEast);
     } catch (DateTimeException e) {
-      throw new WharfException(SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement of " + secondsEast + " seconds is out of range", e);
+      throw new WharfException(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+          "time zone displacement of " + secondsEast + " seconds is out of range",
+          e);
     }
   }
 }

@@ -1,9 +1,11 @@
 package io.wharf.text;
 
-import java.util.HexFormat;
-import io.wharf.error.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.util.HexFormat;
+
 /** Operations on UTF-8 byte ranges. All but {@link #validate} assume valid input. */
 public final class Utf8 {
   private Utf8() {}
@@ -30,16 +32,24 @@ public final class Utf8 {
     if (valid) {
       // The second byte excludes overlong forms, surrogates and code points above U+10FFFF.
       int second = data[start + 1] & 0xFF;
-      valid = second >= (first == 0xE0 ? 0xA0 : first == 0xF0 ? 0x90 : 0x80) && second <= (first == 0xED ? 0x9F : first == 0xF4 ? 0x8F : 0xBF);
+      valid =
+          second >= (first == 0xE0 ? 0xA0 : first == 0xF0 ? 0x90 : 0x80)
+              && second <= (first == 0xED ? 0x9F : first == 0xF4 ? 0x8F : 0xBF);
     }
     if (!valid) {
-      throw WharfException.format(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\": %s",
-          HexFormat.ofDelimiter(" ").withPrefix("0x").formatHex(data, start, Math.min(end, start + length)));
+      throw WharfException.format(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\": %s",
+          HexFormat.ofDelimiter(" ")
+              .withPrefix("0x")
+              .formatHex(data, start, Math.min(end, start + length)));
     }
     return length;
   }
 
-  public static boolean isContinuation(byte value) { return (value & 0xC0) == 0x80; }
+  public static boolean isContinuation(byte value) {
+    return (value & 0xC0) == 0x80;
+  }
 
   /** Returns the byte count of the character that starts with {@code firstByte}. */
   public static int getSequenceLength(byte firstByte) {
@@ -55,7 +65,10 @@ public final class Utf8 {
     return count;
   }
 
-  /** Returns the index after {@code characterCount} characters from {@code start}, at most {@code end}. */
+  /**
+   * Returns the index after {@code characterCount} characters from {@code start}, at most {@code
+   * end}.
+   */
   public static int skipCharacters(byte[] data, int start, int end, long characterCount) {
     if (characterCount >= end - start) {
       return end;

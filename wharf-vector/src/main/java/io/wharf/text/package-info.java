@@ -1,4 +1,7 @@
-/** PostgreSQL's text input and output of every type. The entry point is {@link io.wharf.text.TextCodec}. */
+/**
+ * PostgreSQL's text input and output of every type. The entry point is {@link
+ * io.wharf.text.TextCodec}.
+ */
 @NullMarked
 package io.wharf.text;
 

@@ -1,10 +1,10 @@
 package io.wharf.type;
 
-import java.time.LocalDate;
-import java.util.Locale;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.Locale;
 
 /**
  * Arithmetic on dates (days) and timestamps (microseconds) since 1970-01-01, in the proleptic
@@ -17,6 +17,7 @@ public final class DateTimes {
   public static final long MICROSECONDS_PER_DAY = Intervals.MICROSECONDS_PER_DAY;
   public static final long MIN_DATE = LocalDate.of(-4713, 11, 24).toEpochDay();
   public static final long MAX_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+
   /** The last day of the last whole year whose microseconds fit a long. */
   public static final long MAX_TIMESTAMP_DATE = LocalDate.of(294_246, 12, 31).toEpochDay();
 
@@ -30,7 +31,8 @@ public final class DateTimes {
   }
 
   public static long requireTimestamp(long timestamp) {
-    if (timestamp < MIN_DATE * MICROSECONDS_PER_DAY || timestamp >= (MAX_TIMESTAMP_DATE + 1) * MICROSECONDS_PER_DAY) {
+    if (timestamp < MIN_DATE * MICROSECONDS_PER_DAY
+        || timestamp >= (MAX_TIMESTAMP_DATE + 1) * MICROSECONDS_PER_DAY) {
       throw createRangeError("timestamp");
     }
     return timestamp;
@@ -40,15 +42,31 @@ public final class DateTimes {
     try {
       return requireDate(LocalDate.of(year, month, day).toEpochDay());
     } catch (DateTimeException e) {
-      throw new WharfException(SqlState.DATETIME_FIELD_OVERFLOW, String.format(Locale.ROOT, "date field value out of range: %d-%02d-%02d", year, month, day), e);
+      throw new WharfException(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          String.format(
+              Locale.ROOT, "date field value out of range: %d-%02d-%02d", year, month, day),
+          e);
     }
   }
 
   /** Returns the microseconds since midnight, up to 24:00:00. */
   public static long createTime(int hour, int minute, long secondMicroseconds) {
-    long time = hour * MICROSECONDS_PER_HOUR + minute * MICROSECONDS_PER_MINUTE + secondMicroseconds;
-    if (hour < 0 || hour > 24 || minute < 0 || minute > 59 || secondMicroseconds < 0 || secondMicroseconds > MICROSECONDS_PER_MINUTE || time > MICROSECONDS_PER_DAY) {
-      throw WharfException.format(SqlState.DATETIME_FIELD_OVERFLOW, "time field value out of range: %d:%02d:%02d", hour, minute, secondMicroseconds / MICROSECONDS_PER_SECOND);
+    long time =
+        hour * MICROSECONDS_PER_HOUR + minute * MICROSECONDS_PER_MINUTE + secondMicroseconds;
+    if (hour < 0
+        || hour > 24
+        || minute < 0
+        || minute > 59
+        || secondMicroseconds < 0
+        || secondMicroseconds > MICROSECONDS_PER_MINUTE
+        || time > MICROSECONDS_PER_DAY) {
+      throw WharfException.format(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          "time field value out of range: %d:%02d:%02d",
+          hour,
+          minute,
+          secondMicroseconds / MICROSECONDS_PER_SECOND);
     }
     return time;
   }
@@ -60,17 +78,26 @@ public final class DateTimes {
     return requireTimestamp(date * MICROSECONDS_PER_DAY + time);
   }
 
-  public static long getDate(long timestamp) { return Math.floorDiv(timestamp, MICROSECONDS_PER_DAY); }
+  public static long getDate(long timestamp) {
+    return Math.floorDiv(timestamp, MICROSECONDS_PER_DAY);
+  }
 
-  public static long getTime(long timestamp) { return Math.floorMod(timestamp, MICROSECONDS_PER_DAY); }
+  public static long getTime(long timestamp) {
+    return Math.floorMod(timestamp, MICROSECONDS_PER_DAY);
+  }
 
   /** Adds the months, then the days, then the microseconds of an interval to a timestamp. */
   public static long addInterval(long timestamp, long intervalHigh, long intervalLow) {
-    return addMicroseconds(addDays(addMonths(timestamp, Intervals.getMonths(intervalHigh)), Intervals.getDays(intervalHigh)), intervalLow);
+    return addMicroseconds(
+        addDays(
+            addMonths(timestamp, Intervals.getMonths(intervalHigh)),
+            Intervals.getDays(intervalHigh)),
+        intervalLow);
   }
 
   /** Adds an interval to a timestamptz: its months and days in local time, and the rest in UTC. */
-  public static long addInterval(long instant, long intervalHigh, long intervalLow, ZoneConverter zone) {
+  public static long addInterval(
+      long instant, long intervalHigh, long intervalLow, ZoneConverter zone) {
     long result = instant;
     if (Intervals.getMonths(intervalHigh) != 0) {
       result = zone.toUtc(addMonths(zone.toLocal(result), Intervals.getMonths(intervalHigh)));
@@ -82,7 +109,11 @@ public final class DateTimes {
   }
 
   private static long addMonths(long timestamp, int months) {
-    return months == 0 ? timestamp : createTimestamp(LocalDate.ofEpochDay(getDate(timestamp)).plusMonths(months).toEpochDay(), getTime(timestamp));
+    return months == 0
+        ? timestamp
+        : createTimestamp(
+            LocalDate.ofEpochDay(getDate(timestamp)).plusMonths(months).toEpochDay(),
+            getTime(timestamp));
   }
 
   private static long addDays(long timestamp, int days) {

@@ -1,9 +1,10 @@
 package io.wharf.type;
 
-import java.math.BigDecimal;
-import java.util.stream.LongStream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.math.BigDecimal;
+import java.util.stream.LongStream;
+
 /** Conversions and type rules of exact decimals. {@link Int128} has the arithmetic. */
 public final class Decimals {
   /**
@@ -13,12 +14,17 @@ public final class Decimals {
   public static final Type DEFAULT_TYPE = Type.decimal(Type.MAX_DECIMAL_PRECISION, 16);
 
   private static final int MINIMUM_QUOTIENT_SCALE = 6;
-  private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10).limit(Type.MAX_LONG_DECIMAL_PRECISION + 1).toArray();
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10)
+          .limit(Type.MAX_LONG_DECIMAL_PRECISION + 1)
+          .toArray();
 
   private Decimals() {}
 
   /** Returns 10 to the power of {@code exponent}, which is between 0 and 18. */
-  public static long getPowerOfTen(int exponent) { return POWERS_OF_TEN[exponent]; }
+  public static long getPowerOfTen(int exponent) {
+    return POWERS_OF_TEN[exponent];
+  }
 
   /** Returns the digit count of the non-negative {@code value}, which is 0 for zero. */
   public static int countDigits(long value) {
@@ -26,7 +32,9 @@ public final class Decimals {
     return estimate + (value >= POWERS_OF_TEN[estimate] ? 1 : 0);
   }
 
-  /** Returns {@code dividend / divisor} rounded half away from zero, for a positive {@code divisor}. */
+  /**
+   * Returns {@code dividend / divisor} rounded half away from zero, for a positive {@code divisor}.
+   */
   public static long divideRounded(long dividend, long divisor) {
     long quotient = dividend / divisor;
     long remainder = Math.abs(dividend - quotient * divisor);
@@ -36,9 +44,14 @@ public final class Decimals {
   /** Returns the narrowest type that holds {@code value} with its own scale, or throws 22003. */
   public static Type inferType(BigDecimal value) {
     int scale = Math.max(value.scale(), 0);
-    long integerDigits = value.signum() == 0 ? 0 : Math.max((long) value.precision() - value.scale(), 0);
+    long integerDigits =
+        value.signum() == 0 ? 0 : Math.max((long) value.precision() - value.scale(), 0);
     if (integerDigits + scale > Type.MAX_DECIMAL_PRECISION) {
-      throw WharfException.format(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric value %s has more than %d digits", value, Type.MAX_DECIMAL_PRECISION);
+      throw WharfException.format(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "numeric value %s has more than %d digits",
+          value,
+          Type.MAX_DECIMAL_PRECISION);
     }
     return createType((int) integerDigits, scale);
   }
@@ -46,7 +59,9 @@ public final class Decimals {
   /** Returns the type with the given digits before and after the point, at most 38 in all. */
   public static Type createType(int integerDigits, int scale) {
     int cappedScale = Math.min(scale, Type.MAX_DECIMAL_PRECISION);
-    return Type.decimal(Math.clamp(Math.max(integerDigits, 0) + cappedScale, 1, Type.MAX_DECIMAL_PRECISION), cappedScale);
+    return Type.decimal(
+        Math.clamp(Math.max(integerDigits, 0) + cappedScale, 1, Type.MAX_DECIMAL_PRECISION),
+        cappedScale);
   }
 
   /** Returns the decimal type that holds every value of the integer or decimal {@code type}. */
@@ -59,7 +74,9 @@ public final class Decimals {
     };
   }
 
-  public static int getIntegerDigits(Type type) { return type.precision() - type.scale(); }
+  public static int getIntegerDigits(Type type) {
+    return type.precision() - type.scale();
+  }
 
   /**
    * Returns the type of a quotient of decimals. Its scale is 16, or an operand's if that is larger,
@@ -70,7 +87,11 @@ public final class Decimals {
     int integerDigits = getIntegerDigits(dividend) + divisor.scale();
     int scale = Math.clamp(Math.max(dividend.scale(), divisor.scale()), DEFAULT_TYPE.scale(), 20);
     if (dividend.precision() < Type.MAX_DECIMAL_PRECISION) {
-      scale = Math.clamp(Type.MAX_DECIMAL_PRECISION - getIntegerDigits(dividend), MINIMUM_QUOTIENT_SCALE, scale);
+      scale =
+          Math.clamp(
+              Type.MAX_DECIMAL_PRECISION - getIntegerDigits(dividend),
+              MINIMUM_QUOTIENT_SCALE,
+              scale);
     }
     return createType(integerDigits, scale);
   }
@@ -85,10 +106,16 @@ public final class Decimals {
   /** Rounds {@code value} to the scale of the decimal {@code type}, or throws 22003. */
   public static Value toValue(Type type, BigDecimal value) {
     Int128 unscaled = new Int128().set(value, type);
-    return type.getPhysicalType() == PhysicalType.LONG ? Value.of(unscaled.getLow()) : new Value.Int128Value(unscaled.getHigh(), unscaled.getLow());
+    return type.getPhysicalType() == PhysicalType.LONG
+        ? Value.of(unscaled.getLow())
+        : new Value.Int128Value(unscaled.getHigh(), unscaled.getLow());
   }
 
   public static WharfException createOverflowError(Type type) {
-    return WharfException.format(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow: a value of type %s must round to an absolute value less than 10^%d", type, getIntegerDigits(type));
+    return WharfException.format(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "numeric field overflow: a value of type %s must round to an absolute value less than 10^%d",
+        type,
+        getIntegerDigits(type));
   }
 }

@@ -1,13 +1,13 @@
 package io.wharf.type;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.math.RoundingMode;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+
 /**
  * A mutable signed 128-bit integer: the unscaled value of a decimal. Each operation replaces the
  * value and returns this object, and throws 22003 if its result needs more than 128 bits.
@@ -28,13 +28,21 @@ public final class Int128 {
   private long high;
   private long low;
 
-  public long getHigh() { return high; }
+  public long getHigh() {
+    return high;
+  }
 
-  public long getLow() { return low; }
+  public long getLow() {
+    return low;
+  }
 
-  public boolean fitsLong() { return high == low >> 63; }
+  public boolean fitsLong() {
+    return high == low >> 63;
+  }
 
-  public int getSign() { return high < 0 ? -1 : (high | low) == 0 ? 0 : 1; }
+  public int getSign() {
+    return high < 0 ? -1 : (high | low) == 0 ? 0 : 1;
+  }
 
   @CanIgnoreReturnValue
   public Int128 set(long newHigh, long newLow) {
@@ -44,7 +52,9 @@ public final class Int128 {
   }
 
   @CanIgnoreReturnValue
-  public Int128 set(long value) { return set(value >> 63, value); }
+  public Int128 set(long value) {
+    return set(value >> 63, value);
+  }
 
   @CanIgnoreReturnValue
   public Int128 set(BigInteger value) {
@@ -65,7 +75,8 @@ public final class Int128 {
     if (integerDigits > Decimals.getIntegerDigits(type)) {
       throw Decimals.createOverflowError(type);
     }
-    return set(value.setScale(type.scale(), RoundingMode.HALF_UP).unscaledValue()).requirePrecision(type);
+    return set(value.setScale(type.scale(), RoundingMode.HALF_UP).unscaledValue())
+        .requirePrecision(type);
   }
 
   @CanIgnoreReturnValue
@@ -84,10 +95,14 @@ public final class Int128 {
   }
 
   @CanIgnoreReturnValue
-  public Int128 negate() { return set(negateHigh(high, low), -low); }
+  public Int128 negate() {
+    return set(negateHigh(high, low), -low);
+  }
 
   @CanIgnoreReturnValue
-  public Int128 abs() { return high < 0 ? negate() : this; }
+  public Int128 abs() {
+    return high < 0 ? negate() : this;
+  }
 
   @CanIgnoreReturnValue
   public Int128 multiply(long otherHigh, long otherLow) {
@@ -111,7 +126,9 @@ public final class Int128 {
     long narrowLow = leftHigh == 0 ? leftLow : rightLow;
     long cross = wideHigh * narrowLow;
     long carry = Math.unsignedMultiplyHigh(leftLow, rightLow);
-    if ((leftHigh != 0 && rightHigh != 0) || Math.unsignedMultiplyHigh(wideHigh, narrowLow) != 0 || (cross | carry | (cross + carry)) < 0) {
+    if ((leftHigh != 0 && rightHigh != 0)
+        || Math.unsignedMultiplyHigh(wideHigh, narrowLow) != 0
+        || (cross | carry | (cross + carry)) < 0) {
       return false;
     }
     boolean negative = (high ^ otherHigh) < 0;
@@ -122,13 +139,17 @@ public final class Int128 {
     return true;
   }
 
-  /** Multiplies by 10 to the power of {@code exponent} (-38 to 38), rounding half away from zero. */
+  /**
+   * Multiplies by 10 to the power of {@code exponent} (-38 to 38), rounding half away from zero.
+   */
   @CanIgnoreReturnValue
   public Int128 rescale(int exponent) {
     if (exponent == 0) {
       return this;
     }
-    return exponent > 0 ? multiply(POWER_HIGHS[exponent], POWER_LOWS[exponent]) : divide(0, POWER_HIGHS[-exponent], POWER_LOWS[-exponent]);
+    return exponent > 0
+        ? multiply(POWER_HIGHS[exponent], POWER_LOWS[exponent])
+        : divide(0, POWER_HIGHS[-exponent], POWER_LOWS[-exponent]);
   }
 
   /**
@@ -140,9 +161,16 @@ public final class Int128 {
     if ((divisorHigh | divisorLow) == 0) {
       throw new WharfException(SqlState.DIVISION_BY_ZERO, "division by zero");
     }
-    if (divisorHigh != divisorLow >> 63 || divisorLow == Long.MIN_VALUE || exponent < 0 || exponent >= POWER_LOWS.length
+    if (divisorHigh != divisorLow >> 63
+        || divisorLow == Long.MIN_VALUE
+        || exponent < 0
+        || exponent >= POWER_LOWS.length
         || !tryMultiply(POWER_HIGHS[exponent], POWER_LOWS[exponent])) {
-      return set(new BigDecimal(toBigInteger(high, low), -exponent).divide(new BigDecimal(toBigInteger(divisorHigh, divisorLow)), 0, RoundingMode.HALF_UP).unscaledValue());
+      return set(
+          new BigDecimal(toBigInteger(high, low), -exponent)
+              .divide(
+                  new BigDecimal(toBigInteger(divisorHigh, divisorLow)), 0, RoundingMode.HALF_UP)
+              .unscaledValue());
     }
     boolean negative = (high ^ divisorHigh) < 0;
     long divisor = Math.abs(divisorLow);
@@ -167,7 +195,10 @@ public final class Int128 {
       long lower = low << shift;
       long firstDigit = computeQuotientDigit(upper, lower >>> 32, normalizedDivisor);
       long partialRemainder = ((upper << 32) | (lower >>> 32)) - firstDigit * normalizedDivisor;
-      set(quotientHigh, (firstDigit << 32) | computeQuotientDigit(partialRemainder, lower & 0xFFFFFFFFL, normalizedDivisor));
+      set(
+          quotientHigh,
+          (firstDigit << 32)
+              | computeQuotientDigit(partialRemainder, lower & 0xFFFFFFFFL, normalizedDivisor));
     }
     return dividendLow - low * divisor;
   }
@@ -176,7 +207,10 @@ public final class Int128 {
     long divisorHigh = divisor >>> 32;
     long digit = Long.divideUnsigned(upper, divisorHigh);
     long remainder = upper - digit * divisorHigh;
-    while (remainder >>> 32 == 0 && (digit >>> 32 != 0 || Long.compareUnsigned(digit * (divisor & 0xFFFFFFFFL), (remainder << 32) | nextDigit) > 0)) {
+    while (remainder >>> 32 == 0
+        && (digit >>> 32 != 0
+            || Long.compareUnsigned(digit * (divisor & 0xFFFFFFFFL), (remainder << 32) | nextDigit)
+                > 0)) {
       digit--;
       remainder += divisorHigh;
     }
@@ -188,7 +222,9 @@ public final class Int128 {
   public Int128 requirePrecision(Type type) {
     long magnitudeHigh = high < 0 ? negateHigh(high, low) : high;
     int order = Long.compareUnsigned(magnitudeHigh, POWER_HIGHS[type.precision()]);
-    if (order > 0 || (order == 0 && Long.compareUnsigned(high < 0 ? -low : low, POWER_LOWS[type.precision()]) >= 0)) {
+    if (order > 0
+        || (order == 0
+            && Long.compareUnsigned(high < 0 ? -low : low, POWER_LOWS[type.precision()]) >= 0)) {
       throw Decimals.createOverflowError(type);
     }
     return this;
@@ -204,16 +240,21 @@ public final class Int128 {
   }
 
   public BigDecimal toBigDecimal(int scale) {
-    return fitsLong() ? BigDecimal.valueOf(low, scale) : new BigDecimal(toBigInteger(high, low), scale);
+    return fitsLong()
+        ? BigDecimal.valueOf(low, scale)
+        : new BigDecimal(toBigInteger(high, low), scale);
   }
 
   public static BigInteger toBigInteger(long high, long low) {
     return new BigInteger(ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
   }
 
-  private static long negateHigh(long high, long low) { return low == 0 ? -high : ~high; }
+  private static long negateHigh(long high, long low) {
+    return low == 0 ? -high : ~high;
+  }
 
   private static WharfException createOverflowError() {
-    return new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric value overflows 38 digits");
+    return new WharfException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric value overflows 38 digits");
   }
 }

@@ -1,12 +1,13 @@
 package io.wharf.type;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_DAY;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
 import static io.wharf.type.Intervals.DAYS_PER_MONTH;
 import static io.wharf.type.Intervals.getDays;
 import static io.wharf.type.Intervals.getMonths;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 
 /**
  * PostgreSQL's arithmetic on intervals. Each operation updates the two words of {@code interval} in
@@ -25,25 +26,41 @@ public final class IntervalArithmetic {
   }
 
   public static void add(Int128 interval, long otherHigh, long otherLow) {
-    set(interval, (long) getMonths(interval.getHigh()) + getMonths(otherHigh), (long) getDays(interval.getHigh()) + getDays(otherHigh), addMicroseconds(interval.getLow(), otherLow));
+    set(
+        interval,
+        (long) getMonths(interval.getHigh()) + getMonths(otherHigh),
+        (long) getDays(interval.getHigh()) + getDays(otherHigh),
+        addMicroseconds(interval.getLow(), otherLow));
   }
 
   public static void negate(Int128 interval) {
     if (interval.getLow() == Long.MIN_VALUE) {
       throw DateTimes.createRangeError("interval");
     }
-    set(interval, -(long) getMonths(interval.getHigh()), -(long) getDays(interval.getHigh()), -interval.getLow());
+    set(
+        interval,
+        -(long) getMonths(interval.getHigh()),
+        -(long) getDays(interval.getHigh()),
+        -interval.getLow());
   }
 
   public static void multiply(Int128 interval, double factor) {
-    setFractional(interval, getMonths(interval.getHigh()) * factor, getDays(interval.getHigh()) * factor, (double) interval.getLow() * factor);
+    setFractional(
+        interval,
+        getMonths(interval.getHigh()) * factor,
+        getDays(interval.getHigh()) * factor,
+        (double) interval.getLow() * factor);
   }
 
   public static void divide(Int128 interval, double divisor) {
     if (divisor == 0) {
       throw new WharfException(SqlState.DIVISION_BY_ZERO, "division by zero");
     }
-    setFractional(interval, getMonths(interval.getHigh()) / divisor, getDays(interval.getHigh()) / divisor, (double) interval.getLow() / divisor);
+    setFractional(
+        interval,
+        getMonths(interval.getHigh()) / divisor,
+        getDays(interval.getHigh()) / divisor,
+        (double) interval.getLow() / divisor);
   }
 
   /** Sets the interval to {@code end - start}, in days and microseconds. */
@@ -57,12 +74,17 @@ public final class IntervalArithmetic {
     long days = getDays(interval.getHigh()) + interval.getLow() / MICROSECONDS_PER_DAY;
     long microseconds = interval.getLow() % MICROSECONDS_PER_DAY;
     long borrow = computeBorrow(days, microseconds);
-    set(interval, getMonths(interval.getHigh()), days - borrow, microseconds + borrow * MICROSECONDS_PER_DAY);
+    set(
+        interval,
+        getMonths(interval.getHigh()),
+        days - borrow,
+        microseconds + borrow * MICROSECONDS_PER_DAY);
   }
 
   /** Moves each 30 days into a month, and gives months and days one sign. */
   public static void justifyDays(Int128 interval) {
-    long months = (long) getMonths(interval.getHigh()) + getDays(interval.getHigh()) / DAYS_PER_MONTH;
+    long months =
+        (long) getMonths(interval.getHigh()) + getDays(interval.getHigh()) / DAYS_PER_MONTH;
     long days = getDays(interval.getHigh()) % DAYS_PER_MONTH;
     long borrow = computeBorrow(months, days);
     set(interval, months - borrow, days + borrow * DAYS_PER_MONTH, interval.getLow());
@@ -73,7 +95,11 @@ public final class IntervalArithmetic {
     long days = Intervals.normalizeHigh(interval.getHigh(), interval.getLow());
     long microseconds = Intervals.normalizeLow(interval.getLow());
     long borrow = computeBorrow(days, microseconds);
-    set(interval, (days - borrow) / DAYS_PER_MONTH, (days - borrow) % DAYS_PER_MONTH, microseconds + borrow * MICROSECONDS_PER_DAY);
+    set(
+        interval,
+        (days - borrow) / DAYS_PER_MONTH,
+        (days - borrow) % DAYS_PER_MONTH,
+        microseconds + borrow * MICROSECONDS_PER_DAY);
   }
 
   private static long computeBorrow(long major, long minor) {
@@ -81,17 +107,27 @@ public final class IntervalArithmetic {
   }
 
   /** Carries a fraction of a month into days, and a fraction of a day into microseconds. */
-  private static void setFractional(Int128 interval, double months, double days, double microseconds) {
+  private static void setFractional(
+      Int128 interval, double months, double days, double microseconds) {
     double daysOfMonthFraction = roundToMillionths(months % 1 * DAYS_PER_MONTH);
     double seconds = roundToMillionths((days % 1 + daysOfMonthFraction % 1) * SECONDS_PER_DAY);
-    double totalMicroseconds = Math.rint(microseconds + seconds % SECONDS_PER_DAY * MICROSECONDS_PER_SECOND);
-    if (Double.isNaN(totalMicroseconds) || Math.abs(totalMicroseconds) >= 0x1p63 || Math.abs(days) > 0x1p32) {
+    double totalMicroseconds =
+        Math.rint(microseconds + seconds % SECONDS_PER_DAY * MICROSECONDS_PER_SECOND);
+    if (Double.isNaN(totalMicroseconds)
+        || Math.abs(totalMicroseconds) >= 0x1p63
+        || Math.abs(days) > 0x1p32) {
       throw DateTimes.createRangeError("interval");
     }
-    set(interval, (long) months, (long) days + (long) daysOfMonthFraction + (long) (seconds / SECONDS_PER_DAY), (long) totalMicroseconds);
+    set(
+        interval,
+        (long) months,
+        (long) days + (long) daysOfMonthFraction + (long) (seconds / SECONDS_PER_DAY),
+        (long) totalMicroseconds);
   }
 
-  private static double roundToMillionths(double value) { return Math.rint(value * 1e6) / 1e6; }
+  private static double roundToMillionths(double value) {
+    return Math.rint(value * 1e6) / 1e6;
+  }
 
   private static long addMicroseconds(long left, long right) {
     long sum = left + right;

@@ -1,14 +1,14 @@
 package io.wharf.type;
 
+import io.wharf.type.Value.BytesValue;
+import io.wharf.type.Value.DoubleValue;
+import io.wharf.type.Value.Int128Value;
+import io.wharf.type.Value.LongValue;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.Value.BytesValue;
-import io.wharf.type.Value.DoubleValue;
-import io.wharf.type.Value.Int128Value;
-import io.wharf.type.Value.LongValue;
 import java.util.Arrays;
 
 /** PostgreSQL's total order of non-null values, under the "C" collation. */
@@ -31,15 +31,28 @@ public final class Ordering {
   public static int compareRows(
       TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     return switch (left) {
-      case LongColumn longs -> Long.compare(longs.values()[leftRow], ((LongColumn) right).values()[rightRow]);
-      case DoubleColumn doubles -> compareDoubles(doubles.values()[leftRow], ((DoubleColumn) right).values()[rightRow]);
+      case LongColumn longs ->
+          Long.compare(longs.values()[leftRow], ((LongColumn) right).values()[rightRow]);
+      case DoubleColumn doubles ->
+          compareDoubles(doubles.values()[leftRow], ((DoubleColumn) right).values()[rightRow]);
       case Int128Column words -> {
         Int128Column other = (Int128Column) right;
-        yield compareInt128(kind, words.high()[leftRow], words.low()[leftRow], other.high()[rightRow], other.low()[rightRow]);
+        yield compareInt128(
+            kind,
+            words.high()[leftRow],
+            words.low()[leftRow],
+            other.high()[rightRow],
+            other.low()[rightRow]);
       }
       case BytesColumn bytes -> {
         BytesColumn other = (BytesColumn) right;
-        yield Arrays.compareUnsigned(bytes.data(), bytes.getStart(leftRow), bytes.getEnd(leftRow), other.data(), other.getStart(rightRow), other.getEnd(rightRow));
+        yield Arrays.compareUnsigned(
+            bytes.data(),
+            bytes.getStart(leftRow),
+            bytes.getEnd(leftRow),
+            other.data(),
+            other.getStart(rightRow),
+            other.getEnd(rightRow));
       }
     };
   }

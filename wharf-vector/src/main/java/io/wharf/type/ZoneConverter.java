@@ -1,10 +1,10 @@
 package io.wharf.type;
 
-import java.time.Instant;
-import java.time.ZoneId;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_DAY;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
 
+import java.time.Instant;
+import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 
@@ -18,9 +18,13 @@ public final class ZoneConverter {
   private long periodEnd;
   private long periodOffset;
 
-  public ZoneConverter(ZoneId zone) { this.zone = zone; }
+  public ZoneConverter(ZoneId zone) {
+    this.zone = zone;
+  }
 
-  public ZoneId getZone() { return zone; }
+  public ZoneId getZone() {
+    return zone;
+  }
 
   /** Returns the microseconds by which local time is ahead of UTC at {@code instant}. */
   public long getOffset(long instant) {
@@ -31,16 +35,20 @@ public final class ZoneConverter {
     return periodOffset;
   }
 
-  public long toLocal(long instant) { return instant + getOffset(instant); }
+  public long toLocal(long instant) {
+    return instant + getOffset(instant);
+  }
 
   /**
-   * As in PostgreSQL, a skipped local time takes the offset before its transition, and a repeated one
-   * the offset after it.
+   * As in PostgreSQL, a skipped local time takes the offset before its transition, and a repeated
+   * one the offset after it.
    */
   public long toUtc(long localTimestamp) {
     long laterOffset = getOffset(localTimestamp + MICROSECONDS_PER_DAY);
     boolean followsTransition = getOffset(localTimestamp - laterOffset) == laterOffset;
-    return DateTimes.requireTimestamp(localTimestamp - (followsTransition ? laterOffset : getOffset(localTimestamp - MICROSECONDS_PER_DAY)));
+    return DateTimes.requireTimestamp(
+        localTimestamp
+            - (followsTransition ? laterOffset : getOffset(localTimestamp - MICROSECONDS_PER_DAY)));
   }
 
   private void loadPeriod(long second) {

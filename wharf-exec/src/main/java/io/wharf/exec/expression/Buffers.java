@@ -1,10 +1,14 @@
 package io.wharf.exec.expression;
 
-import java.util.Arrays;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-/** The reused arrays of one evaluator's result. Each is allocated on first use, and its content is unspecified. */
+
+/**
+ * The reused arrays of one evaluator's result. Each is allocated on first use, and its content is
+ * unspecified.
+ */
 final class Buffers {
   private static final long[] NO_LONGS = {};
   private static final double[] NO_DOUBLES = {};

@@ -1,13 +1,19 @@
 package io.wharf.exec.expression;
 
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
-import io.wharf.type.Type;
-/** A CASE that computes each condition and result only for its own rows. A result that all rows select is not copied. */
+
+/**
+ * A CASE that computes each condition and result only for its own rows. A result that all rows
+ * select is not copied.
+ */
 final class CaseEvaluator implements Evaluator {
   private final ConditionalOperand[] conditions;
+
   /** One for each condition, then the ELSE result. */
   private final ConditionalOperand[] results;
+
   private final ColumnAssembler assembler;
   private final Buffers scratch = new Buffers();
   private int[] remainingRows = {};
@@ -25,7 +31,11 @@ final class CaseEvaluator implements Evaluator {
     int remainingCount = rowCount;
     assembler.reset(rowCount);
     for (int i = 0; i < conditions.length; i++) {
-      long[] mask = Masks.getTrueMask(conditions[i].evaluateRows(batch, remainingRows, remainingCount), remainingCount, scratch);
+      long[] mask =
+          Masks.getTrueMask(
+              conditions[i].evaluateRows(batch, remainingRows, remainingCount),
+              remainingCount,
+              scratch);
       int selectedCount = Masks.countOnes(mask, remainingCount);
       if (selectedCount == remainingCount) {
         return finishWith(results[i], batch, remainingCount);
@@ -38,7 +48,10 @@ final class CaseEvaluator implements Evaluator {
         }
         partitionRows(mask, remainingRows, remainingCount, selectedRows);
         remainingCount -= selectedCount;
-        assembler.scatter(results[i].evaluateRows(batch, selectedRows, selectedCount), selectedRows, selectedCount);
+        assembler.scatter(
+            results[i].evaluateRows(batch, selectedRows, selectedCount),
+            selectedRows,
+            selectedCount);
       }
     }
     return finishWith(results[conditions.length], batch, remainingCount);

@@ -1,9 +1,10 @@
 package io.wharf.exec.expression;
 
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.Type;
+
 /** COALESCE. An operand is computed only for the rows that are still NULL. */
 final class CoalesceEvaluator implements Evaluator {
   private final ConditionalOperand[] operands;

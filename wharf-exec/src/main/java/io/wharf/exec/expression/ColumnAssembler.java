@@ -1,5 +1,8 @@
 package io.wharf.exec.expression;
 
+import io.wharf.text.TextBuffer;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
@@ -7,9 +10,7 @@ import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
-import io.wharf.text.TextBuffer;
-import io.wharf.type.Type;
+
 /** Assembles a column from parts that each hold some of its rows. Every row must be in one part. */
 final class ColumnAssembler {
   private final PhysicalType physicalType;
@@ -18,10 +19,13 @@ final class ColumnAssembler {
   private int rowCount;
   private long minimum;
   private long maximum;
+
   /** Null until a part has a NULL. */
   private boolean @Nullable [] nulls;
 
-  ColumnAssembler(Type type) { physicalType = type.getPhysicalType(); }
+  ColumnAssembler(Type type) {
+    physicalType = type.getPhysicalType();
+  }
 
   void reset(int newRowCount) {
     rowCount = newRowCount;
@@ -65,9 +69,12 @@ final class ColumnAssembler {
   ColumnVector getColumn() {
     return switch (physicalType) {
       case LONG -> new LongColumn(buffers.getLongs(rowCount), nulls, minimum, maximum);
-      case INT128 -> new Int128Column(buffers.getHighs(rowCount), buffers.getLongs(rowCount), nulls);
+      case INT128 ->
+          new Int128Column(buffers.getHighs(rowCount), buffers.getLongs(rowCount), nulls);
       case DOUBLE -> new DoubleColumn(buffers.getDoubles(rowCount), nulls);
-      case BYTES -> new FlatBytesColumn(bytes.getData(), buffers.getStarts(rowCount), buffers.getEnds(rowCount), nulls);
+      case BYTES ->
+          new FlatBytesColumn(
+              bytes.getData(), buffers.getStarts(rowCount), buffers.getEnds(rowCount), nulls);
     };
   }
 

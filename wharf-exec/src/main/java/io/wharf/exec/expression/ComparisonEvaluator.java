@@ -1,16 +1,20 @@
 package io.wharf.exec.expression;
 
-import java.util.Arrays;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.type.Ordering;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
-import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.Ordering;
-import io.wharf.type.TypeKind;
-/** Compares two operands of one representation. Numbers are compared by arithmetic, without branches. */
+import java.util.Arrays;
+
+/**
+ * Compares two operands of one representation. Numbers are compared by arithmetic, without
+ * branches.
+ */
 final class ComparisonEvaluator implements Evaluator {
   private final TypeKind kind;
   private final Evaluator leftOperand;
@@ -22,17 +26,20 @@ final class ComparisonEvaluator implements Evaluator {
   private final long inversion;
   private final Buffers buffers = new Buffers();
 
-  ComparisonEvaluator(ComparisonOperator operator, TypeKind kind, Evaluator leftOperand, Evaluator rightOperand) {
+  ComparisonEvaluator(
+      ComparisonOperator operator, TypeKind kind, Evaluator leftOperand, Evaluator rightOperand) {
     this.kind = kind;
     this.leftOperand = leftOperand;
     this.rightOperand = rightOperand;
     nullSafe = operator == ComparisonOperator.NOT_DISTINCT;
     equality = operator.commute() == operator;
-    exchanged = operator == ComparisonOperator.GREATER || operator == ComparisonOperator.LESS_OR_EQUAL;
-    inversion = switch (operator) {
-      case NOT_EQUAL, LESS_OR_EQUAL, GREATER_OR_EQUAL -> 1;
-      case EQUAL, NOT_DISTINCT, LESS, GREATER -> 0;
-    };
+    exchanged =
+        operator == ComparisonOperator.GREATER || operator == ComparisonOperator.LESS_OR_EQUAL;
+    inversion =
+        switch (operator) {
+          case NOT_EQUAL, LESS_OR_EQUAL, GREATER_OR_EQUAL -> 1;
+          case EQUAL, NOT_DISTINCT, LESS, GREATER -> 0;
+        };
   }
 
   @Override
@@ -44,8 +51,14 @@ final class ComparisonEvaluator implements Evaluator {
     ColumnVector right = exchanged ? first : second;
     long[] mask = buffers.getLongs(rowCount);
     switch (left) {
-      case LongColumn longs -> compareLongs(longs.values(), ((LongColumn) right).values(), mask, rowCount);
-      case DoubleColumn doubles -> compareLongs(toOrderedKeys(doubles, mask, rowCount), toOrderedKeys((DoubleColumn) right, buffers.getHighs(rowCount), rowCount), mask, rowCount);
+      case LongColumn longs ->
+          compareLongs(longs.values(), ((LongColumn) right).values(), mask, rowCount);
+      case DoubleColumn doubles ->
+          compareLongs(
+              toOrderedKeys(doubles, mask, rowCount),
+              toOrderedKeys((DoubleColumn) right, buffers.getHighs(rowCount), rowCount),
+              mask,
+              rowCount);
       case Int128Column words -> compareWords(words, (Int128Column) right, mask, rowCount);
       case BytesColumn bytes -> compareBytes(bytes, (BytesColumn) right, mask, rowCount);
     }
@@ -68,18 +81,21 @@ final class ComparisonEvaluator implements Evaluator {
     }
   }
 
-  private static void markEqual(long[] left, long[] right, long inversion, long[] mask, int rowCount) {
+  private static void markEqual(
+      long[] left, long[] right, long inversion, long[] mask, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       long difference = left[row] ^ right[row];
       mask[row] = (((difference - 1) & ~difference) >>> 63) ^ inversion;
     }
   }
 
-  private static void markLess(long[] left, long[] right, long inversion, long[] mask, int rowCount) {
+  private static void markLess(
+      long[] left, long[] right, long inversion, long[] mask, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       // The sign of the difference, corrected where the subtraction overflows.
       long difference = left[row] - right[row];
-      mask[row] = ((difference ^ ((left[row] ^ right[row]) & (difference ^ left[row]))) >>> 63) ^ inversion;
+      mask[row] =
+          ((difference ^ ((left[row] ^ right[row]) & (difference ^ left[row]))) >>> 63) ^ inversion;
     }
   }
 
@@ -95,7 +111,10 @@ final class ComparisonEvaluator implements Evaluator {
 
   private void compareWords(Int128Column left, Int128Column right, long[] mask, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      mask[row] = testOrder(Ordering.compareInt128(kind, left.high()[row], left.low()[row], right.high()[row], right.low()[row]));
+      mask[row] =
+          testOrder(
+              Ordering.compareInt128(
+                  kind, left.high()[row], left.low()[row], right.high()[row], right.low()[row]));
     }
   }
 
@@ -108,7 +127,12 @@ final class ComparisonEvaluator implements Evaluator {
       int rightStart = right.getStart(row);
       int rightEnd = right.getEnd(row);
       boolean unequalLengths = equality && leftEnd - leftStart != rightEnd - rightStart;
-      mask[row] = testOrder(unequalLengths ? 1 : Arrays.compareUnsigned(leftData, leftStart, leftEnd, rightData, rightStart, rightEnd));
+      mask[row] =
+          testOrder(
+              unequalLengths
+                  ? 1
+                  : Arrays.compareUnsigned(
+                      leftData, leftStart, leftEnd, rightData, rightStart, rightEnd));
     }
   }
 

@@ -1,12 +1,15 @@
 package io.wharf.exec.expression;
 
-import java.util.Arrays;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
+import java.util.Arrays;
+
 /** An operand that only some rows of a batch need. */
 final class ConditionalOperand implements Evaluator {
-  /** Below one needed row in this many, gathering the inputs is cheaper than computing every row. */
+  /**
+   * Below one needed row in this many, gathering the inputs is cheaper than computing every row.
+   */
   private static final int SPARSE_RATIO = 6;
 
   private final Evaluator evaluator;
@@ -27,15 +30,20 @@ final class ConditionalOperand implements Evaluator {
   }
 
   @Override
-  public ColumnVector evaluate(Batch batch) { return evaluator.evaluate(batch); }
+  public ColumnVector evaluate(Batch batch) {
+    return evaluator.evaluate(batch);
+  }
 
-  /** Returns one value for each of the ascending {@code rows[0, count)}, and computes no other row. */
+  /**
+   * Returns one value for each of the ascending {@code rows[0, count)}, and computes no other row.
+   */
   ColumnVector evaluateRows(Batch batch, int[] rows, int count) {
     if (count == batch.rowCount()) {
       return evaluator.evaluate(batch);
     }
     // The columns that the operand does not read keep their positions and are not gathered.
-    ColumnVector[] columns = Arrays.copyOf(batch.columns(), batch.columns().length, ColumnVector[].class);
+    ColumnVector[] columns =
+        Arrays.copyOf(batch.columns(), batch.columns().length, ColumnVector[].class);
     for (int i = 0; i < inputIndexes.length; i++) {
       columns[inputIndexes[i]] = gatherers[i].gather(columns[inputIndexes[i]], rows, 0, count);
     }

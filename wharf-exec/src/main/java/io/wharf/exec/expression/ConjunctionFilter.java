@@ -1,12 +1,18 @@
 package io.wharf.exec.expression;
 
 import io.wharf.vector.Batch;
-/** Narrows a selection with each conjunct in turn. A conjunct fails only for rows that the earlier ones accepted. */
+
+/**
+ * Narrows a selection with each conjunct in turn. A conjunct fails only for rows that the earlier
+ * ones accepted.
+ */
 final class ConjunctionFilter implements RowFilter {
   private final ConditionalOperand[] conjuncts;
   private final Buffers scratch = new Buffers();
 
-  ConjunctionFilter(ConditionalOperand[] conjuncts) { this.conjuncts = conjuncts; }
+  ConjunctionFilter(ConditionalOperand[] conjuncts) {
+    this.conjuncts = conjuncts;
+  }
 
   @Override
   public int select(Batch batch, int[] selectedRows) {
@@ -15,7 +21,8 @@ final class ConjunctionFilter implements RowFilter {
     for (int i = 0; i < conjuncts.length && count > 0; i++) {
       ConditionalOperand conjunct = conjuncts[i];
       if (!conjunct.prefersAllRows(count, rowCount)) {
-        long[] mask = Masks.getTrueMask(conjunct.evaluateRows(batch, selectedRows, count), count, scratch);
+        long[] mask =
+            Masks.getTrueMask(conjunct.evaluateRows(batch, selectedRows, count), count, scratch);
         count = retainByPosition(mask, selectedRows, count);
         continue;
       }

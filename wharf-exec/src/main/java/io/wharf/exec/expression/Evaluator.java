@@ -2,6 +2,7 @@ package io.wharf.exec.expression;
 
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
+
 /** Computes one expression for batches, on one thread at a time. */
 public interface Evaluator {
   /**

@@ -1,16 +1,16 @@
 package io.wharf.exec.expression;
 
-import io.wharf.vector.Batch;
-import io.wharf.vector.ColumnVector;
-import io.wharf.type.Decimals;
-import io.wharf.vector.LongColumn;
-import io.wharf.sql.function.ScalarFunction;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import static io.wharf.exec.expression.ExactVectors.multiplyBound;
 
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.type.Decimals;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
 
 /**
  * Adds, subtracts or multiplies integers, decimals or dates. If the operands' bounds prove that
@@ -31,7 +31,8 @@ final class ExactArithmeticEvaluator implements Evaluator {
   private long minimum;
   private long maximum;
 
-  ExactArithmeticEvaluator(Call call, Evaluator leftOperand, Evaluator rightOperand, RowKernel checkedKernel) {
+  ExactArithmeticEvaluator(
+      Call call, Evaluator leftOperand, Evaluator rightOperand, RowKernel checkedKernel) {
     this.leftOperand = leftOperand;
     this.rightOperand = rightOperand;
     this.checkedKernel = checkedKernel;
@@ -40,7 +41,11 @@ final class ExactArithmeticEvaluator implements Evaluator {
     resultType = call.type();
     multiplication = call.function() == ScalarFunction.MULTIPLY;
     leftFactor = multiplication ? 1 : Decimals.getPowerOfTen(resultType.scale() - leftType.scale());
-    rightFactor = multiplication ? 1 : Decimals.getPowerOfTen(resultType.scale() - rightType.scale()) * (call.function() == ScalarFunction.SUBTRACT ? -1 : 1);
+    rightFactor =
+        multiplication
+            ? 1
+            : Decimals.getPowerOfTen(resultType.scale() - rightType.scale())
+                * (call.function() == ScalarFunction.SUBTRACT ? -1 : 1);
   }
 
   static boolean supports(Call call) {
@@ -49,14 +54,19 @@ final class ExactArithmeticEvaluator implements Evaluator {
     }
     Type left = call.arguments().getFirst().type();
     Type right = call.arguments().getLast().type();
-    return isExact(left) && isExact(right) && switch (call.function()) {
-      case ADD, SUBTRACT -> Math.abs(left.scale() - right.scale()) <= Type.MAX_LONG_DECIMAL_PRECISION;
-      case MULTIPLY -> call.type().scale() == left.scale() + right.scale();
-      default -> false;
-    };
+    return isExact(left)
+        && isExact(right)
+        && switch (call.function()) {
+          case ADD, SUBTRACT ->
+              Math.abs(left.scale() - right.scale()) <= Type.MAX_LONG_DECIMAL_PRECISION;
+          case MULTIPLY -> call.type().scale() == left.scale() + right.scale();
+          default -> false;
+        };
   }
 
-  private static boolean isExact(Type type) { return ExactVectors.isExactNumber(type) || type.kind() == TypeKind.DATE; }
+  private static boolean isExact(Type type) {
+    return ExactVectors.isExactNumber(type) || type.kind() == TypeKind.DATE;
+  }
 
   @Override
   public ColumnVector evaluate(Batch batch) {
@@ -65,8 +75,12 @@ final class ExactArithmeticEvaluator implements Evaluator {
     ColumnVector rightColumn = rightOperand.evaluate(batch);
     LongColumn left = ExactVectors.narrowColumn(leftColumn, leftType, rowCount);
     LongColumn right = ExactVectors.narrowColumn(rightColumn, rightType, rowCount);
-    if (left == null || right == null
-        || !(tryComputeBounds(left, right) || tryComputeBounds(ExactVectors.measureBounds(left, rowCount), ExactVectors.measureBounds(right, rowCount)))) {
+    if (left == null
+        || right == null
+        || !(tryComputeBounds(left, right)
+            || tryComputeBounds(
+                ExactVectors.measureBounds(left, rowCount),
+                ExactVectors.measureBounds(right, rowCount)))) {
       return checkedKernel.apply(rowCount, leftColumn, rightColumn);
     }
     long[] values = buffers.getLongs(rowCount);
@@ -77,7 +91,11 @@ final class ExactArithmeticEvaluator implements Evaluator {
     } else {
       addScaled(left.values(), leftFactor, right.values(), rightFactor, values, rowCount);
     }
-    return ExactVectors.widenColumn(new LongColumn(values, buffers.mergeNulls(left, right, rowCount), minimum, maximum), resultType, rowCount, buffers);
+    return ExactVectors.widenColumn(
+        new LongColumn(values, buffers.mergeNulls(left, right, rowCount), minimum, maximum),
+        resultType,
+        rowCount,
+        buffers);
   }
 
   /** Sets {@link #minimum} and {@link #maximum}, and returns false if a result may overflow. */
@@ -92,10 +110,13 @@ final class ExactArithmeticEvaluator implements Evaluator {
     } else {
       long leftMinimum = multiplyBound(left.minimum(), leftFactor);
       long leftMaximum = multiplyBound(left.maximum(), leftFactor);
-      long rightMinimum = multiplyBound(rightFactor < 0 ? right.maximum() : right.minimum(), rightFactor);
-      long rightMaximum = multiplyBound(rightFactor < 0 ? right.minimum() : right.maximum(), rightFactor);
+      long rightMinimum =
+          multiplyBound(rightFactor < 0 ? right.maximum() : right.minimum(), rightFactor);
+      long rightMaximum =
+          multiplyBound(rightFactor < 0 ? right.minimum() : right.maximum(), rightFactor);
       // Terms of less than 63 bits are not saturated, and their sum fits a long.
-      if (Math.min(leftMinimum, rightMinimum) < -(1L << 62) || Math.max(leftMaximum, rightMaximum) >= 1L << 62) {
+      if (Math.min(leftMinimum, rightMinimum) < -(1L << 62)
+          || Math.max(leftMaximum, rightMaximum) >= 1L << 62) {
         return false;
       }
       minimum = leftMinimum + rightMinimum;
@@ -117,7 +138,8 @@ final class ExactArithmeticEvaluator implements Evaluator {
     }
   }
 
-  private static void addScaled(long[] left, long leftFactor, long[] right, long rightFactor, long[] values, int rowCount) {
+  private static void addScaled(
+      long[] left, long leftFactor, long[] right, long rightFactor, long[] values, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       values[row] = left[row] * leftFactor + right[row] * rightFactor;
     }

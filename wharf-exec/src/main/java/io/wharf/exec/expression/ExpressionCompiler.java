@@ -1,21 +1,11 @@
 package io.wharf.exec.expression;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.ColumnBuilder;
-import io.wharf.vector.ColumnVector;
+import io.wharf.error.WharfException;
+import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.ConstantEvaluator;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import io.wharf.type.PhysicalType;
-import java.util.Set;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Case;
@@ -30,7 +20,17 @@ import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Expression.Parameter;
 import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.exec.function.RowKernel;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 
 /** Builds evaluators. Compilation allocates no row buffers and generates no code. */
 public final class ExpressionCompiler {
@@ -47,23 +47,34 @@ public final class ExpressionCompiler {
   }
 
   /** Returns an evaluator for batches whose columns are {@code inputs}. */
-  public static Evaluator compile(Expression expression, List<Variable> inputs, EvaluationContext context) {
+  public static Evaluator compile(
+      Expression expression, List<Variable> inputs, EvaluationContext context) {
     return new ExpressionCompiler(inputs, context, true).compile(expression);
   }
 
   /** Returns a filter for batches whose columns are {@code inputs}. */
-  public static RowFilter compileFilter(Expression predicate, List<Variable> inputs, EvaluationContext context) {
-    return new ConjunctionFilter(new ExpressionCompiler(inputs, context, true).compileOperands(Expressions.splitConjuncts(predicate)));
+  public static RowFilter compileFilter(
+      Expression predicate, List<Variable> inputs, EvaluationContext context) {
+    return new ConjunctionFilter(
+        new ExpressionCompiler(inputs, context, true)
+            .compileOperands(Expressions.splitConjuncts(predicate)));
   }
 
   public static ConstantEvaluator createConstantEvaluator(EvaluationContext context) {
-    return expression -> expression instanceof Constant constant ? constant.value() : compile(expression, List.of(), context).evaluate(new Batch(1)).getValue(0);
+    return expression ->
+        expression instanceof Constant constant
+            ? constant.value()
+            : compile(expression, List.of(), context).evaluate(new Batch(1)).getValue(0);
   }
 
   private Evaluator compile(Expression expression) {
     Variable key = mayMemoize ? ExpressionTraits.findMemoizationKey(expression) : null;
     if (key != null) {
-      return new MemoizingEvaluator(compile(key), key.type(), new ExpressionCompiler(List.of(key), context, false).compile(expression), expression.type());
+      return new MemoizingEvaluator(
+          compile(key),
+          key.type(),
+          new ExpressionCompiler(List.of(key), context, false).compile(expression),
+          expression.type());
     }
     return switch (expression) {
       case Variable variable -> {
@@ -73,21 +84,29 @@ public final class ExpressionCompiler {
       case Constant constant -> new LiteralEvaluator(constant.type(), constant.value());
       case Call call -> compileCall(call);
       case Cast cast -> compileCast(cast);
-      case Comparison comparison -> new ComparisonEvaluator(comparison.operator(), comparison.left().type().kind(), compile(comparison.left()), compile(comparison.right()));
+      case Comparison comparison ->
+          new ComparisonEvaluator(
+              comparison.operator(),
+              comparison.left().type().kind(),
+              compile(comparison.left()),
+              compile(comparison.right()));
       case And(List<Expression> operands) -> new LogicalEvaluator(false, compileOperands(operands));
       case Or(List<Expression> operands) -> new LogicalEvaluator(true, compileOperands(operands));
       case Not(Expression operand) -> UnaryEvaluators.createNot(compile(operand));
       case IsNull(Expression operand) -> UnaryEvaluators.createIsNull(compile(operand));
       case InList in -> compileInList(in);
       case Case searched -> compileCase(searched);
-      case Coalesce coalesce -> new CoalesceEvaluator(coalesce.type(), compileOperands(coalesce.operands()));
-      case Fail fail -> batch -> {
-        if (batch.rowCount() > 0) {
-          throw new WharfException(fail.sqlState(), fail.message());
-        }
-        return new ColumnBuilder(fail.type()).getView();
-      };
-      case Parameter _, Subquery _ -> throw new IllegalArgumentException("planning did not replace " + expression);
+      case Coalesce coalesce ->
+          new CoalesceEvaluator(coalesce.type(), compileOperands(coalesce.operands()));
+      case Fail fail ->
+          batch -> {
+            if (batch.rowCount() > 0) {
+              throw new WharfException(fail.sqlState(), fail.message());
+            }
+            return new ColumnBuilder(fail.type()).getView();
+          };
+      case Parameter _, Subquery _ ->
+          throw new IllegalArgumentException("planning did not replace " + expression);
     };
   }
 
@@ -113,7 +132,8 @@ public final class ExpressionCompiler {
     for (Variable variable : variables) {
       inputIndexes[count++] = getInputIndex(variable);
     }
-    return new ConditionalOperand(compile(expression), inputIndexes, ExpressionTraits.isSpeculable(expression));
+    return new ConditionalOperand(
+        compile(expression), inputIndexes, ExpressionTraits.isSpeculable(expression));
   }
 
   private Evaluator compileCall(Call call) {
@@ -135,14 +155,19 @@ public final class ExpressionCompiler {
 
   private Evaluator compileCast(Cast cast) {
     Evaluator operand = compile(cast.operand());
-    return ExpressionTraits.isIdentity(cast) ? operand : CastEvaluators.create(cast, operand, RowKernel.createForCast(cast, context));
+    return ExpressionTraits.isIdentity(cast)
+        ? operand
+        : CastEvaluators.create(cast, operand, RowKernel.createForCast(cast, context));
   }
 
   private Evaluator compileCase(Case searched) {
-    ConditionalOperand[] conditions = compileOperands(searched.branches().stream().map(Expression.When::condition).toList());
-    List<Expression> results = new ArrayList<>(searched.branches().stream().map(Expression.When::result).toList());
+    ConditionalOperand[] conditions =
+        compileOperands(searched.branches().stream().map(Expression.When::condition).toList());
+    List<Expression> results =
+        new ArrayList<>(searched.branches().stream().map(Expression.When::result).toList());
     results.add(searched.otherwise());
-    return searched.type().getPhysicalType() == PhysicalType.LONG && ExpressionTraits.isSpeculable(searched)
+    return searched.type().getPhysicalType() == PhysicalType.LONG
+            && ExpressionTraits.isSpeculable(searched)
         ? new BlendingCaseEvaluator(conditions, compileOperands(results))
         : new CaseEvaluator(searched.type(), conditions, compileOperands(results));
   }
@@ -150,17 +175,27 @@ public final class ExpressionCompiler {
   private Evaluator compileInList(InList in) {
     Type type = in.operand().type();
     Evaluator operand = compile(in.operand());
-    boolean comparesFaster = type.getPhysicalType() == PhysicalType.LONG && in.elements().size() <= MAX_COMPARED_ELEMENTS;
+    boolean comparesFaster =
+        type.getPhysicalType() == PhysicalType.LONG
+            && in.elements().size() <= MAX_COMPARED_ELEMENTS;
     if (!comparesFaster && in.elements().stream().allMatch(Constant.class::isInstance)) {
-      return new InListEvaluator(type, operand, in.elements().stream().map(element -> ((Constant) element).value()).toList());
+      return new InListEvaluator(
+          type,
+          operand,
+          in.elements().stream().map(element -> ((Constant) element).value()).toList());
     }
     // The operand becomes an additional input, so that it is evaluated once.
     int inputCount = inputs.size();
     Variable value = new Variable(Integer.MIN_VALUE + inputCount, "operand", type);
     List<Variable> extendedInputs = new ArrayList<>(inputs);
     extendedInputs.add(value);
-    Evaluator disjunction = new ExpressionCompiler(extendedInputs, context, mayMemoize)
-        .compile(new Or(Expressions.mapAll(in.elements(), element -> new Comparison(ComparisonOperator.EQUAL, value, element))));
+    Evaluator disjunction =
+        new ExpressionCompiler(extendedInputs, context, mayMemoize)
+            .compile(
+                new Or(
+                    Expressions.mapAll(
+                        in.elements(),
+                        element -> new Comparison(ComparisonOperator.EQUAL, value, element))));
     return batch -> {
       ColumnVector[] columns = Arrays.copyOf(batch.columns(), inputCount + 1, ColumnVector[].class);
       columns[inputCount] = operand.evaluate(batch);

@@ -1,27 +1,33 @@
 package io.wharf.exec.expression;
 
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The static properties of an expression that choose its evaluator. */
 final class ExpressionTraits {
   private ExpressionTraits() {}
 
-  /** Returns whether the expression is cheap and cannot fail, so that it may run on rows that do not need it. */
+  /**
+   * Returns whether the expression is cheap and cannot fail, so that it may run on rows that do not
+   * need it.
+   */
   static boolean isSpeculable(Expression expression) {
-    return !Expressions.containsMatch(expression, node -> switch (node) {
-      case Call _, Expression.Fail _ -> true;
-      case Cast cast -> !isIdentity(cast) && !isTimestampToDate(cast);
-      default -> false;
-    });
+    return !Expressions.containsMatch(
+        expression,
+        node ->
+            switch (node) {
+              case Call _, Expression.Fail _ -> true;
+              case Cast cast -> !isIdentity(cast) && !isTimestampToDate(cast);
+              default -> false;
+            });
   }
 
   /** Returns whether every value of the operand is, unchanged, a value of the target type. */
@@ -29,17 +35,22 @@ final class ExpressionTraits {
     Type source = cast.operand().type();
     Type target = cast.type();
     if (source.isString() && target.isString()) {
-      return target.precision() == 0 || (source.precision() != 0 && source.precision() <= target.precision());
+      return target.precision() == 0
+          || (source.precision() != 0 && source.precision() <= target.precision());
     }
     if (ExactVectors.isExactNumber(source) && ExactVectors.isExactNumber(target)) {
-      return source.scale() == target.scale() && source.getPhysicalType() == target.getPhysicalType()
-          && ExactVectors.getMaximum(source) <= ExactVectors.getMaximum(target) && (target.isInteger() || source.precision() <= target.precision());
+      return source.scale() == target.scale()
+          && source.getPhysicalType() == target.getPhysicalType()
+          && ExactVectors.getMaximum(source) <= ExactVectors.getMaximum(target)
+          && (target.isInteger() || source.precision() <= target.precision());
     }
-    return source.equals(target) || (source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE);
+    return source.equals(target)
+        || (source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE);
   }
 
   static boolean isTimestampToDate(Cast cast) {
-    return cast.operand().type().kind() == TypeKind.TIMESTAMP && cast.type().kind() == TypeKind.DATE;
+    return cast.operand().type().kind() == TypeKind.TIMESTAMP
+        && cast.type().kind() == TypeKind.DATE;
   }
 
   /**
@@ -51,26 +62,38 @@ final class ExpressionTraits {
       return null;
     }
     Set<Variable> variables = new HashSet<>();
-    boolean unsuitable = Expressions.containsMatch(expression, node -> switch (node) {
-      case Variable variable -> variables.add(variable) && variables.size() > 1;
-      case Call call -> call.function().isVolatile();
-      default -> false;
-    });
+    boolean unsuitable =
+        Expressions.containsMatch(
+            expression,
+            node ->
+                switch (node) {
+                  case Variable variable -> variables.add(variable) && variables.size() > 1;
+                  case Call call -> call.function().isVolatile();
+                  default -> false;
+                });
     if (unsuitable || variables.isEmpty()) {
       return null;
     }
     Variable key = variables.iterator().next();
-    boolean expensive = switch (key.type().getPhysicalType()) {
-      case BYTES -> Expressions.containsMatch(expression, node -> node instanceof Expression.Comparison || node instanceof Expression.InList || needsRowFunction(node));
-      case LONG -> Expressions.containsMatch(expression, ExpressionTraits::needsRowFunction);
-      case DOUBLE, INT128 -> false;
-    };
+    boolean expensive =
+        switch (key.type().getPhysicalType()) {
+          case BYTES ->
+              Expressions.containsMatch(
+                  expression,
+                  node ->
+                      node instanceof Expression.Comparison
+                          || node instanceof Expression.InList
+                          || needsRowFunction(node));
+          case LONG -> Expressions.containsMatch(expression, ExpressionTraits::needsRowFunction);
+          case DOUBLE, INT128 -> false;
+        };
     return expensive ? key : null;
   }
 
   private static boolean needsRowFunction(Expression node) {
     return switch (node) {
-      case Call call -> !ExactArithmeticEvaluator.supports(call) && !FloatArithmeticEvaluator.supports(call);
+      case Call call ->
+          !ExactArithmeticEvaluator.supports(call) && !FloatArithmeticEvaluator.supports(call);
       case Cast cast -> !isIdentity(cast) && !CastEvaluators.isVectorized(cast);
       default -> false;
     };

@@ -1,12 +1,12 @@
 package io.wharf.exec.expression;
 
+import io.wharf.exec.function.RowKernel;
+import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
-import io.wharf.sql.function.ScalarFunction;
-import io.wharf.type.TypeKind;
-import io.wharf.exec.function.RowKernel;
-import io.wharf.sql.expression.Expression.Call;
 
 /**
  * The four operations on doubles. A batch with a result that may be an error (one that is not
@@ -19,7 +19,11 @@ final class FloatArithmeticEvaluator implements Evaluator {
   private final RowKernel checkedKernel;
   private final Buffers buffers = new Buffers();
 
-  FloatArithmeticEvaluator(ScalarFunction function, Evaluator leftOperand, Evaluator rightOperand, RowKernel checkedKernel) {
+  FloatArithmeticEvaluator(
+      ScalarFunction function,
+      Evaluator leftOperand,
+      Evaluator rightOperand,
+      RowKernel checkedKernel) {
     this.function = function;
     this.leftOperand = leftOperand;
     this.rightOperand = rightOperand;
@@ -27,10 +31,11 @@ final class FloatArithmeticEvaluator implements Evaluator {
   }
 
   static boolean supports(Call call) {
-    return call.type().kind() == TypeKind.DOUBLE && switch (call.function()) {
-      case ADD, SUBTRACT, MULTIPLY, DIVIDE -> true;
-      default -> false;
-    };
+    return call.type().kind() == TypeKind.DOUBLE
+        && switch (call.function()) {
+          case ADD, SUBTRACT, MULTIPLY, DIVIDE -> true;
+          default -> false;
+        };
   }
 
   @Override
@@ -49,14 +54,17 @@ final class FloatArithmeticEvaluator implements Evaluator {
     boolean[] nulls = buffers.mergeNulls(leftColumn, rightColumn, rowCount);
     boolean mayUnderflow = function == ScalarFunction.MULTIPLY || function == ScalarFunction.DIVIDE;
     for (int row = 0; row < rowCount; row++) {
-      if ((!Double.isFinite(values[row]) || (mayUnderflow && values[row] == 0 && left[row] != 0 && right[row] != 0)) && (nulls == null || !nulls[row])) {
+      if ((!Double.isFinite(values[row])
+              || (mayUnderflow && values[row] == 0 && left[row] != 0 && right[row] != 0))
+          && (nulls == null || !nulls[row])) {
         return checkedKernel.apply(rowCount, leftColumn, rightColumn);
       }
     }
     return new DoubleColumn(values, nulls);
   }
 
-  private static void addValues(double[] left, double[] right, double sign, double[] values, int rowCount) {
+  private static void addValues(
+      double[] left, double[] right, double sign, double[] values, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       values[row] = left[row] + right[row] * sign;
     }

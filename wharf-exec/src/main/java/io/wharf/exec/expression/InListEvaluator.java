@@ -1,13 +1,14 @@
 package io.wharf.exec.expression;
 
 import io.wharf.type.Ordering;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
 import java.util.List;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
+
 /** Looks values up in an open-addressing hash table of constants. */
 final class InListEvaluator implements Evaluator {
   private final Type type;
@@ -15,8 +16,10 @@ final class InListEvaluator implements Evaluator {
   private final boolean containsNull;
   private final ColumnVector elements;
   private final long[] elementHashes;
+
   /** An element's index plus one, or 0 for an empty slot. */
   private final int[] slots;
+
   private final Buffers buffers = new Buffers();
 
   InListEvaluator(Type type, Evaluator operand, List<Value> values) {
@@ -59,9 +62,12 @@ final class InListEvaluator implements Evaluator {
   }
 
   private boolean containsValue(ColumnVector column, int row, long hash) {
-    for (int slot = (int) hash & (slots.length - 1); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+    for (int slot = (int) hash & (slots.length - 1);
+        slots[slot] != 0;
+        slot = (slot + 1) & (slots.length - 1)) {
       int index = slots[slot] - 1;
-      if (elementHashes[index] == hash && Ordering.compareRows(type.kind(), column, row, elements, index) == 0) {
+      if (elementHashes[index] == hash
+          && Ordering.compareRows(type.kind(), column, row, elements, index) == 0) {
         return true;
       }
     }

@@ -1,17 +1,20 @@
 package io.wharf.exec.expression;
 
-import java.util.Arrays;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /** Three-valued AND or OR. An operand fails only for rows that the earlier ones left undecided. */
 final class LogicalEvaluator implements Evaluator {
   /** The operand value that decides a row: 1 for OR and 0 for AND. */
   private final long decidingValue;
+
   private final ConditionalOperand[] operands;
   private final Buffers buffers = new Buffers();
   private int[] undecidedRows = {};
+
   /** The rows of the current batch for which an operand was NULL, or null if there is none. */
   private boolean @Nullable [] nulls;
 
@@ -33,7 +36,11 @@ final class LogicalEvaluator implements Evaluator {
       } else {
         undecidedRows = Buffers.reserveIndexes(undecidedRows, rowCount);
         int count = Masks.selectRows(decided, 0, rowCount, undecidedRows);
-        mergeUndecidedRows((LongColumn) operands[i].evaluateRows(batch, undecidedRows, count), count, decided, rowCount);
+        mergeUndecidedRows(
+            (LongColumn) operands[i].evaluateRows(batch, undecidedRows, count),
+            count,
+            decided,
+            rowCount);
       }
       undecidedCount = rowCount - Masks.countOnes(decided, rowCount);
     }

@@ -1,6 +1,9 @@
 package io.wharf.exec.expression;
 
-import java.util.Arrays;
+import io.wharf.error.WharfException;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
@@ -9,11 +12,9 @@ import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
+
 /**
  * Computes a deterministic expression of one column once for each dictionary entry, or for each
  * integer of a narrow range. Only keys that occur in a row are computed, so an unused dictionary
@@ -22,8 +23,10 @@ import io.wharf.error.WharfException;
 final class MemoizingEvaluator implements Evaluator {
   private static final int MIN_ROWS = 16;
   private static final int MAX_ENTRIES_PER_ROW = 32;
+
   /** A power of two. Integers that differ by less have distinct codes. */
   private static final int INTEGER_CODE_COUNT = 4096;
+
   private static final int SMALL_RESULT_COUNT = 256;
   private static final long MAX_RESULT_BYTES = 8 << 20;
   private static final int ABSENT = -1;
@@ -38,13 +41,18 @@ final class MemoizingEvaluator implements Evaluator {
   private final Type resultType;
   private ColumnBuilder results;
   private ColumnVector resultView;
+
   /** The string results as a dictionary, or null if it has not been built since they changed. */
   private @Nullable Dictionary resultDictionary;
+
   /** The index in {@link #results} for each code. The code after the last key's stands for NULL. */
   private int[] resultIndexes = {};
+
   private int nullCode;
+
   /** The dictionary whose codes are memoized, or null if there is none. */
   private @Nullable Dictionary keyDictionary;
+
   private long minimumKey = Long.MAX_VALUE;
   private long maximumKey = Long.MIN_VALUE;
 
@@ -63,16 +71,23 @@ final class MemoizingEvaluator implements Evaluator {
   public ColumnVector evaluate(Batch batch) {
     int rowCount = batch.rowCount();
     ColumnVector keys = keyEvaluator.evaluate(batch);
-    if (rowCount >= MIN_ROWS && keys instanceof DictionaryColumn column && column.dictionary().getSize() <= rowCount * MAX_ENTRIES_PER_ROW) {
-      if (!column.dictionary().equals(keyDictionary) || results.getRetainedBytes() > MAX_RESULT_BYTES) {
+    if (rowCount >= MIN_ROWS
+        && keys instanceof DictionaryColumn column
+        && column.dictionary().getSize() <= rowCount * MAX_ENTRIES_PER_ROW) {
+      if (!column.dictionary().equals(keyDictionary)
+          || results.getRetainedBytes() > MAX_RESULT_BYTES) {
         keyDictionary = column.dictionary();
         clearResults(keyDictionary.getSize());
       }
       return lookUpResults(keys, column.codes(), rowCount);
     }
     if (rowCount >= MIN_ROWS && keys instanceof LongColumn column) {
-      int rangeLimit = Math.min(dateKey ? rowCount * MAX_ENTRIES_PER_ROW : rowCount / 4, INTEGER_CODE_COUNT);
-      LongColumn bounded = isNarrow(column.minimum(), column.maximum(), rangeLimit) ? column : ExactVectors.measureBounds(column, rowCount);
+      int rangeLimit =
+          Math.min(dateKey ? rowCount * MAX_ENTRIES_PER_ROW : rowCount / 4, INTEGER_CODE_COUNT);
+      LongColumn bounded =
+          isNarrow(column.minimum(), column.maximum(), rangeLimit)
+              ? column
+              : ExactVectors.measureBounds(column, rowCount);
       if (bounded.minimum() == bounded.maximum() && Masks.findNulls(keys, rowCount) == null) {
         repeatedResult.setValue(function.evaluate(new Batch(1, keys)).getValue(0));
         return repeatedResult.evaluate(batch);
@@ -91,7 +106,9 @@ final class MemoizingEvaluator implements Evaluator {
   private int[] encodeIntegers(LongColumn keys, int rowCount) {
     minimumKey = Math.min(minimumKey, keys.minimum());
     maximumKey = Math.max(maximumKey, keys.maximum());
-    if (resultIndexes.length == 0 || !isNarrow(minimumKey, maximumKey, INTEGER_CODE_COUNT) || results.getRetainedBytes() > MAX_RESULT_BYTES) {
+    if (resultIndexes.length == 0
+        || !isNarrow(minimumKey, maximumKey, INTEGER_CODE_COUNT)
+        || results.getRetainedBytes() > MAX_RESULT_BYTES) {
       minimumKey = keys.minimum();
       maximumKey = keys.maximum();
       clearResults(INTEGER_CODE_COUNT);
@@ -127,14 +144,17 @@ final class MemoizingEvaluator implements Evaluator {
       translateCodes(codes, resultIndexes, indexes, rowCount);
     }
     // Building a dictionary copies all results, so it waits until they stop growing.
-    if (resultView instanceof FlatBytesColumn strings && (complete || results.getRowCount() <= SMALL_RESULT_COUNT)) {
-      return new DictionaryColumn(getResultDictionary(strings), indexes, gatherResultNulls(indexes, rowCount));
+    if (resultView instanceof FlatBytesColumn strings
+        && (complete || results.getRowCount() <= SMALL_RESULT_COUNT)) {
+      return new DictionaryColumn(
+          getResultDictionary(strings), indexes, gatherResultNulls(indexes, rowCount));
     }
     return resultGatherer.gather(resultView, indexes, 0, rowCount);
   }
 
   /** Returns false if a code has no result yet. */
-  private static boolean translateCodes(int[] codes, int[] resultIndexes, int[] indexes, int rowCount) {
+  private static boolean translateCodes(
+      int[] codes, int[] resultIndexes, int[] indexes, int rowCount) {
     int signs = 0;
     for (int row = 0; row < rowCount; row++) {
       int index = resultIndexes[codes[row]];
@@ -144,7 +164,8 @@ final class MemoizingEvaluator implements Evaluator {
     return signs >= 0;
   }
 
-  private void computeAbsentResults(ColumnVector keys, int[] codes, int[] absentRows, int rowCount) {
+  private void computeAbsentResults(
+      ColumnVector keys, int[] codes, int[] absentRows, int rowCount) {
     int absentCount = 0;
     for (int row = 0; row < rowCount; row++) {
       if (resultIndexes[codes[row]] == ABSENT) {
@@ -153,12 +174,19 @@ final class MemoizingEvaluator implements Evaluator {
       }
     }
     try {
-      results.appendRange(function.evaluate(new Batch(absentCount, keyGatherer.gather(keys, absentRows, 0, absentCount))), 0, absentCount);
+      results.appendRange(
+          function.evaluate(
+              new Batch(absentCount, keyGatherer.gather(keys, absentRows, 0, absentCount))),
+          0,
+          absentCount);
     } catch (WharfException e) {
       clearResults(nullCode);
       throw e;
     }
-    resultView = results.getView() instanceof LongColumn longs ? ExactVectors.measureBounds(longs, results.getRowCount()) : results.getView();
+    resultView =
+        results.getView() instanceof LongColumn longs
+            ? ExactVectors.measureBounds(longs, results.getRowCount())
+            : results.getView();
     resultDictionary = null;
   }
 
@@ -167,7 +195,8 @@ final class MemoizingEvaluator implements Evaluator {
       int size = results.getRowCount();
       int[] offsets = Arrays.copyOf(strings.starts(), size + 1);
       offsets[size] = strings.getEnd(size - 1);
-      resultDictionary = new Dictionary(Arrays.copyOf(strings.data(), offsets[size]), offsets, size);
+      resultDictionary =
+          new Dictionary(Arrays.copyOf(strings.data(), offsets[size]), offsets, size);
     }
     return resultDictionary;
   }

@@ -1,8 +1,9 @@
 package io.wharf.exec.expression;
 
-import io.wharf.vector.LongColumn;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.LongColumn;
+
 /** NOT and IS NULL. */
 final class UnaryEvaluators {
   private UnaryEvaluators() {}

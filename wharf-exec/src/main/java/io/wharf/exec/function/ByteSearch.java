@@ -1,19 +1,22 @@
 package io.wharf.exec.function;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /** Substring search that tests the first and last byte of eight positions at a time. */
 final class ByteSearch {
-  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
   private ByteSearch() {}
 
   /** Returns the index of the first occurrence of the needle in {@code data[start, end)}, or -1. */
-  static int findFirst(byte[] data, int start, int end, byte[] needle, int needleStart, int needleEnd) {
+  static int findFirst(
+      byte[] data, int start, int end, byte[] needle, int needleStart, int needleEnd) {
     int length = needleEnd - needleStart;
     if (length == 0) {
       return start;
@@ -23,10 +26,15 @@ final class ByteSearch {
     int lastIndex = end - length;
     int index = start;
     for (; index <= lastIndex && index + length + Long.BYTES <= data.length; index += Long.BYTES) {
-      long differences = ((long) LONG_VIEW.get(data, index) ^ firstBytes) | ((long) LONG_VIEW.get(data, index + length - 1) ^ lastBytes);
-      for (long candidates = (differences - LOW_BITS) & ~differences & HIGH_BITS; candidates != 0; candidates &= candidates - 1) {
+      long differences =
+          ((long) LONG_VIEW.get(data, index) ^ firstBytes)
+              | ((long) LONG_VIEW.get(data, index + length - 1) ^ lastBytes);
+      for (long candidates = (differences - LOW_BITS) & ~differences & HIGH_BITS;
+          candidates != 0;
+          candidates &= candidates - 1) {
         int candidate = index + (Long.numberOfTrailingZeros(candidates) >>> 3);
-        if (candidate <= lastIndex && Arrays.equals(data, candidate, candidate + length, needle, needleStart, needleEnd)) {
+        if (candidate <= lastIndex
+            && Arrays.equals(data, candidate, candidate + length, needle, needleStart, needleEnd)) {
           return candidate;
         }
       }

@@ -1,21 +1,21 @@
 package io.wharf.exec.function;
 
-import java.math.BigDecimal;
-import io.wharf.sql.function.Coercions;
-import io.wharf.type.DateTimes;
-import java.util.List;
-import java.util.Locale;
-import io.wharf.type.PhysicalType;
-import java.math.RoundingMode;
 import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import io.wharf.text.TextCodec;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.text.Utf8;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.sql.function.Coercions;
+import io.wharf.text.TextBuffer;
+import io.wharf.text.TextCodec;
+import io.wharf.text.Utf8;
+import io.wharf.type.DateTimes;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Locale;
 
 /** The conversions that {@link Coercions} permits. */
 final class CastFunctions {
@@ -37,17 +37,29 @@ final class CastFunctions {
     boolean fromFloat = source.getPhysicalType() == PhysicalType.DOUBLE;
     return switch (target.kind()) {
       case BOOLEAN -> call -> call.returnBoolean(call.getLong(0) != 0);
-      case SMALLINT, INTEGER, BIGINT, DECIMAL -> fromFloat ? CastFunctions::convertFloatToExact
-          : call -> call.returnExact(call.loadAccumulator(0).rescale(target.scale() - source.scale()));
-      case REAL -> fromFloat ? call -> call.returnFloat(call.getDouble(0), Double.isInfinite(call.getDouble(0)), call.getDouble(0) == 0)
-          : call -> call.returnDouble(call.getBigDecimal(0).floatValue());
+      case SMALLINT, INTEGER, BIGINT, DECIMAL ->
+          fromFloat
+              ? CastFunctions::convertFloatToExact
+              : call ->
+                  call.returnExact(
+                      call.loadAccumulator(0).rescale(target.scale() - source.scale()));
+      case REAL ->
+          fromFloat
+              ? call ->
+                  call.returnFloat(
+                      call.getDouble(0),
+                      Double.isInfinite(call.getDouble(0)),
+                      call.getDouble(0) == 0)
+              : call -> call.returnDouble(call.getBigDecimal(0).floatValue());
       case DOUBLE -> call -> call.returnDouble(call.loadAccumulator(0).toDouble(source.scale()));
       case INTERVAL -> call -> call.returnWords(call.loadAccumulator(0));
-      default -> switch (source.kind()) {
-        case TIMESTAMPTZ -> call -> returnInstant(call, call.getLong(0));
-        case DATE -> call -> returnLocalTimestamp(call, DateTimes.createTimestamp(call.getLong(0), 0));
-        default -> call -> returnLocalTimestamp(call, call.getLow(0));
-      };
+      default ->
+          switch (source.kind()) {
+            case TIMESTAMPTZ -> call -> returnInstant(call, call.getLong(0));
+            case DATE ->
+                call -> returnLocalTimestamp(call, DateTimes.createTimestamp(call.getLong(0), 0));
+            default -> call -> returnLocalTimestamp(call, call.getLow(0));
+          };
     };
   }
 
@@ -62,12 +74,13 @@ final class CastFunctions {
 
   /** Returns a timestamp value as the call's date or time type, in the session's time zone. */
   static void returnLocalTimestamp(Invocation call, long timestamp) {
-    call.returnLong(switch (call.getResultType().kind()) {
-      case DATE -> DateTimes.getDate(timestamp);
-      case TIME -> DateTimes.getTime(timestamp);
-      case TIMESTAMPTZ -> call.getZone().toUtc(timestamp);
-      default -> timestamp;
-    });
+    call.returnLong(
+        switch (call.getResultType().kind()) {
+          case DATE -> DateTimes.getDate(timestamp);
+          case TIME -> DateTimes.getTime(timestamp);
+          case TIMESTAMPTZ -> call.getZone().toUtc(timestamp);
+          default -> timestamp;
+        });
   }
 
   private static void convertToString(Invocation call, boolean truncates) {
@@ -78,20 +91,32 @@ final class CastFunctions {
       call.appendText(0);
     }
     Type target = call.getResultType();
-    text.setLength(truncates && target.precision() > 0 ? Utf8.skipCharacters(text.getData(), 0, text.getLength(), target.precision())
-        : TextCodec.fitLength(target, text.getData(), 0, text.getLength()));
+    text.setLength(
+        truncates && target.precision() > 0
+            ? Utf8.skipCharacters(text.getData(), 0, text.getLength(), target.precision())
+            : TextCodec.fitLength(target, text.getData(), 0, text.getLength()));
     call.returnBuffer();
   }
 
   private static void parseString(Invocation call) {
-    boolean dateTime = switch (call.getResultType().kind()) {
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
-      default -> false;
-    };
-    if (dateTime && call.getByteCount(0) > 0 && !Character.isDigit(call.getData(0)[call.getStart(0)]) && Coercions.isRelativeDate(call.getString(0))) {
+    boolean dateTime =
+        switch (call.getResultType().kind()) {
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+          default -> false;
+        };
+    if (dateTime
+        && call.getByteCount(0) > 0
+        && !Character.isDigit(call.getData(0)[call.getStart(0)])
+        && Coercions.isRelativeDate(call.getString(0))) {
       returnRelativeDate(call, call.getString(0).strip().toLowerCase(Locale.ROOT));
     } else {
-      call.getCodec().parse(call.getResultType(), call.getData(0), call.getStart(0), call.getEnd(0), call.getOutput());
+      call.getCodec()
+          .parse(
+              call.getResultType(),
+              call.getData(0),
+              call.getStart(0),
+              call.getEnd(0),
+              call.getOutput());
     }
   }
 
@@ -101,7 +126,10 @@ final class CastFunctions {
       return;
     }
     long today = DateTimes.getDate(call.getZone().toLocal(call.getTransactionTime()));
-    returnLocalTimestamp(call, DateTimes.createTimestamp(today + List.of("yesterday", "today", "tomorrow").indexOf(name) - 1, 0));
+    returnLocalTimestamp(
+        call,
+        DateTimes.createTimestamp(
+            today + List.of("yesterday", "today", "tomorrow").indexOf(name) - 1, 0));
   }
 
   private static void convertFloatToExact(Invocation call) {
@@ -112,9 +140,12 @@ final class CastFunctions {
       }
       call.returnLong((long) Math.rint(value));
     } else if (Double.isFinite(value)) {
-      call.returnDecimal(new BigDecimal(value, call.getType(0).kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS));
+      call.returnDecimal(
+          new BigDecimal(
+              value, call.getType(0).kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS));
     } else {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "cannot convert %s to numeric", value);
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot convert %s to numeric", value);
     }
   }
 }

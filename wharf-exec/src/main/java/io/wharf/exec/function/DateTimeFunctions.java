@@ -1,17 +1,18 @@
 package io.wharf.exec.function;
 
+import static io.wharf.type.DateTimes.MICROSECONDS_PER_DAY;
+import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.text.TimeZones;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Int128;
 import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Intervals;
-import java.time.LocalDate;
-import io.wharf.error.SqlState;
-import io.wharf.text.TimeZones;
 import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
 import io.wharf.type.ZoneConverter;
-import static io.wharf.type.DateTimes.MICROSECONDS_PER_DAY;
-import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
+import java.time.LocalDate;
 
 /** Functions that construct and convert dates, times and intervals. */
 final class DateTimeFunctions {
@@ -34,29 +35,49 @@ final class DateTimeFunctions {
   static long readDate(Invocation call) {
     int year = call.getInt(0);
     if (year == 0) {
-      throw new WharfException(SqlState.DATETIME_FIELD_OVERFLOW, "date field value out of range: there is no year 0");
+      throw new WharfException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "date field value out of range: there is no year 0");
     }
     return DateTimes.createDate(year < 0 ? year + 1 : year, call.getInt(1), call.getInt(2));
   }
 
   /** Reads the arguments hour, minute and second, starting at {@code index}. */
   static long readTime(Invocation call, int index) {
-    return DateTimes.createTime(call.getInt(index), call.getInt(index + 1), toMicroseconds(call.getDouble(index + 2), "time"));
+    return DateTimes.createTime(
+        call.getInt(index),
+        call.getInt(index + 1),
+        toMicroseconds(call.getDouble(index + 2), "time"));
   }
 
-  static long readTimestamp(Invocation call) { return DateTimes.createTimestamp(readDate(call), readTime(call, 3)); }
+  static long readTimestamp(Invocation call) {
+    return DateTimes.createTimestamp(readDate(call), readTime(call, 3));
+  }
 
   static RowFunction createMakeTimestamptz() {
     // Unlike AT TIME ZONE, this function reads a bare offset as east of Greenwich.
-    ParsedArgument<ZoneConverter> zone = new ParsedArgument<>(6, name -> new ZoneConverter(
-        TimeZones.parse(name.startsWith("+") ? "-" + name.substring(1) : name.startsWith("-") ? name.substring(1) : name)));
-    return call -> call.returnLong((call.getArgumentCount() == 7 ? zone.getValue(call) : call.getZone()).toUtc(readTimestamp(call)));
+    ParsedArgument<ZoneConverter> zone =
+        new ParsedArgument<>(
+            6,
+            name ->
+                new ZoneConverter(
+                    TimeZones.parse(
+                        name.startsWith("+")
+                            ? "-" + name.substring(1)
+                            : name.startsWith("-") ? name.substring(1) : name)));
+    return call ->
+        call.returnLong(
+            (call.getArgumentCount() == 7 ? zone.getValue(call) : call.getZone())
+                .toUtc(readTimestamp(call)));
   }
 
   static void makeInterval(Invocation call) {
     Int128 interval = call.getAccumulator();
-    IntervalArithmetic.set(interval, call.getInt(0) * 12L + call.getInt(1, 0), call.getInt(2, 0) * 7L + call.getInt(3, 0),
-        call.getInt(4, 0) * DateTimes.MICROSECONDS_PER_HOUR + call.getInt(5, 0) * DateTimes.MICROSECONDS_PER_MINUTE);
+    IntervalArithmetic.set(
+        interval,
+        call.getInt(0) * 12L + call.getInt(1, 0),
+        call.getInt(2, 0) * 7L + call.getInt(3, 0),
+        call.getInt(4, 0) * DateTimes.MICROSECONDS_PER_HOUR
+            + call.getInt(5, 0) * DateTimes.MICROSECONDS_PER_MINUTE);
     if (call.getArgumentCount() == 7) {
       IntervalArithmetic.add(interval, 0, toMicroseconds(call.getDouble(6), "interval"));
     }
@@ -71,7 +92,8 @@ final class DateTimeFunctions {
     if (Double.isNaN(seconds) || Math.abs(seconds) >= 0x1p63 / MICROSECONDS_PER_SECOND) {
       throw DateTimes.createRangeError(typeName);
     }
-    return (long) seconds * MICROSECONDS_PER_SECOND + (long) Math.rint(seconds % 1 * MICROSECONDS_PER_SECOND);
+    return (long) seconds * MICROSECONDS_PER_SECOND
+        + (long) Math.rint(seconds % 1 * MICROSECONDS_PER_SECOND);
   }
 
   static RowFunction createZoneConversion() {
@@ -80,25 +102,40 @@ final class DateTimeFunctions {
       boolean toLocal = call.getResultType().kind() == TypeKind.TIMESTAMP;
       long value = call.getLong(1);
       if (call.getType(0).isString()) {
-        call.returnLong(toLocal ? DateTimes.requireTimestamp(zone.getValue(call).toLocal(value)) : zone.getValue(call).toUtc(value));
+        call.returnLong(
+            toLocal
+                ? DateTimes.requireTimestamp(zone.getValue(call).toLocal(value))
+                : zone.getValue(call).toUtc(value));
       } else if (call.getHigh(0) == 0) {
-        call.returnLong(DateTimes.addInterval(value, 0, toLocal ? call.getLow(0) : -call.getLow(0)));
+        call.returnLong(
+            DateTimes.addInterval(value, 0, toLocal ? call.getLow(0) : -call.getLow(0)));
       } else {
-        throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "interval time zone must not include months or days");
+        throw new WharfException(
+            SqlState.INVALID_PARAMETER_VALUE, "interval time zone must not include months or days");
       }
     };
   }
 
   static void computeBin(Invocation call) {
     if (Intervals.getMonths(call.getHigh(0)) != 0) {
-      throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "timestamps cannot be binned into intervals containing months or years");
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "timestamps cannot be binned into intervals containing months or years");
     }
     try {
-      long stride = Math.addExact(Math.multiplyExact(MICROSECONDS_PER_DAY, Intervals.getDays(call.getHigh(0))), call.getLow(0));
+      long stride =
+          Math.addExact(
+              Math.multiplyExact(MICROSECONDS_PER_DAY, Intervals.getDays(call.getHigh(0))),
+              call.getLow(0));
       if (stride <= 0) {
-        throw new WharfException(SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
+        throw new WharfException(
+            SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
       }
-      call.returnLong(DateTimes.addInterval(call.getLong(1), 0, -Math.floorMod(Math.subtractExact(call.getLong(1), call.getLong(2)), stride)));
+      call.returnLong(
+          DateTimes.addInterval(
+              call.getLong(1),
+              0,
+              -Math.floorMod(Math.subtractExact(call.getLong(1), call.getLong(2)), stride)));
     } catch (ArithmeticException e) {
       throw new WharfException(SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range", e);
     }
@@ -108,20 +145,36 @@ final class DateTimeFunctions {
   static void computeAge(Invocation call) {
     ZoneConverter zone = call.getZone();
     long start = getLocalTimestamp(call, call.getArgumentCount() - 1, zone);
-    long end = call.getArgumentCount() == 2 ? getLocalTimestamp(call, 0, zone) : DateTimes.getDate(zone.toLocal(call.getTransactionTime())) * MICROSECONDS_PER_DAY;
+    long end =
+        call.getArgumentCount() == 2
+            ? getLocalTimestamp(call, 0, zone)
+            : DateTimes.getDate(zone.toLocal(call.getTransactionTime())) * MICROSECONDS_PER_DAY;
     long earlier = Math.min(start, end);
     long later = Math.max(start, end);
     LocalDate earlierDate = LocalDate.ofEpochDay(DateTimes.getDate(earlier));
     LocalDate laterDate = LocalDate.ofEpochDay(DateTimes.getDate(later));
     long microseconds = DateTimes.getTime(later) - DateTimes.getTime(earlier);
-    long days = laterDate.getDayOfMonth() - earlierDate.getDayOfMonth() - (microseconds < 0 ? 1 : 0);
-    long months = (laterDate.getYear() - earlierDate.getYear()) * 12L + laterDate.getMonthValue() - earlierDate.getMonthValue() - (days < 0 ? 1 : 0);
+    long days =
+        laterDate.getDayOfMonth() - earlierDate.getDayOfMonth() - (microseconds < 0 ? 1 : 0);
+    long months =
+        (laterDate.getYear() - earlierDate.getYear()) * 12L
+            + laterDate.getMonthValue()
+            - earlierDate.getMonthValue()
+            - (days < 0 ? 1 : 0);
     int sign = end < start ? -1 : 1;
-    IntervalArithmetic.set(call.getAccumulator(), sign * months, sign * (days < 0 ? days + earlierDate.lengthOfMonth() : days), sign * DateTimes.getTime(microseconds));
+    IntervalArithmetic.set(
+        call.getAccumulator(),
+        sign * months,
+        sign * (days < 0 ? days + earlierDate.lengthOfMonth() : days),
+        sign * DateTimes.getTime(microseconds));
     call.returnWords(call.getAccumulator());
   }
 
   static WharfException createUnitError(Invocation call) {
-    return WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "unit \"%s\" not supported for type %s", call.getString(0), call.getType(1));
+    return WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "unit \"%s\" not supported for type %s",
+        call.getString(0),
+        call.getType(1));
   }
 }

@@ -1,30 +1,31 @@
 package io.wharf.exec.function;
 
-import io.wharf.text.DateTimeWriter;
-import io.wharf.type.DateTimes;
-import io.wharf.type.Decimals;
-import java.time.Instant;
-import io.wharf.type.Intervals;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.Locale;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_HOUR;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_MINUTE;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.text.DateTimeWriter;
+import io.wharf.text.TextBuffer;
+import io.wharf.type.DateTimes;
+import io.wharf.type.Decimals;
+import io.wharf.type.Intervals;
+import io.wharf.type.TypeKind;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.IsoFields;
 import java.time.temporal.JulianFields;
+import java.util.List;
+import java.util.Locale;
 
 /** {@code to_char} of one timestamp, timestamptz or interval. */
 final class DateTimeTemplate {
-  private static final DateTimeFormatter ZONE_ABBREVIATION = DateTimeFormatter.ofPattern("zzz", Locale.US);
+  private static final DateTimeFormatter ZONE_ABBREVIATION =
+      DateTimeFormatter.ofPattern("zzz", Locale.US);
   private static final int NAME_WIDTH = 9;
 
   private final Invocation call;
@@ -35,12 +36,16 @@ final class DateTimeTemplate {
   private DateTimeTemplate(Invocation call) {
     this.call = call;
     kind = call.getType(0).kind();
-    localTimestamp = kind == TypeKind.INTERVAL ? 0 : DateTimeFunctions.getLocalTimestamp(call, 0, call.getZone());
+    localTimestamp =
+        kind == TypeKind.INTERVAL
+            ? 0
+            : DateTimeFunctions.getLocalTimestamp(call, 0, call.getZone());
     time = kind == TypeKind.INTERVAL ? call.getLow(0) : DateTimes.getTime(localTimestamp);
   }
 
   static RowFunction createFormatter() {
-    ParsedArgument<List<TemplateElement>> template = new ParsedArgument<>(1, TemplateElement::parseAll);
+    ParsedArgument<List<TemplateElement>> template =
+        new ParsedArgument<>(1, TemplateElement::parseAll);
     return call -> {
       if (call.getByteCount(1) == 0) {
         call.returnNull();
@@ -65,9 +70,13 @@ final class DateTimeTemplate {
       result.appendByte('-');
     }
     long magnitude = Math.abs(number);
-    result.appendPadded(magnitude, element.unpadded() && !element.isFraction() ? 1 : element.getWidth());
+    result.appendPadded(
+        magnitude, element.unpadded() && !element.isFraction() ? 1 : element.getWidth());
     if (!element.ordinalSuffix().isEmpty()) {
-      String suffix = magnitude / 10 % 10 == 1 || magnitude % 10 > 3 ? "TH" : List.of("TH", "ST", "ND", "RD").get((int) (magnitude % 10));
+      String suffix =
+          magnitude / 10 % 10 == 1 || magnitude % 10 > 3
+              ? "TH"
+              : List.of("TH", "ST", "ND", "RD").get((int) (magnitude % 10));
       result.append(applyCase(suffix, element.ordinalSuffix()));
     }
   }
@@ -84,13 +93,21 @@ final class DateTimeTemplate {
       case "MI" -> time / MICROSECONDS_PER_MINUTE % 60;
       case "SS" -> time / MICROSECONDS_PER_SECOND % 60;
       case "SSSS", "SSSSS" -> time / MICROSECONDS_PER_SECOND;
-      case "YYYY", "YYY", "YY", "Y" -> keepLastDigits(interval ? Intervals.getMonths(call.getHigh(0)) / 12 : toYearOfEra(getDate().getYear()), element);
+      case "YYYY", "YYY", "YY", "Y" ->
+          keepLastDigits(
+              interval
+                  ? Intervals.getMonths(call.getHigh(0)) / 12
+                  : toYearOfEra(getDate().getYear()),
+              element);
       case "MM" -> interval ? Intervals.getMonths(call.getHigh(0)) % 12 : getDate().getMonthValue();
       case "DD" -> interval ? Intervals.getDays(call.getHigh(0)) : getDate().getDayOfMonth();
-      case "DDD" -> interval ? Intervals.normalizeHigh(call.getHigh(0), 0) : getDate().getDayOfYear();
+      case "DDD" ->
+          interval ? Intervals.normalizeHigh(call.getHigh(0), 0) : getDate().getDayOfYear();
       case "IW" -> getDate().get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
       case "ID" -> getDate().getDayOfWeek().getValue();
-      case "IDDD" -> (getDate().get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1) * 7L + getDate().getDayOfWeek().getValue();
+      case "IDDD" ->
+          (getDate().get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1) * 7L
+              + getDate().getDayOfWeek().getValue();
       case "D" -> getDate().getDayOfWeek().getValue() % 7 + 1;
       case "WW" -> (getDate().getDayOfYear() + 6) / 7;
       case "W" -> (getDate().getDayOfMonth() + 6) / 7;
@@ -102,7 +119,9 @@ final class DateTimeTemplate {
     };
   }
 
-  private static int toYearOfEra(int year) { return year > 0 ? year : 1 - year; }
+  private static int toYearOfEra(int year) {
+    return year > 0 ? year : 1 - year;
+  }
 
   private static long keepLastDigits(int year, TemplateElement element) {
     return element.getWidth() == 4 ? year : year % Decimals.getPowerOfTen(element.getWidth());
@@ -110,18 +129,22 @@ final class DateTimeTemplate {
 
   private String formatText(TemplateElement element) {
     boolean afternoon = time / MICROSECONDS_PER_HOUR % 24 >= 12;
-    return element.keyword().isEmpty() ? element.text() : applyCase(switch (element.keyword()) {
-      case "AM", "PM" -> afternoon ? "PM" : "AM";
-      case "A.M.", "P.M." -> afternoon ? "P.M." : "A.M.";
-      case "BC", "AD" -> getDate().getYear() > 0 ? "AD" : "BC";
-      case "MONTH" -> padName(getDate().getMonth().name(), element);
-      case "MON" -> getDate().getMonth().name().substring(0, 3);
-      case "DAY" -> padName(getDate().getDayOfWeek().name(), element);
-      case "DY" -> getDate().getDayOfWeek().name().substring(0, 3);
-      case "TZH" -> formatOffset().substring(0, 3);
-      case "OF" -> formatOffset();
-      default -> formatZoneAbbreviation();
-    }, element.text());
+    return element.keyword().isEmpty()
+        ? element.text()
+        : applyCase(
+            switch (element.keyword()) {
+              case "AM", "PM" -> afternoon ? "PM" : "AM";
+              case "A.M.", "P.M." -> afternoon ? "P.M." : "A.M.";
+              case "BC", "AD" -> getDate().getYear() > 0 ? "AD" : "BC";
+              case "MONTH" -> padName(getDate().getMonth().name(), element);
+              case "MON" -> getDate().getMonth().name().substring(0, 3);
+              case "DAY" -> padName(getDate().getDayOfWeek().name(), element);
+              case "DY" -> getDate().getDayOfWeek().name().substring(0, 3);
+              case "TZH" -> formatOffset().substring(0, 3);
+              case "OF" -> formatOffset();
+              default -> formatZoneAbbreviation();
+            },
+            element.text());
   }
 
   private String formatZoneAbbreviation() {
@@ -129,32 +152,47 @@ final class DateTimeTemplate {
     if (kind != TypeKind.TIMESTAMPTZ) {
       return "";
     }
-    return zone.equals(ZoneOffset.UTC) ? "UTC" : ZONE_ABBREVIATION.format(Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND)).atZone(zone));
+    return zone.equals(ZoneOffset.UTC)
+        ? "UTC"
+        : ZONE_ABBREVIATION.format(
+            Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND))
+                .atZone(zone));
   }
 
   private String formatOffset() {
     TextBuffer text = new TextBuffer();
-    DateTimeWriter.writeOffset(getOffset() / MICROSECONDS_PER_MINUTE * MICROSECONDS_PER_MINUTE, text);
+    DateTimeWriter.writeOffset(
+        getOffset() / MICROSECONDS_PER_MINUTE * MICROSECONDS_PER_MINUTE, text);
     return text.toString();
   }
 
-  private long getOffset() { return kind == TypeKind.INTERVAL ? 0 : localTimestamp - call.getLong(0); }
+  private long getOffset() {
+    return kind == TypeKind.INTERVAL ? 0 : localTimestamp - call.getLong(0);
+  }
 
   private static String padName(String name, TemplateElement element) {
     return element.unpadded() ? name : name + " ".repeat(NAME_WIDTH - name.length());
   }
 
-  /** Returns the upper-case {@code text} in the case of {@code example}: upper, lower or capitalized. */
+  /**
+   * Returns the upper-case {@code text} in the case of {@code example}: upper, lower or
+   * capitalized.
+   */
   private static String applyCase(String text, String example) {
     if (Character.isLowerCase(example.charAt(0))) {
       return text.toLowerCase(Locale.ROOT);
     }
-    return Character.isLowerCase(example.charAt(1)) ? text.charAt(0) + text.substring(1).toLowerCase(Locale.ROOT) : text;
+    return Character.isLowerCase(example.charAt(1))
+        ? text.charAt(0) + text.substring(1).toLowerCase(Locale.ROOT)
+        : text;
   }
 
   private LocalDate getDate() {
     if (kind == TypeKind.INTERVAL) {
-      throw WharfException.format(SqlState.INVALID_DATETIME_FORMAT, "format \"%s\" is invalid for an interval, which has no calendar date", call.getString(1));
+      throw WharfException.format(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "format \"%s\" is invalid for an interval, which has no calendar date",
+          call.getString(1));
     }
     return LocalDate.ofEpochDay(DateTimes.getDate(localTimestamp));
   }

@@ -1,15 +1,15 @@
 package io.wharf.exec.function;
 
-import java.util.Arrays;
-import java.util.Base64;
-import io.wharf.text.ByteaText;
-import java.util.HexFormat;
-import java.util.Locale;
 import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
 import io.wharf.error.WharfException;
+import io.wharf.text.ByteaText;
+import io.wharf.text.TextBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Locale;
 
 /** Digests, and conversions between bytes and text. */
 final class EncodingFunctions {
@@ -38,8 +38,13 @@ final class EncodingFunctions {
 
   static void convertCodePoint(Invocation call) {
     int codePoint = call.getInt(0);
-    if (codePoint <= 0 || codePoint > Character.MAX_CODE_POINT || Character.getType(codePoint) == Character.SURROGATE) {
-      throw WharfException.format(codePoint < 0 ? SqlState.INVALID_PARAMETER_VALUE : SqlState.PROGRAM_LIMIT_EXCEEDED, "character number %d is not valid in text", codePoint);
+    if (codePoint <= 0
+        || codePoint > Character.MAX_CODE_POINT
+        || Character.getType(codePoint) == Character.SURROGATE) {
+      throw WharfException.format(
+          codePoint < 0 ? SqlState.INVALID_PARAMETER_VALUE : SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "character number %d is not valid in text",
+          codePoint);
     }
     call.returnString(Character.toString(codePoint));
   }
@@ -48,9 +53,12 @@ final class EncodingFunctions {
     TextBuffer result = call.startBuffer();
     switch (call.getString(1).toLowerCase(Locale.ROOT)) {
       case "hex" -> ByteaText.encodeHex(call.getData(0), call.getStart(0), call.getEnd(0), result);
-      case "escape" -> ByteaText.encodeEscape(call.getData(0), call.getStart(0), call.getEnd(0), result);
+      case "escape" ->
+          ByteaText.encodeEscape(call.getData(0), call.getStart(0), call.getEnd(0), result);
       case "base64" -> {
-        result.append(BASE64_LINES.encodeToString(Arrays.copyOfRange(call.getData(0), call.getStart(0), call.getEnd(0))));
+        result.append(
+            BASE64_LINES.encodeToString(
+                Arrays.copyOfRange(call.getData(0), call.getStart(0), call.getEnd(0))));
         // PostgreSQL ends every full line of 57 input bytes, the last one too.
         if (call.getByteCount(0) > 0 && call.getByteCount(0) % 57 == 0) {
           result.appendByte('\n');
@@ -65,7 +73,8 @@ final class EncodingFunctions {
     TextBuffer result = call.startBuffer();
     switch (call.getString(1).toLowerCase(Locale.ROOT)) {
       case "hex" -> ByteaText.decodeHex(call.getData(0), call.getStart(0), call.getEnd(0), result);
-      case "escape" -> ByteaText.decodeEscape(call.getData(0), call.getStart(0), call.getEnd(0), result);
+      case "escape" ->
+          ByteaText.decodeEscape(call.getData(0), call.getStart(0), call.getEnd(0), result);
       case "base64" -> {
         byte[] bytes = decodeBase64(call.getString(0));
         result.append(bytes, 0, bytes.length);
@@ -79,11 +88,13 @@ final class EncodingFunctions {
     try {
       return Base64.getDecoder().decode(text.replaceAll("\\s", ""));
     } catch (IllegalArgumentException e) {
-      throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "invalid base64 sequence: " + e.getMessage(), e);
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid base64 sequence: " + e.getMessage(), e);
     }
   }
 
   private static WharfException createEncodingError(Invocation call) {
-    return WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "unrecognized encoding: \"%s\"", call.getString(1));
+    return WharfException.format(
+        SqlState.INVALID_PARAMETER_VALUE, "unrecognized encoding: \"%s\"", call.getString(1));
   }
 }

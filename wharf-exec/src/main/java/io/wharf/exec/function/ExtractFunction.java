@@ -1,24 +1,26 @@
 package io.wharf.exec.function;
 
-import io.wharf.type.DateTimes;
-import io.wharf.type.Int128;
-import io.wharf.type.Intervals;
-import java.time.LocalDate;
-import io.wharf.text.TimeUnitName;
-import io.wharf.type.TypeKind;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_HOUR;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_MINUTE;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
 
+import io.wharf.text.TimeUnitName;
+import io.wharf.type.DateTimes;
+import io.wharf.type.Int128;
+import io.wharf.type.Intervals;
+import io.wharf.type.TypeKind;
+import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 
 /** {@code extract}, which returns a decimal, and {@code date_part}, which returns a double. */
 final class ExtractFunction implements RowFunction {
   private static final long SECONDS_PER_DAY = 86_400;
+
   /** A year of 365.25 days, as PostgreSQL counts it in an interval's epoch. */
   private static final long SECONDS_PER_YEAR = 31_557_600;
 
-  private final ParsedArgument<TimeUnitName> unitArgument = new ParsedArgument<>(0, TimeUnitName::parse);
+  private final ParsedArgument<TimeUnitName> unitArgument =
+      new ParsedArgument<>(0, TimeUnitName::parse);
 
   @Override
   public void apply(Invocation call) {
@@ -29,7 +31,10 @@ final class ExtractFunction implements RowFunction {
     } else {
       value.set(extractField(call, unit));
     }
-    int scale = unit == TimeUnitName.EPOCH || unit == TimeUnitName.SECOND ? 6 : unit == TimeUnitName.MILLISECOND ? 3 : 0;
+    int scale =
+        unit == TimeUnitName.EPOCH || unit == TimeUnitName.SECOND
+            ? 6
+            : unit == TimeUnitName.MILLISECOND ? 3 : 0;
     if (call.getResultType().kind() == TypeKind.DOUBLE) {
       call.returnDouble(value.toDouble(scale));
     } else {
@@ -42,8 +47,12 @@ final class ExtractFunction implements RowFunction {
       case DATE -> result.set(call.getLong(1) * SECONDS_PER_DAY).rescale(6);
       case INTERVAL -> {
         int months = Intervals.getMonths(call.getHigh(1));
-        long days = (long) (months % 12) * Intervals.DAYS_PER_MONTH + Intervals.getDays(call.getHigh(1));
-        result.set(months / 12 * SECONDS_PER_YEAR + days * SECONDS_PER_DAY).rescale(6).add(call.getLow(1) >> 63, call.getLow(1));
+        long days =
+            (long) (months % 12) * Intervals.DAYS_PER_MONTH + Intervals.getDays(call.getHigh(1));
+        result
+            .set(months / 12 * SECONDS_PER_YEAR + days * SECONDS_PER_DAY)
+            .rescale(6)
+            .add(call.getLow(1) >> 63, call.getLow(1));
       }
       default -> result.set(call.getLong(1));
     }
@@ -55,18 +64,32 @@ final class ExtractFunction implements RowFunction {
     // date_part reads a date as a timestamp at midnight.
     boolean hasTime = kind != TypeKind.DATE || call.getResultType().kind() == TypeKind.DOUBLE;
     if (unit.compareTo(TimeUnitName.HOUR) <= 0 && hasTime) {
-      long time = kind == TypeKind.INTERVAL || kind == TypeKind.TIME ? call.getLow(1) : DateTimes.getTime(DateTimeFunctions.getLocalTimestamp(call, 1, call.getZone()));
-      return unit == TimeUnitName.HOUR ? time / MICROSECONDS_PER_HOUR : unit == TimeUnitName.MINUTE ? time / MICROSECONDS_PER_MINUTE % 60 : time % MICROSECONDS_PER_MINUTE;
+      long time =
+          kind == TypeKind.INTERVAL || kind == TypeKind.TIME
+              ? call.getLow(1)
+              : DateTimes.getTime(DateTimeFunctions.getLocalTimestamp(call, 1, call.getZone()));
+      return unit == TimeUnitName.HOUR
+          ? time / MICROSECONDS_PER_HOUR
+          : unit == TimeUnitName.MINUTE
+              ? time / MICROSECONDS_PER_MINUTE % 60
+              : time % MICROSECONDS_PER_MINUTE;
     }
     if (unit.compareTo(TimeUnitName.TIMEZONE) >= 0 && kind == TypeKind.TIMESTAMPTZ) {
       long seconds = call.getZone().getOffset(call.getLong(1)) / MICROSECONDS_PER_SECOND;
-      return unit == TimeUnitName.TIMEZONE ? seconds : unit == TimeUnitName.TIMEZONE_HOUR ? seconds / 3600 : seconds / 60 % 60;
+      return unit == TimeUnitName.TIMEZONE
+          ? seconds
+          : unit == TimeUnitName.TIMEZONE_HOUR ? seconds / 3600 : seconds / 60 % 60;
     }
     return switch (kind) {
       case TIME -> throw DateTimeFunctions.createUnitError(call);
       case INTERVAL -> extractIntervalField(call, unit);
       case DATE -> extractDateField(call, unit, LocalDate.ofEpochDay(call.getLong(1)));
-      default -> extractDateField(call, unit, LocalDate.ofEpochDay(DateTimes.getDate(DateTimeFunctions.getLocalTimestamp(call, 1, call.getZone()))));
+      default ->
+          extractDateField(
+              call,
+              unit,
+              LocalDate.ofEpochDay(
+                  DateTimes.getDate(DateTimeFunctions.getLocalTimestamp(call, 1, call.getZone()))));
     };
   }
 
@@ -89,7 +112,9 @@ final class ExtractFunction implements RowFunction {
   }
 
   /** Years, centuries and millennia go from -1 to 1. */
-  private static int skipZero(int number) { return number > 0 ? number : number - 1; }
+  private static int skipZero(int number) {
+    return number > 0 ? number : number - 1;
+  }
 
   private static long extractIntervalField(Invocation call, TimeUnitName unit) {
     int months = Intervals.getMonths(call.getHigh(1));

@@ -1,28 +1,30 @@
 package io.wharf.exec.function;
 
-import java.math.BigDecimal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.text.TextBuffer;
+import io.wharf.text.TextCodec;
+import io.wharf.text.Utf8;
+import io.wharf.type.DateTimes;
+import io.wharf.type.Int128;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.ZoneConverter;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import io.wharf.type.DateTimes;
 import io.wharf.vector.DoubleColumn;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
-import io.wharf.type.Int128;
 import io.wharf.vector.Int128Column;
-import java.util.List;
 import io.wharf.vector.LongColumn;
+import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import io.wharf.text.TextCodec;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.text.Utf8;
-import io.wharf.error.WharfException;
-import io.wharf.type.ZoneConverter;
+
 /** A cursor on the arguments and the result of one row. Arguments are numbered from 0. */
 final class Invocation {
   private final List<Expression> expressions;
@@ -34,8 +36,10 @@ final class Invocation {
   private final TextBuffer buffer = new TextBuffer();
   private final Int128 accumulator = new Int128();
   private final Int128 operand = new Int128();
+
   /** Null until its first use. */
   private @Nullable TextCodec codec;
+
   private ColumnVector[] arguments = {};
   private int row;
 
@@ -53,16 +57,26 @@ final class Invocation {
     output.reset();
   }
 
-  void setRow(int newRow) { row = newRow; }
+  void setRow(int newRow) {
+    row = newRow;
+  }
 
-  int getRow() { return row; }
+  int getRow() {
+    return row;
+  }
 
-  ColumnBuilder getOutput() { return output; }
+  ColumnBuilder getOutput() {
+    return output;
+  }
 
-  long getTransactionTime() { return context.transactionMicroseconds(); }
+  long getTransactionTime() {
+    return context.transactionMicroseconds();
+  }
 
   /** Returns the session's time zone. */
-  ZoneConverter getZone() { return zone; }
+  ZoneConverter getZone() {
+    return zone;
+  }
 
   TextCodec getCodec() {
     if (codec == null) {
@@ -71,17 +85,29 @@ final class Invocation {
     return codec;
   }
 
-  Type getResultType() { return resultType; }
+  Type getResultType() {
+    return resultType;
+  }
 
-  int getArgumentCount() { return arguments.length; }
+  int getArgumentCount() {
+    return arguments.length;
+  }
 
-  Type getType(int index) { return expressions.get(index).type(); }
+  Type getType(int index) {
+    return expressions.get(index).type();
+  }
 
-  boolean isConstant(int index) { return expressions.get(index) instanceof Expression.Constant; }
+  boolean isConstant(int index) {
+    return expressions.get(index) instanceof Expression.Constant;
+  }
 
-  ColumnVector getColumn(int index) { return arguments[index]; }
+  ColumnVector getColumn(int index) {
+    return arguments[index];
+  }
 
-  boolean isNull(int index) { return arguments[index].isNull(row); }
+  boolean isNull(int index) {
+    return arguments[index].isNull(row);
+  }
 
   boolean hasNullArgument() {
     for (ColumnVector argument : arguments) {
@@ -92,43 +118,77 @@ final class Invocation {
     return false;
   }
 
-  long getLong(int index) { return ((LongColumn) arguments[index]).values()[row]; }
+  long getLong(int index) {
+    return ((LongColumn) arguments[index]).values()[row];
+  }
 
-  int getInt(int index) { return (int) getLong(index); }
+  int getInt(int index) {
+    return (int) getLong(index);
+  }
 
   /** Returns {@code defaultValue} if the call omits the argument. */
-  int getInt(int index, int defaultValue) { return index < arguments.length ? getInt(index) : defaultValue; }
+  int getInt(int index, int defaultValue) {
+    return index < arguments.length ? getInt(index) : defaultValue;
+  }
 
-  double getDouble(int index) { return ((DoubleColumn) arguments[index]).values()[row]; }
+  double getDouble(int index) {
+    return ((DoubleColumn) arguments[index]).values()[row];
+  }
 
   /** Returns the high word of an INT128 argument, or the sign extension of a LONG. */
-  long getHigh(int index) { return arguments[index] instanceof Int128Column words ? words.high()[row] : getLong(index) >> 63; }
+  long getHigh(int index) {
+    return arguments[index] instanceof Int128Column words
+        ? words.high()[row]
+        : getLong(index) >> 63;
+  }
 
-  long getLow(int index) { return arguments[index] instanceof Int128Column words ? words.low()[row] : getLong(index); }
+  long getLow(int index) {
+    return arguments[index] instanceof Int128Column words ? words.low()[row] : getLong(index);
+  }
 
   /** Returns the reused 128-bit value in which a function builds its result. */
-  Int128 getAccumulator() { return accumulator; }
+  Int128 getAccumulator() {
+    return accumulator;
+  }
 
   /** Returns the accumulator, set to an argument. */
-  Int128 loadAccumulator(int index) { return accumulator.set(getHigh(index), getLow(index)); }
+  Int128 loadAccumulator(int index) {
+    return accumulator.set(getHigh(index), getLow(index));
+  }
 
   /** Returns a second reused 128-bit value, set to an argument. */
-  Int128 loadOperand(int index) { return operand.set(getHigh(index), getLow(index)); }
+  Int128 loadOperand(int index) {
+    return operand.set(getHigh(index), getLow(index));
+  }
 
-  BigDecimal getBigDecimal(int index) { return loadOperand(index).toBigDecimal(getType(index).scale()); }
+  BigDecimal getBigDecimal(int index) {
+    return loadOperand(index).toBigDecimal(getType(index).scale());
+  }
 
-  byte[] getData(int index) { return ((BytesColumn) arguments[index]).data(); }
+  byte[] getData(int index) {
+    return ((BytesColumn) arguments[index]).data();
+  }
 
-  int getStart(int index) { return ((BytesColumn) arguments[index]).getStart(row); }
+  int getStart(int index) {
+    return ((BytesColumn) arguments[index]).getStart(row);
+  }
 
-  int getEnd(int index) { return ((BytesColumn) arguments[index]).getEnd(row); }
+  int getEnd(int index) {
+    return ((BytesColumn) arguments[index]).getEnd(row);
+  }
 
-  int getByteCount(int index) { return getEnd(index) - getStart(index); }
+  int getByteCount(int index) {
+    return getEnd(index) - getStart(index);
+  }
 
-  String getString(int index) { return Utf8.decode(getData(index), getStart(index), getEnd(index)); }
+  String getString(int index) {
+    return Utf8.decode(getData(index), getStart(index), getEnd(index));
+  }
 
   /** Returns {@code defaultValue} if the call omits the argument. */
-  String getString(int index, String defaultValue) { return index < arguments.length ? getString(index) : defaultValue; }
+  String getString(int index, String defaultValue) {
+    return index < arguments.length ? getString(index) : defaultValue;
+  }
 
   /** Returns the emptied buffer whose content {@link #returnBuffer} returns. */
   TextBuffer startBuffer() {
@@ -137,25 +197,39 @@ final class Invocation {
   }
 
   /** Appends the bytes of a string or bytea argument to the buffer. */
-  void appendBytes(int index) { buffer.append(getData(index), getStart(index), getEnd(index)); }
+  void appendBytes(int index) {
+    buffer.append(getData(index), getStart(index), getEnd(index));
+  }
 
   /** Appends the text output of a non-null argument of any type to the buffer. */
-  void appendText(int index) { getCodec().format(getType(index), arguments[index], row, buffer); }
+  void appendText(int index) {
+    getCodec().format(getType(index), arguments[index], row, buffer);
+  }
 
-  void returnNull() { output.appendNull(); }
+  void returnNull() {
+    output.appendNull();
+  }
 
-  void returnBoolean(boolean value) { output.appendLong(value ? 1 : 0); }
+  void returnBoolean(boolean value) {
+    output.appendLong(value ? 1 : 0);
+  }
 
-  /** Returns a value of a LONG type, or throws if it is outside the range of an integer type or of date. */
+  /**
+   * Returns a value of a LONG type, or throws if it is outside the range of an integer type or of
+   * date.
+   */
   void returnLong(long value) {
     TypeKind kind = resultType.kind();
-    if ((kind == TypeKind.INTEGER && value != (int) value) || (kind == TypeKind.SMALLINT && value != (short) value)) {
+    if ((kind == TypeKind.INTEGER && value != (int) value)
+        || (kind == TypeKind.SMALLINT && value != (short) value)) {
       throw createRangeError();
     }
     output.appendLong(kind == TypeKind.DATE ? DateTimes.requireDate(value) : value);
   }
 
-  /** Returns an integer, a date or the unscaled value of a decimal, or throws if it is out of range. */
+  /**
+   * Returns an integer, a date or the unscaled value of a decimal, or throws if it is out of range.
+   */
   void returnExact(Int128 value) {
     if (resultType.kind() == TypeKind.DECIMAL) {
       value.requirePrecision(resultType);
@@ -170,32 +244,52 @@ final class Invocation {
   }
 
   /** Rounds {@code value} to the decimal result type. */
-  void returnDecimal(BigDecimal value) { returnExact(accumulator.set(value, resultType)); }
+  void returnDecimal(BigDecimal value) {
+    returnExact(accumulator.set(value, resultType));
+  }
 
   /** Returns an interval or a UUID. */
-  void returnWords(Int128 value) { output.appendInt128(value.getHigh(), value.getLow()); }
+  void returnWords(Int128 value) {
+    output.appendInt128(value.getHigh(), value.getLow());
+  }
 
-  void returnDouble(double value) { output.appendDouble(value); }
+  void returnDouble(double value) {
+    output.appendDouble(value);
+  }
 
-  /** Rounds {@code value} to the float result type. An infinite or zero result is 22003 unless allowed. */
+  /**
+   * Rounds {@code value} to the float result type. An infinite or zero result is 22003 unless
+   * allowed.
+   */
   void returnFloat(double value, boolean infinityAllowed, boolean zeroAllowed) {
     double rounded = resultType.kind() == TypeKind.REAL ? (float) value : value;
     if ((Double.isInfinite(rounded) && !infinityAllowed) || (rounded == 0 && !zeroAllowed)) {
-      throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: " + (rounded == 0 ? "underflow" : "overflow"));
+      throw new WharfException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "value out of range: " + (rounded == 0 ? "underflow" : "overflow"));
     }
     output.appendDouble(rounded);
   }
 
   /** Returns a byte range of the first argument's array. */
-  void returnRange(int start, int end) { output.appendBytes(getData(0), start, end); }
+  void returnRange(int start, int end) {
+    output.appendBytes(getData(0), start, end);
+  }
 
-  void returnBytes(byte[] bytes) { output.appendBytes(bytes, 0, bytes.length); }
+  void returnBytes(byte[] bytes) {
+    output.appendBytes(bytes, 0, bytes.length);
+  }
 
-  void returnString(String text) { returnBytes(text.getBytes(UTF_8)); }
+  void returnString(String text) {
+    returnBytes(text.getBytes(UTF_8));
+  }
 
-  void returnBuffer() { output.appendBytes(buffer.getData(), 0, buffer.getLength()); }
+  void returnBuffer() {
+    output.appendBytes(buffer.getData(), 0, buffer.getLength());
+  }
 
   WharfException createRangeError() {
-    return new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, resultType.kind().getSqlName() + " out of range");
+    return new WharfException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, resultType.kind().getSqlName() + " out of range");
   }
 }

@@ -1,13 +1,15 @@
 package io.wharf.exec.function;
 
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
-import java.util.List;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.text.Utf8;
+
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.text.TextBuffer;
+import io.wharf.text.Utf8;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A LIKE pattern, split at each {@code %}. Taking the leftmost occurrence of each segment never
  * excludes a match, so matching does not backtrack.
@@ -39,7 +41,10 @@ final class LikePattern {
       escaped = !escaped && value == '\\';
     }
     if (escaped) {
-      throw WharfException.format(SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern \"%s\" must not end with the escape character", pattern);
+      throw WharfException.format(
+          SqlState.INVALID_ESCAPE_SEQUENCE,
+          "LIKE pattern \"%s\" must not end with the escape character",
+          pattern);
     }
     parsed.add(new Segment(segment.toByteArray(), literal));
     segments = parsed.toArray(Segment[]::new);
@@ -47,14 +52,18 @@ final class LikePattern {
 
   static RowFunction createMatcher() {
     ParsedArgument<LikePattern> pattern = new ParsedArgument<>(1, LikePattern::new);
-    return call -> call.returnBoolean(pattern.getValue(call).matches(call.getData(0), call.getStart(0), call.getEnd(0)));
+    return call ->
+        call.returnBoolean(
+            pattern.getValue(call).matches(call.getData(0), call.getStart(0), call.getEnd(0)));
   }
 
   static RowFunction createCaseInsensitiveMatcher() {
-    ParsedArgument<LikePattern> pattern = new ParsedArgument<>(1, text -> new LikePattern(StringFunctions.mapCase(text, false)));
+    ParsedArgument<LikePattern> pattern =
+        new ParsedArgument<>(1, text -> new LikePattern(StringFunctions.mapCase(text, false)));
     return call -> {
       TextBuffer lowerCase = StringFunctions.writeWithCase(call, false);
-      call.returnBoolean(pattern.getValue(call).matches(lowerCase.getData(), 0, lowerCase.getLength()));
+      call.returnBoolean(
+          pattern.getValue(call).matches(lowerCase.getData(), 0, lowerCase.getLength()));
     };
   }
 
@@ -102,7 +111,9 @@ final class LikePattern {
       return index < 0 ? -1 : index + bytes.length;
     }
     int segmentEnd = -1;
-    for (int index = start; index < end && segmentEnd < 0; index += Utf8.getSequenceLength(data[index])) {
+    for (int index = start;
+        index < end && segmentEnd < 0;
+        index += Utf8.getSequenceLength(data[index])) {
       segmentEnd = matchPrefix(bytes, data, index, end);
     }
     return segmentEnd;

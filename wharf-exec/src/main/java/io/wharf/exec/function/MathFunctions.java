@@ -1,25 +1,29 @@
 package io.wharf.exec.function;
 
-import java.util.function.BiFunction;
-import java.math.BigDecimal;
+import ch.obermuhlner.math.big.BigDecimalMath;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
-import java.math.RoundingMode;
-import io.wharf.error.SqlState;
-import java.util.function.Supplier;
-import java.util.concurrent.ThreadLocalRandom;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
-import ch.obermuhlner.math.big.BigDecimalMath;
+import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.Supplier;
 
 /** Mathematical functions of floats and decimals. */
 final class MathFunctions {
   /** More digits than any decimal holds. */
   private static final MathContext PRECISION = new MathContext(Type.MAX_DECIMAL_PRECISION + 2);
-  /** A number whose natural logarithm has a larger magnitude overflows every decimal or rounds to zero. */
+
+  /**
+   * A number whose natural logarithm has a larger magnitude overflows every decimal or rounds to
+   * zero.
+   */
   private static final double MAX_LOGARITHM = 100;
 
   private MathFunctions() {}
@@ -29,30 +33,42 @@ final class MathFunctions {
     return call -> {
       double result = operator.applyAsDouble(call.getDouble(0));
       if (Double.isNaN(result) && !Double.isNaN(call.getDouble(0))) {
-        throw WharfException.format(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input %s is out of range", call.getDouble(0));
+        throw WharfException.format(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input %s is out of range", call.getDouble(0));
       }
       call.returnDouble(result);
     };
   }
 
-  static RowFunction createFloatOrExact(Type type, DoubleUnaryOperator floatOperator, RowFunction exactFunction) {
-    return type.getPhysicalType() == PhysicalType.DOUBLE ? createFloatFunction(floatOperator) : exactFunction;
+  static RowFunction createFloatOrExact(
+      Type type, DoubleUnaryOperator floatOperator, RowFunction exactFunction) {
+    return type.getPhysicalType() == PhysicalType.DOUBLE
+        ? createFloatFunction(floatOperator)
+        : exactFunction;
   }
 
-  static RowFunction createRounding(Type type, DoubleUnaryOperator floatOperator, RoundingMode mode) {
-    return createFloatOrExact(type, floatOperator, call -> {
-      int digitCount = Math.clamp(call.getInt(1, 0), -Type.MAX_DECIMAL_PRECISION - 1, Type.MAX_DECIMAL_PRECISION);
-      if (mode == RoundingMode.HALF_UP && digitCount == type.scale()) {
-        call.returnExact(call.loadAccumulator(0).rescale(digitCount - call.getType(0).scale()));
-      } else {
-        call.returnDecimal(call.getBigDecimal(0).setScale(digitCount, mode));
-      }
-    });
+  static RowFunction createRounding(
+      Type type, DoubleUnaryOperator floatOperator, RoundingMode mode) {
+    return createFloatOrExact(
+        type,
+        floatOperator,
+        call -> {
+          int digitCount =
+              Math.clamp(
+                  call.getInt(1, 0), -Type.MAX_DECIMAL_PRECISION - 1, Type.MAX_DECIMAL_PRECISION);
+          if (mode == RoundingMode.HALF_UP && digitCount == type.scale()) {
+            call.returnExact(call.loadAccumulator(0).rescale(digitCount - call.getType(0).scale()));
+          } else {
+            call.returnDecimal(call.getBigDecimal(0).setScale(digitCount, mode));
+          }
+        });
   }
 
   static void computeSquareRoot(Invocation call) {
     if (getApproximation(call, 0) < 0) {
-      throw new WharfException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
+      throw new WharfException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "cannot take square root of a negative number");
     }
     if (isDecimal(call)) {
       call.returnDecimal(call.getBigDecimal(0).sqrt(PRECISION));
@@ -66,7 +82,8 @@ final class MathFunctions {
     if (isDecimal(call)) {
       returnBounded(call, exponent, () -> BigDecimalMath.exp(call.getBigDecimal(0), PRECISION));
     } else {
-      call.returnFloat(Math.exp(exponent), Double.isInfinite(exponent), Double.isInfinite(exponent));
+      call.returnFloat(
+          Math.exp(exponent), Double.isInfinite(exponent), Double.isInfinite(exponent));
     }
   }
 
@@ -74,28 +91,47 @@ final class MathFunctions {
     double base = getApproximation(call, 0);
     double exponent = getApproximation(call, 1);
     if (base == 0 && exponent < 0) {
-      throw new WharfException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
+      throw new WharfException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "zero raised to a negative power is undefined");
     }
-    if (base < 0 && (isDecimal(call) ? call.getBigDecimal(1).stripTrailingZeros().scale() > 0 : Math.abs(exponent % 1) > 0)) {
-      throw new WharfException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "a negative number raised to a non-integer power yields a complex result");
+    if (base < 0
+        && (isDecimal(call)
+            ? call.getBigDecimal(1).stripTrailingZeros().scale() > 0
+            : Math.abs(exponent % 1) > 0)) {
+      throw new WharfException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "a negative number raised to a non-integer power yields a complex result");
     }
     if (isDecimal(call)) {
-      returnBounded(call, Math.log(Math.abs(base)) * exponent, () -> BigDecimalMath.pow(call.getBigDecimal(0), call.getBigDecimal(1), PRECISION));
+      returnBounded(
+          call,
+          Math.log(Math.abs(base)) * exponent,
+          () -> BigDecimalMath.pow(call.getBigDecimal(0), call.getBigDecimal(1), PRECISION));
     } else {
       boolean infinite = ArithmeticFunctions.hasInfiniteOperand(call);
-      call.returnFloat(base == 1 || (base == -1 && infinite) ? 1 : Math.pow(base, exponent), infinite, infinite || base == 0);
+      call.returnFloat(
+          base == 1 || (base == -1 && infinite) ? 1 : Math.pow(base, exponent),
+          infinite,
+          infinite || base == 0);
     }
   }
 
-  /** Returns {@code result}, but does not compute it if its {@code logarithm} shows that it is out of range. */
-  private static void returnBounded(Invocation call, double logarithm, Supplier<BigDecimal> result) {
+  /**
+   * Returns {@code result}, but does not compute it if its {@code logarithm} shows that it is out
+   * of range.
+   */
+  private static void returnBounded(
+      Invocation call, double logarithm, Supplier<BigDecimal> result) {
     if (logarithm > MAX_LOGARITHM) {
       throw Decimals.createOverflowError(call.getResultType());
     }
     call.returnDecimal(logarithm < -MAX_LOGARITHM ? BigDecimal.ZERO : result.get());
   }
 
-  static RowFunction createLogarithm(DoubleUnaryOperator floatOperator, BiFunction<BigDecimal, MathContext, BigDecimal> decimalOperator) {
+  static RowFunction createLogarithm(
+      DoubleUnaryOperator floatOperator,
+      BiFunction<BigDecimal, MathContext, BigDecimal> decimalOperator) {
     return call -> {
       requirePositive(call, 0);
       if (isDecimal(call)) {
@@ -111,13 +147,16 @@ final class MathFunctions {
     requirePositive(call, 1);
     BigDecimal divisor = BigDecimalMath.log(call.getBigDecimal(0), PRECISION);
     ArithmeticFunctions.requireDivisor(divisor.signum() != 0);
-    call.returnDecimal(BigDecimalMath.log(call.getBigDecimal(1), PRECISION).divide(divisor, PRECISION));
+    call.returnDecimal(
+        BigDecimalMath.log(call.getBigDecimal(1), PRECISION).divide(divisor, PRECISION));
   }
 
   private static void requirePositive(Invocation call, int index) {
     double value = getApproximation(call, index);
     if (value <= 0) {
-      throw new WharfException(SqlState.INVALID_ARGUMENT_FOR_LOGARITHM, "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
+      throw new WharfException(
+          SqlState.INVALID_ARGUMENT_FOR_LOGARITHM,
+          "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
     }
   }
 
@@ -126,12 +165,28 @@ final class MathFunctions {
     double low = getApproximation(call, 1);
     double high = getApproximation(call, 2);
     int bucketCount = call.getInt(3);
-    if (bucketCount <= 0 || Double.isNaN(value) || !Double.isFinite(low) || !Double.isFinite(high) || low == high) {
-      throw WharfException.format(SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, "width_bucket(%s, %s, %s, %d) needs a number, two different finite bounds and a positive count", value, low, high, bucketCount);
+    if (bucketCount <= 0
+        || Double.isNaN(value)
+        || !Double.isFinite(low)
+        || !Double.isFinite(high)
+        || low == high) {
+      throw WharfException.format(
+          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
+          "width_bucket(%s, %s, %s, %d) needs a number, two different finite bounds and a positive count",
+          value,
+          low,
+          high,
+          bucketCount);
     }
     if (isDecimal(call)) {
-      BigDecimal offset = call.getBigDecimal(0).subtract(call.getBigDecimal(1)).multiply(BigDecimal.valueOf(bucketCount));
-      double index = offset.divide(call.getBigDecimal(2).subtract(call.getBigDecimal(1)), 0, RoundingMode.FLOOR).doubleValue();
+      BigDecimal offset =
+          call.getBigDecimal(0)
+              .subtract(call.getBigDecimal(1))
+              .multiply(BigDecimal.valueOf(bucketCount));
+      double index =
+          offset
+              .divide(call.getBigDecimal(2).subtract(call.getBigDecimal(1)), 0, RoundingMode.FLOOR)
+              .doubleValue();
       call.returnLong((long) Math.clamp(index + 1, 0, bucketCount + 1.0));
     } else if (low < high ? value < low : value > low) {
       call.returnLong(0);
@@ -139,7 +194,10 @@ final class MathFunctions {
       call.returnLong(bucketCount + 1L);
     } else {
       // Halving keeps the differences finite.
-      call.returnLong(Math.min((long) (bucketCount * ((value / 2 - low / 2) / (high / 2 - low / 2))) + 1, bucketCount));
+      call.returnLong(
+          Math.min(
+              (long) (bucketCount * ((value / 2 - low / 2) / (high / 2 - low / 2))) + 1,
+              bucketCount));
     }
   }
 
@@ -152,14 +210,25 @@ final class MathFunctions {
     long low = call.getLong(0);
     long high = call.getLong(1);
     if (low > high) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "lower bound %d must be less than or equal to upper bound %d", low, high);
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "lower bound %d must be less than or equal to upper bound %d",
+          low,
+          high);
     }
-    call.returnLong(high < Long.MAX_VALUE ? random.nextLong(low, high + 1) : low > Long.MIN_VALUE ? random.nextLong(low - 1, high) + 1 : random.nextLong());
+    call.returnLong(
+        high < Long.MAX_VALUE
+            ? random.nextLong(low, high + 1)
+            : low > Long.MIN_VALUE ? random.nextLong(low - 1, high) + 1 : random.nextLong());
   }
 
-  private static boolean isDecimal(Invocation call) { return call.getType(0).kind() == TypeKind.DECIMAL; }
+  private static boolean isDecimal(Invocation call) {
+    return call.getType(0).kind() == TypeKind.DECIMAL;
+  }
 
   private static double getApproximation(Invocation call, int index) {
-    return isDecimal(call) ? call.loadOperand(index).toDouble(call.getType(index).scale()) : call.getDouble(index);
+    return isDecimal(call)
+        ? call.loadOperand(index).toDouble(call.getType(index).scale())
+        : call.getDouble(index);
   }
 }

@@ -1,27 +1,36 @@
 package io.wharf.exec.function;
 
-import java.math.BigDecimal;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import io.wharf.type.PhysicalType;
-import java.math.RoundingMode;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
-/** A {@code to_char} template for numbers: digits (9 and 0), separators (. , D G), FM, a sign (S or MI) and literal text. */
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@code to_char} template for numbers: digits (9 and 0), separators (. , D G), FM, a sign (S or
+ * MI) and literal text.
+ */
 final class NumberTemplate {
-  private static final Pattern SYNTAX = Pattern.compile(
-      "(?<prefix>#)(?<leadingSign>S?)(?<integer>[90,G]*)(?:[.D](?<fraction>[90]*))?(?<trailingSign>S|MI|)(?<suffix>#)".replace("#", "(?:\"[^\"]*\"|[^\"90.,\\p{Alpha}])*+"), Pattern.CASE_INSENSITIVE);
+  private static final Pattern SYNTAX =
+      Pattern.compile(
+          "(?<prefix>#)(?<leadingSign>S?)(?<integer>[90,G]*)(?:[.D](?<fraction>[90]*))?(?<trailingSign>S|MI|)(?<suffix>#)"
+              .replace("#", "(?:\"[^\"]*\"|[^\"90.,\\p{Alpha}])*+"),
+          Pattern.CASE_INSENSITIVE);
 
   private final boolean unpadded;
   private final String prefix;
   private final boolean leadingSign;
   private final String integerPattern;
+
   /** Null if the template has no decimal point. */
   private final @Nullable String fractionPattern;
+
   private final String trailingSign;
   private final String suffix;
 
@@ -30,7 +39,10 @@ final class NumberTemplate {
     unpadded = !withoutFillMode.equals(template);
     Matcher parts = SYNTAX.matcher(withoutFillMode);
     if (!parts.matches()) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "number template \"%s\" is not supported: use 9, 0, separators, FM, S, MI and quoted text", template);
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "number template \"%s\" is not supported: use 9, 0, separators, FM, S, MI and quoted text",
+          template);
     }
     prefix = parts.group("prefix").replace("\"", "");
     leadingSign = !parts.group("leadingSign").isEmpty();
@@ -41,16 +53,22 @@ final class NumberTemplate {
   }
 
   static boolean supports(Type type) {
-    return type.isInteger() || type.kind() == TypeKind.DECIMAL || type.getPhysicalType() == PhysicalType.DOUBLE;
+    return type.isInteger()
+        || type.kind() == TypeKind.DECIMAL
+        || type.getPhysicalType() == PhysicalType.DOUBLE;
   }
 
   static RowFunction createFormatter() {
     ParsedArgument<NumberTemplate> template = new ParsedArgument<>(1, NumberTemplate::new);
     return call -> {
       if (call.getType(0).getPhysicalType() != PhysicalType.DOUBLE) {
-        call.returnString(template.getValue(call).format(call.getBigDecimal(0), RoundingMode.HALF_UP));
+        call.returnString(
+            template.getValue(call).format(call.getBigDecimal(0), RoundingMode.HALF_UP));
       } else if (Double.isFinite(call.getDouble(0))) {
-        call.returnString(template.getValue(call).format(new BigDecimal(call.getDouble(0)), RoundingMode.HALF_EVEN));
+        call.returnString(
+            template
+                .getValue(call)
+                .format(new BigDecimal(call.getDouble(0)), RoundingMode.HALF_EVEN));
       } else {
         call.returnString(Double.toString(call.getDouble(0)));
       }
@@ -69,17 +87,23 @@ final class NumberTemplate {
       integerDigits = "";
     }
     boolean overflows = integerDigits.length() > integerPattern.replace(",", "").length();
-    String number = overflows ? integerPattern.replaceAll("[90]", "#") : formatIntegerPart(integerDigits);
+    String number =
+        overflows ? integerPattern.replaceAll("[90]", "#") : formatIntegerPart(integerDigits);
     String padding = unpadded ? "" : " ".repeat(integerPattern.length() - number.length());
     if (fractionPattern != null) {
       int length = scale;
       String fraction = overflows ? "#".repeat(scale) : digits.substring(digits.length() - scale);
-      while (unpadded && length > fractionPattern.lastIndexOf('0') + 1 && fraction.charAt(length - 1) == '0') {
+      while (unpadded
+          && length > fractionPattern.lastIndexOf('0') + 1
+          && fraction.charAt(length - 1) == '0') {
         length--;
       }
       number += (number.isEmpty() && length == 0 ? "0." : ".") + fraction.substring(0, length);
     }
-    String sign = rounded.signum() < 0 ? "-" : leadingSign || trailingSign.equals("S") ? "+" : unpadded ? "" : " ";
+    String sign =
+        rounded.signum() < 0
+            ? "-"
+            : leadingSign || trailingSign.equals("S") ? "+" : unpadded ? "" : " ";
     return prefix + padding + (trailingSign.isEmpty() ? sign + number : number + sign) + suffix;
   }
 
@@ -88,8 +112,13 @@ final class NumberTemplate {
     StringBuilder reversed = new StringBuilder();
     int firstZero = integerPattern.indexOf('0');
     int remainingCount = digits.length();
-    for (int i = integerPattern.length() - 1; i >= 0 && (remainingCount > 0 || (firstZero >= 0 && i >= firstZero)); i--) {
-      reversed.append(integerPattern.charAt(i) == ',' ? ',' : remainingCount > 0 ? digits.charAt(--remainingCount) : '0');
+    for (int i = integerPattern.length() - 1;
+        i >= 0 && (remainingCount > 0 || (firstZero >= 0 && i >= firstZero));
+        i--) {
+      reversed.append(
+          integerPattern.charAt(i) == ','
+              ? ','
+              : remainingCount > 0 ? digits.charAt(--remainingCount) : '0');
     }
     return reversed.reverse().toString();
   }

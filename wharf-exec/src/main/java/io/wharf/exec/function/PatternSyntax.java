@@ -2,6 +2,7 @@ package io.wharf.exec.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+
 /** Rewrites the patterns of LIKE ... ESCAPE and SIMILAR TO. */
 final class PatternSyntax {
   private static final int NO_ESCAPE = -1;
@@ -36,14 +37,18 @@ final class PatternSyntax {
       if (escaped) {
         result.append('\\').appendCodePoint(character);
       } else if (character != escape) {
-        bracketDepth = Math.max(bracketDepth + (character == '[' ? 1 : character == ']' ? -1 : 0), 0);
-        result.append(bracketDepth > 0 && character != '\\' ? Character.toString(character) : switch (character) {
-          case '%' -> ".*";
-          case '_' -> ".";
-          case '(' -> "(?:";
-          case '\\', '.', '^', '$' -> "\\" + Character.toString(character);
-          default -> Character.toString(character);
-        });
+        bracketDepth =
+            Math.max(bracketDepth + (character == '[' ? 1 : character == ']' ? -1 : 0), 0);
+        result.append(
+            bracketDepth > 0 && character != '\\'
+                ? Character.toString(character)
+                : switch (character) {
+                  case '%' -> ".*";
+                  case '_' -> ".";
+                  case '(' -> "(?:";
+                  case '\\', '.', '^', '$' -> "\\" + Character.toString(character);
+                  default -> Character.toString(character);
+                });
       }
       escaped = !escaped && character == escape;
     }
@@ -52,7 +57,10 @@ final class PatternSyntax {
 
   private static int parseEscape(String text) {
     if (text.codePointCount(0, text.length()) > 1) {
-      throw WharfException.format(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string \"%s\": it must be empty or one character", text);
+      throw WharfException.format(
+          SqlState.INVALID_ESCAPE_SEQUENCE,
+          "invalid escape string \"%s\": it must be empty or one character",
+          text);
     }
     return text.isEmpty() ? NO_ESCAPE : text.codePointAt(0);
   }

@@ -1,14 +1,14 @@
 package io.wharf.exec.function;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import io.wharf.error.WharfException;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.text.TextBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Regular-expression functions on RE2/J, which matches in linear time. The first argument is the
@@ -21,12 +21,17 @@ final class RegexFunctions {
 
   private String cachedText = "";
   private String cachedFlags = "";
+
   /** Null before the first row. */
   private @Nullable Pattern cachedPattern;
 
-  void testMatch(Invocation call) { call.returnBoolean(getPattern(call, call.getString(2, "")).matcher(call.getString(0)).find()); }
+  void testMatch(Invocation call) {
+    call.returnBoolean(getPattern(call, call.getString(2, "")).matcher(call.getString(0)).find());
+  }
 
-  void testMatchIgnoringCase(Invocation call) { call.returnBoolean(getPattern(call, "i").matcher(call.getString(0)).find()); }
+  void testMatchIgnoringCase(Invocation call) {
+    call.returnBoolean(getPattern(call, "i").matcher(call.getString(0)).find());
+  }
 
   void takeSubstring(Invocation call) {
     Matcher matcher = getPattern(call, "").matcher(call.getString(0));
@@ -62,7 +67,9 @@ final class RegexFunctions {
     Matcher matcher = getPattern(call, flags.replace("g", "")).matcher(text);
     TextBuffer result = call.startBuffer();
     int copiedEnd = 0;
-    for (boolean found = matcher.find(); found; found = flags.contains("g") && findNext(matcher, text)) {
+    for (boolean found = matcher.find();
+        found;
+        found = flags.contains("g") && findNext(matcher, text)) {
       result.append(text.substring(copiedEnd, matcher.start()));
       appendReplacement(replacement, matcher, result);
       copiedEnd = matcher.end();
@@ -71,14 +78,24 @@ final class RegexFunctions {
     call.returnBuffer();
   }
 
-  /** Expands the references to groups (a backslash and a digit) and to the match (a backslash and an ampersand). */
+  /**
+   * Expands the references to groups (a backslash and a digit) and to the match (a backslash and an
+   * ampersand).
+   */
   private static void appendReplacement(String replacement, Matcher matcher, TextBuffer result) {
     int copiedEnd = 0;
-    for (int index = replacement.indexOf('\\'); index >= 0 && index + 1 < replacement.length(); index = replacement.indexOf('\\', index + 2)) {
+    for (int index = replacement.indexOf('\\');
+        index >= 0 && index + 1 < replacement.length();
+        index = replacement.indexOf('\\', index + 2)) {
       int group = "&123456789".indexOf(replacement.charAt(index + 1));
       if (group >= 0 || replacement.charAt(index + 1) == '\\') {
         result.append(replacement.substring(copiedEnd, index));
-        result.append(group < 0 ? "\\" : group <= matcher.groupCount() && matcher.group(group) != null ? matcher.group(group) : "");
+        result.append(
+            group < 0
+                ? "\\"
+                : group <= matcher.groupCount() && matcher.group(group) != null
+                    ? matcher.group(group)
+                    : "");
         copiedEnd = index + 2;
       }
     }
@@ -88,19 +105,23 @@ final class RegexFunctions {
   /** Searches from the 1-based character position in the third argument. */
   private static boolean findFirst(Invocation call, Matcher matcher, String text) {
     int skippedCount = getParameter(call, 2, "start", 1) - 1;
-    return skippedCount <= text.codePointCount(0, text.length()) && matcher.find(text.offsetByCodePoints(0, skippedCount));
+    return skippedCount <= text.codePointCount(0, text.length())
+        && matcher.find(text.offsetByCodePoints(0, skippedCount));
   }
 
   private static boolean findNext(Matcher matcher, String text) {
     int end = matcher.end();
-    return end > matcher.start() ? matcher.find(end) : end < text.length() && matcher.find(text.offsetByCodePoints(end, 1));
+    return end > matcher.start()
+        ? matcher.find(end)
+        : end < text.length() && matcher.find(text.offsetByCodePoints(end, 1));
   }
 
   /** Returns an optional integer argument, whose default is also its {@code minimum}. */
   private static int getParameter(Invocation call, int index, String name, int minimum) {
     int value = call.getInt(index, minimum);
     if (value < minimum) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"%s\": %d", name, value);
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"%s\": %d", name, value);
     }
     return value;
   }
@@ -126,21 +147,28 @@ final class RegexFunctions {
 
   private static Pattern compilePattern(String text, String flags) {
     // PostgreSQL prefers the longest match, unless a quantifier is lazy.
-    int options = Pattern.DOTALL | (LAZY_QUANTIFIER.matcher(text).find() ? 0 : Pattern.LONGEST_MATCH);
+    int options =
+        Pattern.DOTALL | (LAZY_QUANTIFIER.matcher(text).find() ? 0 : Pattern.LONGEST_MATCH);
     for (int i = 0; i < flags.length(); i++) {
-      options = switch (flags.charAt(i)) {
-        case 'i' -> options | Pattern.CASE_INSENSITIVE;
-        case 'c' -> options & ~Pattern.CASE_INSENSITIVE;
-        case 'n', 'm' -> (options | Pattern.MULTILINE) & ~Pattern.DOTALL;
-        case 's' -> (options | Pattern.DOTALL) & ~Pattern.MULTILINE;
-        default -> throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "invalid regular expression option: \"%s\"", flags.charAt(i));
-      };
+      options =
+          switch (flags.charAt(i)) {
+            case 'i' -> options | Pattern.CASE_INSENSITIVE;
+            case 'c' -> options & ~Pattern.CASE_INSENSITIVE;
+            case 'n', 'm' -> (options | Pattern.MULTILINE) & ~Pattern.DOTALL;
+            case 's' -> (options | Pattern.DOTALL) & ~Pattern.MULTILINE;
+            default ->
+                throw WharfException.format(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "invalid regular expression option: \"%s\"",
+                    flags.charAt(i));
+          };
     }
     try {
       requireBoundedExpansion(text);
       return Pattern.compile(translateEscapes(text), options);
     } catch (PatternSyntaxException e) {
-      throw new WharfException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getMessage(), e);
+      throw new WharfException(
+          SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getMessage(), e);
     }
   }
 
@@ -149,20 +177,26 @@ final class RegexFunctions {
     StringBuilder result = new StringBuilder();
     boolean escaped = false;
     for (int character : text.codePoints().toArray()) {
-      result.append(!escaped ? Character.toString(character) : switch (character) {
-        case 'y' -> "b";
-        case 'Y' -> "B";
-        case 'Z' -> "z";
-        case 'b' -> "x08";
-        case 'B' -> "\\";
-        default -> Character.toString(character);
-      });
+      result.append(
+          !escaped
+              ? Character.toString(character)
+              : switch (character) {
+                case 'y' -> "b";
+                case 'Y' -> "B";
+                case 'Z' -> "z";
+                case 'b' -> "x08";
+                case 'B' -> "\\";
+                default -> Character.toString(character);
+              });
       escaped = !escaped && character == '\\';
     }
     return result.toString();
   }
 
-  /** Refuses nested repetitions, such as {@code ((a{999}){999}){999}}, that RE2/J would expand until memory runs out. */
+  /**
+   * Refuses nested repetitions, such as {@code ((a{999}){999}){999}}, that RE2/J would expand until
+   * memory runs out.
+   */
   private static void requireBoundedExpansion(String text) {
     Deque<Long> groupStarts = new ArrayDeque<>();
     Matcher repetition = REPETITION.matcher(text);
@@ -172,7 +206,10 @@ final class RegexFunctions {
     for (int i = 0; i < text.length(); i += text.charAt(i) == '\\' ? 2 : 1) {
       char character = text.charAt(i);
       if (bracketStart >= 0) {
-        bracketStart = character == ']' && i > bracketStart + 1 && text.charAt(i - 1) != ':' ? -1 : bracketStart;
+        bracketStart =
+            character == ']' && i > bracketStart + 1 && text.charAt(i - 1) != ':'
+                ? -1
+                : bracketStart;
       } else if (character == '{' && repetition.find(i) && repetition.start() == i) {
         length += atomLength * Math.max(Long.parseLong(repetition.group(1)) - 1, 0);
       } else if (character == '(') {
@@ -185,7 +222,10 @@ final class RegexFunctions {
         length++;
       }
       if (length > MAX_EXPANDED_LENGTH) {
-        throw WharfException.format(SqlState.INVALID_REGULAR_EXPRESSION, "regular expression expands to more than %d elements", MAX_EXPANDED_LENGTH);
+        throw WharfException.format(
+            SqlState.INVALID_REGULAR_EXPRESSION,
+            "regular expression expands to more than %d elements",
+            MAX_EXPANDED_LENGTH);
       }
     }
   }

@@ -1,21 +1,21 @@
 package io.wharf.exec.function;
 
+import ch.obermuhlner.math.big.BigDecimalMath;
+import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.MorselScheduler;
-import java.math.BigInteger;
-import io.wharf.vector.ColumnVector;
+import io.wharf.sql.expression.Expression.Call;
 import io.wharf.type.DateTimes;
-import java.time.Duration;
-import java.time.Instant;
 import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Ordering;
-import java.math.RoundingMode;
-import java.util.concurrent.TimeUnit;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.vector.ColumnVector;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.UUID;
-import io.wharf.error.WharfException;
-import ch.obermuhlner.math.big.BigDecimalMath;
-import io.wharf.sql.expression.Expression.Call;
+import java.util.concurrent.TimeUnit;
 
 /** Pairs each {@link ScalarFunction} with its implementation. The switch is exhaustive. */
 final class RowFunctions {
@@ -35,16 +35,39 @@ final class RowFunctions {
       case BIT_XOR -> call -> call.returnLong(call.getLong(0) ^ call.getLong(1));
       case BIT_NOT -> call -> call.returnLong(~call.getLong(0));
       case SHIFT_LEFT -> ArithmeticFunctions::shiftLeft;
-      case SHIFT_RIGHT -> call -> call.returnLong(type.kind() == TypeKind.BIGINT ? call.getLong(0) >> call.getInt(1) : call.getInt(0) >> call.getInt(1));
+      case SHIFT_RIGHT ->
+          call ->
+              call.returnLong(
+                  type.kind() == TypeKind.BIGINT
+                      ? call.getLong(0) >> call.getInt(1)
+                      : call.getInt(0) >> call.getInt(1));
 
-      case ABS -> MathFunctions.createFloatOrExact(type, Math::abs, call -> call.returnExact(call.loadAccumulator(0).abs()));
-      case SIGN -> MathFunctions.createFloatOrExact(type, value -> Double.isNaN(value) ? 0 : Math.signum(value) + 0.0, call -> call.returnLong(call.loadAccumulator(0).getSign()));
+      case ABS ->
+          MathFunctions.createFloatOrExact(
+              type, Math::abs, call -> call.returnExact(call.loadAccumulator(0).abs()));
+      case SIGN ->
+          MathFunctions.createFloatOrExact(
+              type,
+              value -> Double.isNaN(value) ? 0 : Math.signum(value) + 0.0,
+              call -> call.returnLong(call.loadAccumulator(0).getSign()));
       case ROUND -> MathFunctions.createRounding(type, Math::rint, RoundingMode.HALF_UP);
-      case TRUNC -> MathFunctions.createRounding(type, value -> value < 0 ? Math.ceil(value) : Math.floor(value), RoundingMode.DOWN);
+      case TRUNC ->
+          MathFunctions.createRounding(
+              type, value -> value < 0 ? Math.ceil(value) : Math.floor(value), RoundingMode.DOWN);
       case CEIL -> MathFunctions.createRounding(type, Math::ceil, RoundingMode.CEILING);
       case FLOOR -> MathFunctions.createRounding(type, Math::floor, RoundingMode.FLOOR);
-      case DIV -> call -> call.returnDecimal(call.getBigDecimal(0).divide(ArithmeticFunctions.getDivisor(call), 0, RoundingMode.DOWN));
-      case GCD -> call -> call.returnExact(call.getAccumulator().set(BigInteger.valueOf(call.getLong(0)).gcd(BigInteger.valueOf(call.getLong(1)))));
+      case DIV ->
+          call ->
+              call.returnDecimal(
+                  call.getBigDecimal(0)
+                      .divide(ArithmeticFunctions.getDivisor(call), 0, RoundingMode.DOWN));
+      case GCD ->
+          call ->
+              call.returnExact(
+                  call.getAccumulator()
+                      .set(
+                          BigInteger.valueOf(call.getLong(0))
+                              .gcd(BigInteger.valueOf(call.getLong(1)))));
       case POWER -> MathFunctions::computePower;
       case SQRT -> MathFunctions::computeSquareRoot;
       case CBRT -> MathFunctions.createFloatFunction(Math::cbrt);
@@ -75,7 +98,12 @@ final class RowFunctions {
       case CONCAT -> FormatFunctions::concatenateAll;
       case CONCAT_WS -> FormatFunctions::concatenateWithSeparator;
       case FORMAT -> FormatFunctions::format;
-      case LENGTH -> call -> call.returnLong(call.getType(0).isString() ? StringFunctions.countCharacters(call, 0) : call.getByteCount(0));
+      case LENGTH ->
+          call ->
+              call.returnLong(
+                  call.getType(0).isString()
+                      ? StringFunctions.countCharacters(call, 0)
+                      : call.getByteCount(0));
       case OCTET_LENGTH -> call -> call.returnLong(call.getByteCount(0));
       case LOWER -> call -> StringFunctions.convertCase(call, false);
       case UPPER -> call -> StringFunctions.convertCase(call, true);
@@ -93,23 +121,38 @@ final class RowFunctions {
       case REPLACE -> StringFunctions::replace;
       case TRANSLATE -> StringFunctions::translate;
       case REPEAT -> StringFunctions::repeat;
-      case REVERSE -> call -> call.returnString(new StringBuilder(call.getString(0)).reverse().toString());
+      case REVERSE ->
+          call -> call.returnString(new StringBuilder(call.getString(0)).reverse().toString());
       case SPLIT_PART -> StringFunctions::splitPart;
       case STARTS_WITH -> StringFunctions::testPrefix;
-      case ASCII -> call -> call.returnLong(call.getByteCount(0) == 0 ? 0 : call.getString(0).codePointAt(0));
+      case ASCII ->
+          call -> call.returnLong(call.getByteCount(0) == 0 ? 0 : call.getString(0).codePointAt(0));
       case CHR -> EncodingFunctions::convertCodePoint;
       case MD5 -> EncodingFunctions.createDigest("MD5");
       case SHA256 -> EncodingFunctions.createDigest("SHA-256");
-      case TO_HEX -> call -> call.returnString(call.getType(0).kind() == TypeKind.BIGINT ? Long.toHexString(call.getLong(0)) : Integer.toHexString(call.getInt(0)));
-      case QUOTE_IDENT -> call -> call.returnString(FormatFunctions.quoteIdentifier(call.getString(0)));
-      case QUOTE_LITERAL -> call -> call.returnString(FormatFunctions.quoteLiteral(call.getString(0)));
+      case TO_HEX ->
+          call ->
+              call.returnString(
+                  call.getType(0).kind() == TypeKind.BIGINT
+                      ? Long.toHexString(call.getLong(0))
+                      : Integer.toHexString(call.getInt(0)));
+      case QUOTE_IDENT ->
+          call -> call.returnString(FormatFunctions.quoteIdentifier(call.getString(0)));
+      case QUOTE_LITERAL ->
+          call -> call.returnString(FormatFunctions.quoteLiteral(call.getString(0)));
       case ENCODE -> EncodingFunctions::encode;
       case DECODE -> EncodingFunctions::decode;
 
       case LIKE -> LikePattern.createMatcher();
       case ILIKE -> LikePattern.createCaseInsensitiveMatcher();
-      case LIKE_ESCAPE -> call -> call.returnString(PatternSyntax.convertLikeEscape(call.getString(0), call.getString(1)));
-      case SIMILAR_TO_ESCAPE -> call -> call.returnString(PatternSyntax.convertSimilarTo(call.getString(0), call.getString(1, "\\")));
+      case LIKE_ESCAPE ->
+          call ->
+              call.returnString(
+                  PatternSyntax.convertLikeEscape(call.getString(0), call.getString(1)));
+      case SIMILAR_TO_ESCAPE ->
+          call ->
+              call.returnString(
+                  PatternSyntax.convertSimilarTo(call.getString(0), call.getString(1, "\\")));
       case SUBSTRING_REGEX -> new RegexFunctions()::takeSubstring;
       case REGEXP_LIKE -> new RegexFunctions()::testMatch;
       case REGEXP_ILIKE -> new RegexFunctions()::testMatchIgnoringCase;
@@ -117,8 +160,12 @@ final class RowFunctions {
       case REGEXP_SUBSTR -> new RegexFunctions()::takeMatch;
       case REGEXP_COUNT -> new RegexFunctions()::countMatches;
 
-      case NOW, CURRENT_DATE, LOCALTIMESTAMP, LOCALTIME -> call -> CastFunctions.returnInstant(call, call.getTransactionTime());
-      case CLOCK_TIMESTAMP -> call -> call.returnLong(TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, Instant.now())));
+      case NOW, CURRENT_DATE, LOCALTIMESTAMP, LOCALTIME ->
+          call -> CastFunctions.returnInstant(call, call.getTransactionTime());
+      case CLOCK_TIMESTAMP ->
+          call ->
+              call.returnLong(
+                  TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, Instant.now())));
       case EXTRACT, DATE_PART -> new ExtractFunction();
       case DATE_TRUNC -> new TruncateFunction();
       case DATE_BIN -> DateTimeFunctions::computeBin;
@@ -128,25 +175,44 @@ final class RowFunctions {
       case MAKE_TIMESTAMP -> call -> call.returnLong(DateTimeFunctions.readTimestamp(call));
       case MAKE_TIMESTAMPTZ -> DateTimeFunctions.createMakeTimestamptz();
       case MAKE_INTERVAL -> DateTimeFunctions::makeInterval;
-      case TO_CHAR -> NumberTemplate.supports(expression.arguments().getFirst().type()) ? NumberTemplate.createFormatter() : DateTimeTemplate.createFormatter();
+      case TO_CHAR ->
+          NumberTemplate.supports(expression.arguments().getFirst().type())
+              ? NumberTemplate.createFormatter()
+              : DateTimeTemplate.createFormatter();
       case TO_DATE -> TemplateParser.createParser();
-      case TO_TIMESTAMP -> expression.arguments().size() == 2 ? TemplateParser.createParser() : DateTimeFunctions::convertEpochSeconds;
+      case TO_TIMESTAMP ->
+          expression.arguments().size() == 2
+              ? TemplateParser.createParser()
+              : DateTimeFunctions::convertEpochSeconds;
       case TIMEZONE -> DateTimeFunctions.createZoneConversion();
-      case JUSTIFY_DAYS -> ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justifyDays);
-      case JUSTIFY_HOURS -> ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justifyHours);
-      case JUSTIFY_INTERVAL -> ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justify);
+      case JUSTIFY_DAYS ->
+          ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justifyDays);
+      case JUSTIFY_HOURS ->
+          ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justifyHours);
+      case JUSTIFY_INTERVAL ->
+          ArithmeticFunctions.createIntervalFunction(IntervalArithmetic::justify);
 
       case GEN_RANDOM_UUID -> RowFunctions::generateUuid;
-      case PG_SLEEP -> call -> call.returnString(MorselScheduler.callBlocking(() -> sleepSeconds(call.getDouble(0))));
+      case PG_SLEEP ->
+          call ->
+              call.returnString(
+                  MorselScheduler.callBlocking(() -> sleepSeconds(call.getDouble(0))));
     };
   }
 
-  /** Returns the greatest non-null argument if {@code direction} is 1, and the least if it is -1. */
+  /**
+   * Returns the greatest non-null argument if {@code direction} is 1, and the least if it is -1.
+   */
   private static void selectExtreme(Invocation call, int direction) {
     int row = call.getRow();
     ColumnVector best = call.getColumn(0);
     for (int i = 1; i < call.getArgumentCount(); i++) {
-      if (!call.isNull(i) && (best.isNull(row) || Ordering.compareRows(call.getResultType().kind(), call.getColumn(i), row, best, row) * direction > 0)) {
+      if (!call.isNull(i)
+          && (best.isNull(row)
+              || Ordering.compareRows(
+                          call.getResultType().kind(), call.getColumn(i), row, best, row)
+                      * direction
+                  > 0)) {
         best = call.getColumn(i);
       }
     }

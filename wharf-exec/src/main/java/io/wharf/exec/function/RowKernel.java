@@ -1,12 +1,15 @@
 package io.wharf.exec.function;
 
-import io.wharf.vector.ColumnVector;
 import io.wharf.sql.expression.EvaluationContext;
-import java.util.List;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.vector.ColumnVector;
+import java.util.List;
 
-/** Applies a function or cast to each row. A strict function never sees a NULL argument. Not thread-safe. */
+/**
+ * Applies a function or cast to each row. A strict function never sees a NULL argument. Not
+ * thread-safe.
+ */
 public final class RowKernel {
   private final RowFunction function;
   private final boolean strict;
@@ -19,11 +22,17 @@ public final class RowKernel {
   }
 
   public static RowKernel createForCall(Call call, EvaluationContext context) {
-    return new RowKernel(RowFunctions.create(call), call.function().isStrict(), new Invocation(call.arguments(), call.type(), context));
+    return new RowKernel(
+        RowFunctions.create(call),
+        call.function().isStrict(),
+        new Invocation(call.arguments(), call.type(), context));
   }
 
   public static RowKernel createForCast(Cast cast, EvaluationContext context) {
-    return new RowKernel(CastFunctions.create(cast), true, new Invocation(List.of(cast.operand()), cast.type(), context));
+    return new RowKernel(
+        CastFunctions.create(cast),
+        true,
+        new Invocation(List.of(cast.operand()), cast.type(), context));
   }
 
   /** Returns a result that is valid until the next call. */

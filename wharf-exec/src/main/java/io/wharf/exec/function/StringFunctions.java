@@ -1,11 +1,12 @@
 package io.wharf.exec.function;
 
-import java.util.Arrays;
 import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import io.wharf.type.TypeKind;
-import io.wharf.text.Utf8;
 import io.wharf.error.WharfException;
+import io.wharf.text.TextBuffer;
+import io.wharf.text.Utf8;
+import io.wharf.type.TypeKind;
+import java.util.Arrays;
+
 /** String functions. Positions count characters from 1, or bytes for bytea. */
 final class StringFunctions {
   private static final byte[] SPACE = {' '};
@@ -16,15 +17,20 @@ final class StringFunctions {
     return Utf8.countCharacters(call.getData(index), call.getStart(index), call.getEnd(index));
   }
 
-  /** Returns the index in the first argument after {@code count} characters from the index {@code start}. */
+  /**
+   * Returns the index in the first argument after {@code count} characters from the index {@code
+   * start}.
+   */
   private static int skipCharacters(Invocation call, int start, long count) {
-    return call.getType(0).kind() == TypeKind.BYTEA ? Math.clamp(start + count, start, call.getEnd(0))
+    return call.getType(0).kind() == TypeKind.BYTEA
+        ? Math.clamp(start + count, start, call.getEnd(0))
         : Utf8.skipCharacters(call.getData(0), start, call.getEnd(0), count);
   }
 
   /** Returns the index of the second argument in the first, from the index {@code start}, or -1. */
   private static int findNeedle(Invocation call, int start) {
-    return ByteSearch.findFirst(call.getData(0), start, call.getEnd(0), call.getData(1), call.getStart(1), call.getEnd(1));
+    return ByteSearch.findFirst(
+        call.getData(0), start, call.getEnd(0), call.getData(1), call.getStart(1), call.getEnd(1));
   }
 
   static void concatenate(Invocation call) {
@@ -39,7 +45,9 @@ final class StringFunctions {
     call.returnBuffer();
   }
 
-  /** Returns the call's buffer, holding the first argument with each character mapped to one case. */
+  /**
+   * Returns the call's buffer, holding the first argument with each character mapped to one case.
+   */
   static TextBuffer writeWithCase(Invocation call, boolean upper) {
     TextBuffer text = call.startBuffer();
     call.appendBytes(0);
@@ -59,7 +67,11 @@ final class StringFunctions {
 
   static String mapCase(String text, boolean upper) {
     StringBuilder mapped = new StringBuilder(text.length());
-    text.codePoints().forEach(character -> mapped.appendCodePoint(upper ? Character.toUpperCase(character) : Character.toLowerCase(character)));
+    text.codePoints()
+        .forEach(
+            character ->
+                mapped.appendCodePoint(
+                    upper ? Character.toUpperCase(character) : Character.toLowerCase(character)));
     return mapped.toString();
   }
 
@@ -67,7 +79,8 @@ final class StringFunctions {
     StringBuilder result = new StringBuilder();
     boolean inWord = false;
     for (int character : call.getString(0).codePoints().toArray()) {
-      result.appendCodePoint(inWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
+      result.appendCodePoint(
+          inWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
       inWord = Character.isLetterOrDigit(character);
     }
     call.returnString(result.toString());
@@ -79,43 +92,65 @@ final class StringFunctions {
     if (call.getArgumentCount() == 2) {
       call.returnRange(start, call.getEnd(0));
     } else if (call.getLong(2) < 0) {
-      throw WharfException.format(SqlState.SUBSTRING_ERROR, "negative substring length %d is not allowed", call.getLong(2));
+      throw WharfException.format(
+          SqlState.SUBSTRING_ERROR, "negative substring length %d is not allowed", call.getLong(2));
     } else {
-      call.returnRange(start, skipCharacters(call, start, call.getLong(2) + Math.min(skippedCount, 0)));
+      call.returnRange(
+          start, skipCharacters(call, start, call.getLong(2) + Math.min(skippedCount, 0)));
     }
   }
 
   static void overlay(Invocation call) {
     long skippedCount = call.getLong(2) - 1;
     if (skippedCount < 0) {
-      throw WharfException.format(SqlState.SUBSTRING_ERROR, "overlay position %d is not positive", call.getLong(2));
+      throw WharfException.format(
+          SqlState.SUBSTRING_ERROR, "overlay position %d is not positive", call.getLong(2));
     }
     TextBuffer result = call.startBuffer();
-    result.append(call.getData(0), call.getStart(0), skipCharacters(call, call.getStart(0), skippedCount));
+    result.append(
+        call.getData(0), call.getStart(0), skipCharacters(call, call.getStart(0), skippedCount));
     call.appendBytes(1);
-    result.append(call.getData(0), skipCharacters(call, call.getStart(0), skippedCount + call.getInt(3, countCharacters(call, 1))), call.getEnd(0));
+    result.append(
+        call.getData(0),
+        skipCharacters(
+            call, call.getStart(0), skippedCount + call.getInt(3, countCharacters(call, 1))),
+        call.getEnd(0));
     call.returnBuffer();
   }
 
   static void takeLeft(Invocation call) {
     long count = call.getLong(1);
-    call.returnRange(call.getStart(0), skipCharacters(call, call.getStart(0), count < 0 ? countCharacters(call, 0) + count : count));
+    call.returnRange(
+        call.getStart(0),
+        skipCharacters(
+            call, call.getStart(0), count < 0 ? countCharacters(call, 0) + count : count));
   }
 
   static void takeRight(Invocation call) {
     long count = call.getLong(1);
-    call.returnRange(skipCharacters(call, call.getStart(0), count < 0 ? -count : countCharacters(call, 0) - count), call.getEnd(0));
+    call.returnRange(
+        skipCharacters(
+            call, call.getStart(0), count < 0 ? -count : countCharacters(call, 0) - count),
+        call.getEnd(0));
   }
 
   static void findPosition(Invocation call) {
     int index = findNeedle(call, call.getStart(0));
-    call.returnLong(index < 0 ? 0 : Utf8.countCharacters(call.getData(0), call.getStart(0), index) + 1);
+    call.returnLong(
+        index < 0 ? 0 : Utf8.countCharacters(call.getData(0), call.getStart(0), index) + 1);
   }
 
   static void testPrefix(Invocation call) {
     int length = call.getByteCount(1);
-    call.returnBoolean(length <= call.getByteCount(0)
-        && Arrays.equals(call.getData(0), call.getStart(0), call.getStart(0) + length, call.getData(1), call.getStart(1), call.getEnd(1)));
+    call.returnBoolean(
+        length <= call.getByteCount(0)
+            && Arrays.equals(
+                call.getData(0),
+                call.getStart(0),
+                call.getStart(0) + length,
+                call.getData(1),
+                call.getStart(1),
+                call.getEnd(1)));
   }
 
   static void trim(Invocation call, boolean leading, boolean trailing) {
@@ -137,13 +172,24 @@ final class StringFunctions {
   }
 
   private static boolean isTrimmed(Invocation call, byte[] data, int index) {
-    return call.getArgumentCount() == 1 ? data[index] == ' '
-        : ByteSearch.findFirst(call.getData(1), call.getStart(1), call.getEnd(1), data, index, index + Utf8.getSequenceLength(data[index])) >= 0;
+    return call.getArgumentCount() == 1
+        ? data[index] == ' '
+        : ByteSearch.findFirst(
+                call.getData(1),
+                call.getStart(1),
+                call.getEnd(1),
+                data,
+                index,
+                index + Utf8.getSequenceLength(data[index]))
+            >= 0;
   }
 
   static void pad(Invocation call, boolean leading) {
     long missingCount = call.getLong(1) - countCharacters(call, 0);
-    byte[] filler = call.getArgumentCount() == 2 ? SPACE : Arrays.copyOfRange(call.getData(2), call.getStart(2), call.getEnd(2));
+    byte[] filler =
+        call.getArgumentCount() == 2
+            ? SPACE
+            : Arrays.copyOfRange(call.getData(2), call.getStart(2), call.getEnd(2));
     if (missingCount <= 0 || filler.length == 0) {
       call.returnRange(call.getStart(0), skipCharacters(call, call.getStart(0), call.getLong(1)));
       return;
@@ -166,7 +212,9 @@ final class StringFunctions {
   static void replace(Invocation call) {
     TextBuffer result = call.startBuffer();
     int start = call.getStart(0);
-    for (int index = findNeedle(call, start); index >= 0 && call.getByteCount(1) > 0; index = findNeedle(call, start)) {
+    for (int index = findNeedle(call, start);
+        index >= 0 && call.getByteCount(1) > 0;
+        index = findNeedle(call, start)) {
       result.append(call.getData(0), start, index);
       call.appendBytes(2);
       start = index + call.getByteCount(1);
@@ -181,12 +229,21 @@ final class StringFunctions {
     int start = call.getStart(0);
     while (start < call.getEnd(0)) {
       int end = start + Utf8.getSequenceLength(data[start]);
-      int index = ByteSearch.findFirst(call.getData(1), call.getStart(1), call.getEnd(1), data, start, end);
+      int index =
+          ByteSearch.findFirst(call.getData(1), call.getStart(1), call.getEnd(1), data, start, end);
       if (index < 0) {
         result.append(data, start, end);
       } else {
-        int replacement = Utf8.skipCharacters(call.getData(2), call.getStart(2), call.getEnd(2), Utf8.countCharacters(call.getData(1), call.getStart(1), index));
-        result.append(call.getData(2), replacement, Utf8.skipCharacters(call.getData(2), replacement, call.getEnd(2), 1));
+        int replacement =
+            Utf8.skipCharacters(
+                call.getData(2),
+                call.getStart(2),
+                call.getEnd(2),
+                Utf8.countCharacters(call.getData(1), call.getStart(1), index));
+        result.append(
+            call.getData(2),
+            replacement,
+            Utf8.skipCharacters(call.getData(2), replacement, call.getEnd(2), 1));
       }
       start = end;
     }

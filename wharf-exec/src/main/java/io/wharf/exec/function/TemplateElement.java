@@ -3,10 +3,11 @@ package io.wharf.exec.function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+
 /**
  * One keyword, or one literal character, of a {@code to_char} template for dates and times.
  *
@@ -18,9 +19,15 @@ import java.util.stream.Stream;
 record TemplateElement(String keyword, String text, boolean unpadded, String ordinalSuffix) {
   private static final String KEYWORDS =
       "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|BC|AD|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|TZH|TZM|TZ|OF";
-  private static final Pattern ELEMENT = Pattern.compile(
-      "(?<fill>FM|fm)?(?:TM|tm)?(?<keyword>Month|Mon|Day|Dy|" + KEYWORDS + "|" + KEYWORDS.toLowerCase(Locale.ROOT) + ")(?<ordinal>TH|th)?"
-      + "|FX|fx|\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"?|\\\\(?<escaped>\")|(?<literal>.)", Pattern.DOTALL);
+  private static final Pattern ELEMENT =
+      Pattern.compile(
+          "(?<fill>FM|fm)?(?:TM|tm)?(?<keyword>Month|Mon|Day|Dy|"
+              + KEYWORDS
+              + "|"
+              + KEYWORDS.toLowerCase(Locale.ROOT)
+              + ")(?<ordinal>TH|th)?"
+              + "|FX|fx|\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"?|\\\\(?<escaped>\")|(?<literal>.)",
+          Pattern.DOTALL);
 
   static List<TemplateElement> parseAll(String template) {
     List<TemplateElement> elements = new ArrayList<>();
@@ -28,11 +35,20 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
     while (matcher.find()) {
       String keyword = matcher.group("keyword");
       if (keyword != null) {
-        elements.add(new TemplateElement(keyword.toUpperCase(Locale.ROOT), keyword, matcher.group("fill") != null, Objects.requireNonNullElse(matcher.group("ordinal"), "")));
+        elements.add(
+            new TemplateElement(
+                keyword.toUpperCase(Locale.ROOT),
+                keyword,
+                matcher.group("fill") != null,
+                Objects.requireNonNullElse(matcher.group("ordinal"), "")));
       }
-      Stream.of("quoted", "escaped", "literal").map(matcher::group).filter(Objects::nonNull)
+      Stream.of("quoted", "escaped", "literal")
+          .map(matcher::group)
+          .filter(Objects::nonNull)
           .flatMapToInt(text -> text.replaceAll("\\\\(.)", "$1").codePoints())
-          .forEach(character -> elements.add(new TemplateElement("", Character.toString(character), false, "")));
+          .forEach(
+              character ->
+                  elements.add(new TemplateElement("", Character.toString(character), false, "")));
     }
     return elements;
   }
@@ -49,5 +65,7 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
     };
   }
 
-  boolean isFraction() { return keyword.equals("MS") || keyword.equals("US") || keyword.startsWith("FF"); }
+  boolean isFraction() {
+    return keyword.equals("MS") || keyword.equals("US") || keyword.startsWith("FF");
+  }
 }

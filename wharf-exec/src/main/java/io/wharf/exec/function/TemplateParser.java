@@ -1,17 +1,20 @@
 package io.wharf.exec.function;
 
-import java.util.Arrays;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
-import java.util.List;
-import java.time.LocalDate;
-import io.wharf.error.SqlState;
 import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
 import java.time.DayOfWeek;
+import java.time.LocalDate;
 import java.time.Month;
+import java.util.Arrays;
+import java.util.List;
 
-/** {@code to_date} and {@code to_timestamp} of one string. Fields that the string lacks keep their defaults. */
+/**
+ * {@code to_date} and {@code to_timestamp} of one string. Fields that the string lacks keep their
+ * defaults.
+ */
 final class TemplateParser {
   private static final int MAX_DIGITS = 9;
 
@@ -27,14 +30,19 @@ final class TemplateParser {
   private boolean twelveHourClock;
   private boolean afternoon;
   private boolean beforeCommonEra;
+
   /** The sign of the UTC offset, or 0 if the string has no offset. */
   private int offsetSign;
+
   private int offsetMinutes;
 
-  private TemplateParser(String text) { this.text = text; }
+  private TemplateParser(String text) {
+    this.text = text;
+  }
 
   static RowFunction createParser() {
-    ParsedArgument<List<TemplateElement>> template = new ParsedArgument<>(1, TemplateElement::parseAll);
+    ParsedArgument<List<TemplateElement>> template =
+        new ParsedArgument<>(1, TemplateElement::parseAll);
     return call -> {
       TemplateParser parser = new TemplateParser(call.getString(0));
       parser.readElements(template.getValue(call));
@@ -58,16 +66,22 @@ final class TemplateParser {
       if (element.getWidth() == 0) {
         readText(element);
       } else {
-        boolean fixedWidth = !element.unpadded() && i + 1 < elements.size() && elements.get(i + 1).getWidth() > 0;
+        boolean fixedWidth =
+            !element.unpadded() && i + 1 < elements.size() && elements.get(i + 1).getWidth() > 0;
         readNumber(element, fixedWidth ? element.getWidth() : MAX_DIGITS);
         index += element.ordinalSuffix().length();
       }
     }
   }
 
-  /** A separator in the template matches one separator or none, and another character matches any one. */
+  /**
+   * A separator in the template matches one separator or none, and another character matches any
+   * one.
+   */
   private void skipLiteral(String literal) {
-    if (index < text.length() && (Character.isLetterOrDigit(literal.codePointAt(0)) || !Character.isLetterOrDigit(text.codePointAt(index)))) {
+    if (index < text.length()
+        && (Character.isLetterOrDigit(literal.codePointAt(0))
+            || !Character.isLetterOrDigit(text.codePointAt(index)))) {
       index = text.offsetByCodePoints(index, 1);
     }
   }
@@ -78,7 +92,12 @@ final class TemplateParser {
     int digitCount = index - start;
     switch (element.isFraction() ? "US" : element.keyword()) {
       case "YYYY" -> year = number;
-      case "YYY", "YY", "Y" -> year = digitCount >= 4 ? number : number + (number < 70 ? 2000 : number < 100 ? 1900 : number < 520 ? 2000 : 1000);
+      case "YYY", "YY", "Y" ->
+          year =
+              digitCount >= 4
+                  ? number
+                  : number
+                      + (number < 70 ? 2000 : number < 100 ? 1900 : number < 520 ? 2000 : 1000);
       case "MM" -> month = Math.max(number, 1);
       case "DD" -> day = Math.max(number, 1);
       case "DDD" -> dayOfYear = number;
@@ -88,7 +107,10 @@ final class TemplateParser {
       }
       case "MI" -> minute = number;
       case "SS" -> secondMicroseconds += number * DateTimes.MICROSECONDS_PER_SECOND;
-      case "US" -> secondMicroseconds += Decimals.divideRounded(number * DateTimes.MICROSECONDS_PER_SECOND, Decimals.getPowerOfTen(digitCount));
+      case "US" ->
+          secondMicroseconds +=
+              Decimals.divideRounded(
+                  number * DateTimes.MICROSECONDS_PER_SECOND, Decimals.getPowerOfTen(digitCount));
       case "TZM" -> offsetMinutes += number;
       case "D", "Q" -> {}
       default -> throw createUnsupportedError(element);
@@ -97,7 +119,10 @@ final class TemplateParser {
 
   private int readDigits(TemplateElement element, int maxDigitCount) {
     int start = index;
-    while (index < text.length() && index - start < maxDigitCount && text.charAt(index) >= '0' && text.charAt(index) <= '9') {
+    while (index < text.length()
+        && index - start < maxDigitCount
+        && text.charAt(index) >= '0'
+        && text.charAt(index) <= '9') {
       index++;
     }
     if (index == start) {
@@ -108,8 +133,10 @@ final class TemplateParser {
 
   private void readText(TemplateElement element) {
     switch (element.keyword()) {
-      case "MONTH", "MON" -> month = readName(element, listNames(Month.values(), element.keyword().equals("MON"))) + 1;
-      case "DAY", "DY" -> readName(element, listNames(DayOfWeek.values(), element.keyword().equals("DY")));
+      case "MONTH", "MON" ->
+          month = readName(element, listNames(Month.values(), element.keyword().equals("MON"))) + 1;
+      case "DAY", "DY" ->
+          readName(element, listNames(DayOfWeek.values(), element.keyword().equals("DY")));
       case "AM", "PM", "A.M.", "P.M." -> {
         afternoon = readName(element, List.of("AM", "A.M.", "PM", "P.M.")) >= 2;
         twelveHourClock = true;
@@ -132,7 +159,9 @@ final class TemplateParser {
   }
 
   private static List<String> listNames(Enum<?>[] values, boolean abbreviated) {
-    return Arrays.stream(values).map(value -> abbreviated ? value.name().substring(0, 3) : value.name()).toList();
+    return Arrays.stream(values)
+        .map(value -> abbreviated ? value.name().substring(0, 3) : value.name())
+        .toList();
   }
 
   /** Consumes one of {@code names}, and returns its index. */
@@ -148,29 +177,48 @@ final class TemplateParser {
 
   private void returnResult(Invocation call) {
     if (twelveHourClock && (hour > 12 || (hour == 0 && afternoon))) {
-      throw WharfException.format(SqlState.INVALID_DATETIME_FORMAT, "hour \"%d\" is invalid for the 12-hour clock", hour);
+      throw WharfException.format(
+          SqlState.INVALID_DATETIME_FORMAT, "hour \"%d\" is invalid for the 12-hour clock", hour);
     }
     int prolepticYear = beforeCommonEra ? 1 - year : year;
     long date = DateTimes.createDate(prolepticYear, month, day);
-    if (hour > 23 || secondMicroseconds >= DateTimes.MICROSECONDS_PER_MINUTE || dayOfYear > LocalDate.ofEpochDay(date).lengthOfYear()) {
-      throw WharfException.format(SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"%s\"", text);
+    if (hour > 23
+        || secondMicroseconds >= DateTimes.MICROSECONDS_PER_MINUTE
+        || dayOfYear > LocalDate.ofEpochDay(date).lengthOfYear()) {
+      throw WharfException.format(
+          SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"%s\"", text);
     }
     if (dayOfYear > 0) {
       date = LocalDate.ofYearDay(prolepticYear, dayOfYear).toEpochDay();
     }
-    long timestamp = DateTimes.createTimestamp(date, DateTimes.createTime(twelveHourClock ? hour % 12 + (afternoon ? 12 : 0) : hour, minute, secondMicroseconds));
+    long timestamp =
+        DateTimes.createTimestamp(
+            date,
+            DateTimes.createTime(
+                twelveHourClock ? hour % 12 + (afternoon ? 12 : 0) : hour,
+                minute,
+                secondMicroseconds));
     if (offsetSign != 0 && call.getResultType().kind() == TypeKind.TIMESTAMPTZ) {
-      call.returnLong(DateTimes.requireTimestamp(timestamp - DateTimes.MICROSECONDS_PER_MINUTE * offsetSign * offsetMinutes));
+      call.returnLong(
+          DateTimes.requireTimestamp(
+              timestamp - DateTimes.MICROSECONDS_PER_MINUTE * offsetSign * offsetMinutes));
     } else {
       CastFunctions.returnLocalTimestamp(call, timestamp);
     }
   }
 
   private WharfException createValueError(TemplateElement element) {
-    return WharfException.format(SqlState.INVALID_DATETIME_FORMAT, "invalid value \"%s\" for \"%s\"", text.substring(index), element.text());
+    return WharfException.format(
+        SqlState.INVALID_DATETIME_FORMAT,
+        "invalid value \"%s\" for \"%s\"",
+        text.substring(index),
+        element.text());
   }
 
   private static WharfException createUnsupportedError(TemplateElement element) {
-    return WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "template pattern \"%s\" is supported only in to_char", element.text());
+    return WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "template pattern \"%s\" is supported only in to_char",
+        element.text());
   }
 }

@@ -1,18 +1,20 @@
 package io.wharf.exec.function;
 
+import io.wharf.text.TimeUnitName;
 import io.wharf.type.DateTimes;
 import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Intervals;
-import java.time.LocalDate;
-import io.wharf.text.TimeUnitName;
 import io.wharf.type.TypeKind;
 import io.wharf.type.ZoneConverter;
 import java.time.DayOfWeek;
+import java.time.LocalDate;
 
 /** {@code date_trunc} of a timestamp, a timestamptz (optionally in a named zone) or an interval. */
 final class TruncateFunction implements RowFunction {
-  private final ParsedArgument<TimeUnitName> unitArgument = new ParsedArgument<>(0, TimeUnitName::parse);
-  private final ParsedArgument<ZoneConverter> zoneArgument = DateTimeFunctions.createZoneArgument(2);
+  private final ParsedArgument<TimeUnitName> unitArgument =
+      new ParsedArgument<>(0, TimeUnitName::parse);
+  private final ParsedArgument<ZoneConverter> zoneArgument =
+      DateTimeFunctions.createZoneArgument(2);
 
   @Override
   public void apply(Invocation call) {
@@ -22,14 +24,20 @@ final class TruncateFunction implements RowFunction {
       truncateInterval(call, unit);
       return;
     }
-    ZoneConverter zone = call.getArgumentCount() == 3 ? zoneArgument.getValue(call) : call.getZone();
+    ZoneConverter zone =
+        call.getArgumentCount() == 3 ? zoneArgument.getValue(call) : call.getZone();
     long local = DateTimeFunctions.getLocalTimestamp(call, 1, zone);
     if (unit.compareTo(TimeUnitName.DAY) < 0) {
       // The value keeps its UTC offset, so the two occurrences of a repeated hour stay apart.
       call.returnLong(call.getLong(1) - Math.floorMod(local, getMicroseconds(unit)));
     } else {
       long date = DateTimes.getDate(local);
-      long midnight = DateTimes.createTimestamp(unit == TimeUnitName.DAY ? date : truncateDate(call, unit, LocalDate.ofEpochDay(date)).toEpochDay(), 0);
+      long midnight =
+          DateTimes.createTimestamp(
+              unit == TimeUnitName.DAY
+                  ? date
+                  : truncateDate(call, unit, LocalDate.ofEpochDay(date)).toEpochDay(),
+              0);
       call.returnLong(kind == TypeKind.TIMESTAMPTZ ? zone.toUtc(midnight) : midnight);
     }
   }
@@ -50,17 +58,21 @@ final class TruncateFunction implements RowFunction {
 
   private static void truncateInterval(Invocation call, TimeUnitName unit) {
     int months = Intervals.getMonths(call.getHigh(1));
-    int monthsPerUnit = switch (unit) {
-      case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR, DAY, MONTH -> 1;
-      case QUARTER -> 3;
-      case YEAR -> 12;
-      case DECADE -> 120;
-      case CENTURY -> 1200;
-      case MILLENNIUM -> 12_000;
-      default -> throw DateTimeFunctions.createUnitError(call);
-    };
+    int monthsPerUnit =
+        switch (unit) {
+          case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR, DAY, MONTH -> 1;
+          case QUARTER -> 3;
+          case YEAR -> 12;
+          case DECADE -> 120;
+          case CENTURY -> 1200;
+          case MILLENNIUM -> 12_000;
+          default -> throw DateTimeFunctions.createUnitError(call);
+        };
     int order = unit.compareTo(TimeUnitName.DAY);
-    IntervalArithmetic.set(call.getAccumulator(), months - months % monthsPerUnit, order <= 0 ? Intervals.getDays(call.getHigh(1)) : 0,
+    IntervalArithmetic.set(
+        call.getAccumulator(),
+        months - months % monthsPerUnit,
+        order <= 0 ? Intervals.getDays(call.getHigh(1)) : 0,
         order < 0 ? call.getLow(1) - call.getLow(1) % getMicroseconds(unit) : 0);
     call.returnWords(call.getAccumulator());
   }

@@ -1,58 +1,74 @@
 package io.wharf.exec.expression;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import java.math.BigDecimal;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.vector.ColumnBuilder;
-import io.wharf.vector.ColumnVector;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.type.Decimals;
-import io.wharf.vector.Dictionary;
-import io.wharf.vector.DictionaryColumn;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.function.FunctionCatalog;
-import io.wharf.vector.Int128Column;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.vector.LongColumn;
-import io.wharf.type.PhysicalType;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import io.wharf.type.Type;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
-import java.time.ZoneOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.type.Decimals;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Random expressions on batches of every encoding, with arbitrary values under the NULL rows. */
 class ExpressionCompilerTest {
   private static final EvaluationContext CONTEXT = new EvaluationContext(ZoneOffset.UTC, 0);
-  private static final List<Type> TYPES = List.of(Type.INTEGER, Type.BIGINT, Type.decimal(12, 2), Type.decimal(30, 4), Type.TEXT, Type.TEXT, Type.BOOLEAN);
-  private static final List<Variable> INPUTS = IntStream.range(0, TYPES.size()).mapToObj(id -> new Variable(id, "c" + id, TYPES.get(id))).toList();
-  private static final List<Dictionary> DICTIONARIES = List.of(
-      new Dictionary("abcab".getBytes(UTF_8), new int[] {0, 1, 2, 2, 3, 5}, 5), new Dictionary("bba1".getBytes(UTF_8), new int[] {0, 2, 3, 4}, 3));
+  private static final List<Type> TYPES =
+      List.of(
+          Type.INTEGER,
+          Type.BIGINT,
+          Type.decimal(12, 2),
+          Type.decimal(30, 4),
+          Type.TEXT,
+          Type.TEXT,
+          Type.BOOLEAN);
+  private static final List<Variable> INPUTS =
+      IntStream.range(0, TYPES.size())
+          .mapToObj(id -> new Variable(id, "c" + id, TYPES.get(id)))
+          .toList();
+  private static final List<Dictionary> DICTIONARIES =
+      List.of(
+          new Dictionary("abcab".getBytes(UTF_8), new int[] {0, 1, 2, 2, 3, 5}, 5),
+          new Dictionary("bba1".getBytes(UTF_8), new int[] {0, 2, 3, 4}, 3));
 
   private final Random random = new Random(1);
 
   @Test
   void computesTheValuesErrorsAndBoundsOfARowInterpreter() {
     for (int i = 0; i < 3000; i++) {
-      Expression expression = switch (i % 3) {
-        case 0 -> generateNumber(3);
-        case 1 -> generateText(3);
-        default -> generatePredicate(3);
-      };
+      Expression expression =
+          switch (i % 3) {
+            case 0 -> generateNumber(3);
+            case 1 -> generateText(3);
+            default -> generatePredicate(3);
+          };
       Evaluator evaluator = ExpressionCompiler.compile(expression, INPUTS, CONTEXT);
-      RowFilter filter = i % 3 == 2 ? ExpressionCompiler.compileFilter(expression, INPUTS, CONTEXT) : null;
+      RowFilter filter =
+          i % 3 == 2 ? ExpressionCompiler.compileFilter(expression, INPUTS, CONTEXT) : null;
       for (int batchIndex = 0; batchIndex < 4; batchIndex++) {
         assertAgreement(expression, evaluator, filter, generateBatch());
       }
@@ -64,38 +80,62 @@ class ExpressionCompilerTest {
     int[] codes = new int[100];
     Arrays.fill(codes, 2);
     Variable text = INPUTS.get(4);
-    Evaluator evaluator = ExpressionCompiler.compile(Coercions.coerce(text, Type.INTEGER, CastContext.EXPLICIT), List.of(text), CONTEXT);
-    assertThat(evaluator.evaluate(new Batch(100, new DictionaryColumn(DICTIONARIES.get(1), codes, null))).getValue(99)).isEqualTo(Value.of(1));
+    Evaluator evaluator =
+        ExpressionCompiler.compile(
+            Coercions.coerce(text, Type.INTEGER, CastContext.EXPLICIT), List.of(text), CONTEXT);
+    assertThat(
+            evaluator
+                .evaluate(new Batch(100, new DictionaryColumn(DICTIONARIES.get(1), codes, null)))
+                .getValue(99))
+        .isEqualTo(Value.of(1));
   }
 
   @Test
   void returnsTheBranchThatAllRowsSelectWithoutCopyingIt() {
-    Expression selection = new Expression.Case(List.of(new Expression.When(Expression.TRUE, INPUTS.get(4))), INPUTS.get(5), Type.TEXT);
+    Expression selection =
+        new Expression.Case(
+            List.of(new Expression.When(Expression.TRUE, INPUTS.get(4))), INPUTS.get(5), Type.TEXT);
     Batch batch = generateBatch();
-    assertThat(ExpressionCompiler.compile(selection, INPUTS, CONTEXT).evaluate(batch)).isSameAs(batch.getColumn(4));
+    assertThat(ExpressionCompiler.compile(selection, INPUTS, CONTEXT).evaluate(batch))
+        .isSameAs(batch.getColumn(4));
   }
 
   @Test
   void convertsTimestampsOnBothSidesOfMidnightToTheirDates() {
-    long[] timestamps = random.longs(100_000, DateTimes.MIN_DATE + 1, DateTimes.MAX_TIMESTAMP_DATE).map(date -> date * DateTimes.MICROSECONDS_PER_DAY - random.nextInt(2)).toArray();
+    long[] timestamps =
+        random
+            .longs(100_000, DateTimes.MIN_DATE + 1, DateTimes.MAX_TIMESTAMP_DATE)
+            .map(date -> date * DateTimes.MICROSECONDS_PER_DAY - random.nextInt(2))
+            .toArray();
     Variable timestamp = new Variable(0, "timestamp", Type.TIMESTAMP);
-    Evaluator evaluator = ExpressionCompiler.compile(Coercions.coerce(timestamp, Type.DATE, CastContext.EXPLICIT), List.of(timestamp), CONTEXT);
-    LongColumn dates = (LongColumn) evaluator.evaluate(new Batch(timestamps.length, new LongColumn(timestamps, null)));
-    assertThat(dates.values()).isEqualTo(Arrays.stream(timestamps).map(DateTimes::getDate).toArray());
+    Evaluator evaluator =
+        ExpressionCompiler.compile(
+            Coercions.coerce(timestamp, Type.DATE, CastContext.EXPLICIT),
+            List.of(timestamp),
+            CONTEXT);
+    LongColumn dates =
+        (LongColumn)
+            evaluator.evaluate(new Batch(timestamps.length, new LongColumn(timestamps, null)));
+    assertThat(dates.values())
+        .isEqualTo(Arrays.stream(timestamps).map(DateTimes::getDate).toArray());
   }
 
-  private static void assertAgreement(Expression expression, Evaluator evaluator, RowFilter filter, Batch batch) {
+  private static void assertAgreement(
+      Expression expression, Evaluator evaluator, RowFilter filter, Batch batch) {
     List<Object> expected = new ArrayList<>();
     try {
       for (int row = 0; row < batch.rowCount(); row++) {
         List<Object> values = new ArrayList<>();
         for (Variable input : INPUTS) {
-          values.add(ReferenceInterpreter.toObject(input.type(), batch.getColumn(input.id()).getValue(row)));
+          values.add(
+              ReferenceInterpreter.toObject(
+                  input.type(), batch.getColumn(input.id()).getValue(row)));
         }
         expected.add(new ReferenceInterpreter(values).evaluate(expression));
       }
     } catch (ArithmeticException _) {
-      assertThatThrownBy(() -> evaluator.evaluate(batch), "%s", expression).isInstanceOf(WharfException.class);
+      assertThatThrownBy(() -> evaluator.evaluate(batch), "%s", expression)
+          .isInstanceOf(WharfException.class);
       return;
     }
     ColumnVector result;
@@ -104,16 +144,30 @@ class ExpressionCompilerTest {
     } catch (RuntimeException e) {
       throw new AssertionError(expression.toString(), e);
     }
-    List<Object> actual = IntStream.range(0, batch.rowCount()).mapToObj(row -> ReferenceInterpreter.toObject(expression.type(), result.getValue(row))).toList();
+    List<Object> actual =
+        IntStream.range(0, batch.rowCount())
+            .mapToObj(row -> ReferenceInterpreter.toObject(expression.type(), result.getValue(row)))
+            .toList();
     assertThat(actual).as(expression::toString).isEqualTo(expected);
     if (result instanceof LongColumn longs) {
-      assertThat(IntStream.range(0, batch.rowCount()).allMatch(row -> longs.isNull(row) || (longs.minimum() <= longs.values()[row] && longs.values()[row] <= longs.maximum())))
-          .as(expression::toString).isTrue();
+      assertThat(
+              IntStream.range(0, batch.rowCount())
+                  .allMatch(
+                      row ->
+                          longs.isNull(row)
+                              || (longs.minimum() <= longs.values()[row]
+                                  && longs.values()[row] <= longs.maximum())))
+          .as(expression::toString)
+          .isTrue();
     }
     if (filter != null) {
       int[] rows = new int[batch.rowCount()];
       int count = filter.select(batch, rows);
-      assertThat(Arrays.copyOf(rows, count)).isEqualTo(IntStream.range(0, rows.length).filter(row -> BigDecimal.ONE.equals(expected.get(row))).toArray());
+      assertThat(Arrays.copyOf(rows, count))
+          .isEqualTo(
+              IntStream.range(0, rows.length)
+                  .filter(row -> BigDecimal.ONE.equals(expected.get(row)))
+                  .toArray());
     }
   }
 
@@ -122,45 +176,94 @@ class ExpressionCompilerTest {
     return switch (random.nextInt(depth == 0 ? 3 : 10)) {
       case 0, 1 -> INPUTS.get(random.nextInt(4));
       case 2 -> generateNumericConstant(type);
-      case 3, 4, 5 -> FunctionCatalog.resolveOperator(List.of("+", "-", "*", "/").get(random.nextInt(4)), List.of(generateNumber(depth - 1), generateNumber(depth - 1)));
+      case 3, 4, 5 ->
+          FunctionCatalog.resolveOperator(
+              List.of("+", "-", "*", "/").get(random.nextInt(4)),
+              List.of(generateNumber(depth - 1), generateNumber(depth - 1)));
       case 6 -> Coercions.coerce(generateNumber(depth - 1), type, CastContext.EXPLICIT);
       case 7 -> FunctionCatalog.resolveFunction("length", List.of(generateText(depth - 1)));
-      default -> generateConditional(depth, random.nextBoolean() ? this::generateNumber : _ -> random.nextBoolean() ? INPUTS.getFirst() : generateNumericConstant(Type.INTEGER));
+      default ->
+          generateConditional(
+              depth,
+              random.nextBoolean()
+                  ? this::generateNumber
+                  : _ ->
+                      random.nextBoolean()
+                          ? INPUTS.getFirst()
+                          : generateNumericConstant(Type.INTEGER));
     };
   }
 
   private Expression generateNumericConstant(Type type) {
-    return Coercions.coerce(new Constant(Type.INTEGER, random.nextInt(8) == 0 ? Value.NULL : Value.of(random.nextInt(-3, 9))), type, CastContext.EXPLICIT);
+    return Coercions.coerce(
+        new Constant(
+            Type.INTEGER, random.nextInt(8) == 0 ? Value.NULL : Value.of(random.nextInt(-3, 9))),
+        type,
+        CastContext.EXPLICIT);
   }
 
   private Expression generateText(int depth) {
     return switch (random.nextInt(depth == 0 ? 3 : 7)) {
       case 0, 1 -> INPUTS.get(random.nextInt(4, 6));
-      case 2 -> new Constant(Type.TEXT, List.of(Value.NULL, Value.of(""), Value.of("a"), Value.of("ab")).get(random.nextInt(4)));
-      case 3 -> FunctionCatalog.resolveOperator("||", List.of(generateText(depth - 1), generateText(depth - 1)));
+      case 2 ->
+          new Constant(
+              Type.TEXT,
+              List.of(Value.NULL, Value.of(""), Value.of("a"), Value.of("ab"))
+                  .get(random.nextInt(4)));
+      case 3 ->
+          FunctionCatalog.resolveOperator(
+              "||", List.of(generateText(depth - 1), generateText(depth - 1)));
       case 4 -> Coercions.coerce(generateNumber(depth - 1), Type.TEXT, CastContext.EXPLICIT);
       default -> generateConditional(depth, this::generateText);
     };
   }
 
   private Expression generateConditional(int depth, IntFunction<Expression> generator) {
-    List<Expression> results = Coercions.coerceToCommonType("CASE", List.of(generator.apply(depth - 1), generator.apply(depth - 1), generator.apply(depth - 1)));
+    List<Expression> results =
+        Coercions.coerceToCommonType(
+            "CASE",
+            List.of(
+                generator.apply(depth - 1),
+                generator.apply(depth - 1),
+                generator.apply(depth - 1)));
     Type type = results.getFirst().type();
-    return random.nextInt(3) == 0 ? new Expression.Coalesce(results, type)
-        : new Expression.Case(results.stream().skip(1).map(result -> new Expression.When(generatePredicate(depth - 1), result)).toList(), results.getFirst(), type);
+    return random.nextInt(3) == 0
+        ? new Expression.Coalesce(results, type)
+        : new Expression.Case(
+            results.stream()
+                .skip(1)
+                .map(result -> new Expression.When(generatePredicate(depth - 1), result))
+                .toList(),
+            results.getFirst(),
+            type);
   }
 
   private Expression generatePredicate(int depth) {
-    IntFunction<Expression> generator = random.nextBoolean() ? this::generateNumber : this::generateText;
+    IntFunction<Expression> generator =
+        random.nextBoolean() ? this::generateNumber : this::generateText;
     int operandDepth = Math.max(depth - 1, 0);
     return switch (random.nextInt(depth == 0 ? 5 : 8)) {
       case 0 -> INPUTS.getLast();
-      case 1, 2 -> FunctionCatalog.resolveComparison(ComparisonOperator.values()[random.nextInt(7)], generator.apply(operandDepth), generator.apply(operandDepth));
+      case 1, 2 ->
+          FunctionCatalog.resolveComparison(
+              ComparisonOperator.values()[random.nextInt(7)],
+              generator.apply(operandDepth),
+              generator.apply(operandDepth));
       case 3 -> new Expression.IsNull(generator.apply(operandDepth));
       case 4 -> generateInList(generator.apply(operandDepth));
       case 5 -> new Expression.Not(generatePredicate(depth - 1));
-      case 6 -> new Expression.And(List.of(generatePredicate(depth - 1), generatePredicate(depth - 1), generatePredicate(depth - 1)));
-      default -> new Expression.Or(List.of(generatePredicate(depth - 1), generatePredicate(depth - 1), generatePredicate(depth - 1)));
+      case 6 ->
+          new Expression.And(
+              List.of(
+                  generatePredicate(depth - 1),
+                  generatePredicate(depth - 1),
+                  generatePredicate(depth - 1)));
+      default ->
+          new Expression.Or(
+              List.of(
+                  generatePredicate(depth - 1),
+                  generatePredicate(depth - 1),
+                  generatePredicate(depth - 1)));
     };
   }
 
@@ -168,8 +271,12 @@ class ExpressionCompilerTest {
     Type type = operand.type();
     List<Expression> elements = new ArrayList<>();
     for (int i = random.nextInt(14); i >= 0; i--) {
-      Value value = type.isString() ? Value.of("ab".substring(random.nextInt(3))) : type.isInteger() ? Value.of(random.nextInt(9))
-          : Decimals.toValue(type, BigDecimal.valueOf(random.nextInt(9), type.scale()));
+      Value value =
+          type.isString()
+              ? Value.of("ab".substring(random.nextInt(3)))
+              : type.isInteger()
+                  ? Value.of(random.nextInt(9))
+                  : Decimals.toValue(type, BigDecimal.valueOf(random.nextInt(9), type.scale()));
       elements.add(new Constant(type, random.nextInt(20) == 0 ? Value.NULL : value));
     }
     return new Expression.InList(operand, elements);
@@ -177,7 +284,9 @@ class ExpressionCompilerTest {
 
   private Batch generateBatch() {
     int rowCount = List.of(1, 3, 40, 90).get(random.nextInt(4));
-    return new Batch(rowCount, TYPES.stream().map(type -> generateColumn(type, rowCount)).toArray(ColumnVector[]::new));
+    return new Batch(
+        rowCount,
+        TYPES.stream().map(type -> generateColumn(type, rowCount)).toArray(ColumnVector[]::new));
   }
 
   private ColumnVector generateColumn(Type type, int rowCount) {
@@ -187,12 +296,19 @@ class ExpressionCompilerTest {
     }
     if (type.isString()) {
       Dictionary dictionary = DICTIONARIES.get(random.nextInt(2));
-      DictionaryColumn column = new DictionaryColumn(dictionary, random.ints(rowCount, 0, dictionary.getSize()).toArray(), nulls);
+      DictionaryColumn column =
+          new DictionaryColumn(
+              dictionary, random.ints(rowCount, 0, dictionary.getSize()).toArray(), nulls);
       ColumnBuilder flat = new ColumnBuilder(type);
       flat.appendRange(column, 0, rowCount);
       return random.nextInt(3) == 0 ? flat.getView() : column;
     }
-    long limit = type.equals(Type.BOOLEAN) ? 1 : Math.min(List.of(0L, 2L, 8L, 1000L, Long.MAX_VALUE - 1).get(random.nextInt(5)), ExactVectors.getMaximum(type));
+    long limit =
+        type.equals(Type.BOOLEAN)
+            ? 1
+            : Math.min(
+                List.of(0L, 2L, 8L, 1000L, Long.MAX_VALUE - 1).get(random.nextInt(5)),
+                ExactVectors.getMaximum(type));
     long minimum = type.equals(Type.BOOLEAN) || random.nextBoolean() ? 0 : -limit;
     long[] values = random.longs(rowCount, minimum, limit + 1).toArray();
     for (int row = 0; nulls != null && row < rowCount; row++) {
@@ -200,8 +316,13 @@ class ExpressionCompilerTest {
     }
     if (type.getPhysicalType() == PhysicalType.INT128) {
       boolean wide = random.nextInt(4) == 0;
-      return new Int128Column(Arrays.stream(values).map(low -> wide ? random.nextLong(-9, 9) : low >> 63).toArray(), values, nulls);
+      return new Int128Column(
+          Arrays.stream(values).map(low -> wide ? random.nextLong(-9, 9) : low >> 63).toArray(),
+          values,
+          nulls);
     }
-    return random.nextBoolean() ? new LongColumn(values, nulls) : new LongColumn(values, nulls, minimum, limit);
+    return random.nextBoolean()
+        ? new LongColumn(values, nulls)
+        : new LongColumn(values, nulls, minimum, limit);
   }
 }

@@ -1,28 +1,37 @@
 package io.wharf.exec.expression;
 
-import java.math.BigDecimal;
 import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.type.Decimals;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import java.util.Objects;
-import java.math.RoundingMode;
+import io.wharf.sql.expression.Variable;
+import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.expression.Expression.Call;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Objects;
 
-/** Evaluates one row on BigDecimal and String, sharing no code with the evaluators. Booleans are 0 and 1. */
+/**
+ * Evaluates one row on BigDecimal and String, sharing no code with the evaluators. Booleans are 0
+ * and 1.
+ */
 final class ReferenceInterpreter {
   private final List<Object> row;
 
   /** The value of a variable is at the index of its id. */
-  ReferenceInterpreter(List<Object> row) { this.row = row; }
+  ReferenceInterpreter(List<Object> row) {
+    this.row = row;
+  }
 
   static Object toObject(Type type, Value value) {
-    return value.isNull() ? null : value instanceof Value.BytesValue text ? text.toString() : Decimals.toBigDecimal(type, value);
+    return value.isNull()
+        ? null
+        : value instanceof Value.BytesValue text
+            ? text.toString()
+            : Decimals.toBigDecimal(type, value);
   }
 
   /** Throws ArithmeticException on overflow or division by zero. */
@@ -32,14 +41,35 @@ final class ReferenceInterpreter {
       case Expression.Constant constant -> toObject(constant.type(), constant.value());
       case Expression.Cast cast -> fitType(evaluate(cast.operand()), cast.type());
       case Call call -> fitType(evaluateCall(call), call.type());
-      case Expression.Comparison comparison -> compare(comparison.operator(), evaluate(comparison.left()), evaluate(comparison.right()));
+      case Expression.Comparison comparison ->
+          compare(comparison.operator(), evaluate(comparison.left()), evaluate(comparison.right()));
       case Expression.And and -> combine(and.operands(), BigDecimal.ZERO);
       case Expression.Or or -> combine(or.operands(), BigDecimal.ONE);
-      case Expression.Not not -> evaluate(not.operand()) instanceof BigDecimal value ? BigDecimal.ONE.subtract(value) : null;
+      case Expression.Not not ->
+          evaluate(not.operand()) instanceof BigDecimal value
+              ? BigDecimal.ONE.subtract(value)
+              : null;
       case Expression.IsNull isNull -> toBoolean(evaluate(isNull.operand()) == null);
-      case Expression.InList in -> combine(Expressions.mapAll(in.elements(), element -> new Expression.Comparison(ComparisonOperator.EQUAL, in.operand(), element)), BigDecimal.ONE);
-      case Expression.Case searched -> evaluate(searched.branches().stream().filter(branch -> BigDecimal.ONE.equals(evaluate(branch.condition()))).map(Expression.When::result).findFirst().orElse(searched.otherwise()));
-      case Expression.Coalesce coalesce -> coalesce.operands().stream().map(this::evaluate).filter(Objects::nonNull).findFirst().orElse(null);
+      case Expression.InList in ->
+          combine(
+              Expressions.mapAll(
+                  in.elements(),
+                  element ->
+                      new Expression.Comparison(ComparisonOperator.EQUAL, in.operand(), element)),
+              BigDecimal.ONE);
+      case Expression.Case searched ->
+          evaluate(
+              searched.branches().stream()
+                  .filter(branch -> BigDecimal.ONE.equals(evaluate(branch.condition())))
+                  .map(Expression.When::result)
+                  .findFirst()
+                  .orElse(searched.otherwise()));
+      case Expression.Coalesce coalesce ->
+          coalesce.operands().stream()
+              .map(this::evaluate)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
       default -> throw new IllegalArgumentException(expression.toString());
     };
   }
@@ -54,7 +84,12 @@ final class ReferenceInterpreter {
       case ADD -> ((BigDecimal) first).add((BigDecimal) last);
       case SUBTRACT -> ((BigDecimal) first).subtract((BigDecimal) last);
       case MULTIPLY -> ((BigDecimal) first).multiply((BigDecimal) last);
-      case DIVIDE -> ((BigDecimal) first).divide((BigDecimal) last, call.type().scale(), call.type().isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
+      case DIVIDE ->
+          ((BigDecimal) first)
+              .divide(
+                  (BigDecimal) last,
+                  call.type().scale(),
+                  call.type().isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
       case CONCATENATE -> (String) first + last;
       case LENGTH -> BigDecimal.valueOf(((String) first).length());
       default -> throw new IllegalArgumentException(call.toString());
@@ -69,7 +104,9 @@ final class ReferenceInterpreter {
     if (type.isString()) {
       return number.toPlainString();
     }
-    if (type.isInteger() ? rounded.unscaledValue().bitLength() >= (type.kind() == TypeKind.INTEGER ? 32 : 64) : rounded.precision() > type.precision()) {
+    if (type.isInteger()
+        ? rounded.unscaledValue().bitLength() >= (type.kind() == TypeKind.INTEGER ? 32 : 64)
+        : rounded.precision() > type.precision()) {
       throw new ArithmeticException("overflow");
     }
     return rounded;
@@ -77,17 +114,23 @@ final class ReferenceInterpreter {
 
   private static Object compare(ComparisonOperator operator, Object left, Object right) {
     if (left == null || right == null) {
-      return operator == ComparisonOperator.NOT_DISTINCT ? toBoolean(left == null && right == null) : null;
+      return operator == ComparisonOperator.NOT_DISTINCT
+          ? toBoolean(left == null && right == null)
+          : null;
     }
-    int order = left instanceof String text ? text.compareTo((String) right) : ((BigDecimal) left).compareTo((BigDecimal) right);
-    return toBoolean(switch (operator) {
-      case EQUAL, NOT_DISTINCT -> order == 0;
-      case NOT_EQUAL -> order != 0;
-      case LESS -> order < 0;
-      case LESS_OR_EQUAL -> order <= 0;
-      case GREATER -> order > 0;
-      case GREATER_OR_EQUAL -> order >= 0;
-    });
+    int order =
+        left instanceof String text
+            ? text.compareTo((String) right)
+            : ((BigDecimal) left).compareTo((BigDecimal) right);
+    return toBoolean(
+        switch (operator) {
+          case EQUAL, NOT_DISTINCT -> order == 0;
+          case NOT_EQUAL -> order != 0;
+          case LESS -> order < 0;
+          case LESS_OR_EQUAL -> order <= 0;
+          case GREATER -> order > 0;
+          case GREATER_OR_EQUAL -> order >= 0;
+        });
   }
 
   private Object combine(List<Expression> operands, BigDecimal decidingValue) {
@@ -102,5 +145,7 @@ final class ReferenceInterpreter {
     return result;
   }
 
-  private static BigDecimal toBoolean(boolean value) { return value ? BigDecimal.ONE : BigDecimal.ZERO; }
+  private static BigDecimal toBoolean(boolean value) {
+    return value ? BigDecimal.ONE : BigDecimal.ZERO;
+  }
 }

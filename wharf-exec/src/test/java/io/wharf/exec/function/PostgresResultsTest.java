@@ -1,43 +1,56 @@
 package io.wharf.exec.function;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.WharfException;
+import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.sql.binder.BindContext;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
-import io.wharf.type.Decimals;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
-import io.wharf.exec.expression.ExpressionCompiler;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
-import java.math.RoundingMode;
-import org.junit.jupiter.api.Test;
 import io.wharf.text.TextCodec;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.wharf.type.Decimals;
 import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import java.time.ZoneId;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
-/** Compares each line of postgres-results.txt, {@code expression ==> result}, with Wharf's result. */
+/**
+ * Compares each line of postgres-results.txt, {@code expression ==> result}, with Wharf's result.
+ */
 class PostgresResultsTest {
   private static final ZoneId ZONE = ZoneId.of("America/New_York");
   private static final String SEPARATOR = " ==>";
+
   /** The expressions read no session state. */
-  private static final BindContext NO_SESSION = (BindContext) Proxy.newProxyInstance(BindContext.class.getClassLoader(), new Class<?>[] {BindContext.class}, (_, method, _) -> {
-    throw new UnsupportedOperationException(method.getName());
-  });
+  private static final BindContext NO_SESSION =
+      (BindContext)
+          Proxy.newProxyInstance(
+              BindContext.class.getClassLoader(),
+              new Class<?>[] {BindContext.class},
+              (_, method, _) -> {
+                throw new UnsupportedOperationException(method.getName());
+              });
 
   @Test
   void givesTheTextOrSqlStateThatPostgresGives() throws IOException {
     List<String> lines;
     try (InputStream input = getClass().getResourceAsStream("postgres-results.txt")) {
-      lines = new String(input.readAllBytes(), UTF_8).lines().filter(line -> line.contains(SEPARATOR)).toList();
+      lines =
+          new String(input.readAllBytes(), UTF_8)
+              .lines()
+              .filter(line -> line.contains(SEPARATOR))
+              .toList();
     }
     List<String> differences = new ArrayList<>();
     for (String line : lines) {
@@ -54,18 +67,25 @@ class PostgresResultsTest {
 
   private static String evaluate(String sql, String expected) {
     try {
-      BoundStatement.Select select = (BoundStatement.Select) Binder.bind(Parser.parse("SELECT " + sql).getFirst(), NO_SESSION);
+      BoundStatement.Select select =
+          (BoundStatement.Select) Binder.bind(Parser.parse("SELECT " + sql).getFirst(), NO_SESSION);
       PlanNode.Project project = (PlanNode.Project) select.query().root();
       while (project.input() instanceof PlanNode.Project input) {
         project = input;
       }
       Expression expression = project.assignments().getFirst().expression();
-      Value value = ExpressionCompiler.createConstantEvaluator(new EvaluationContext(ZONE, 1_769_854_830_000_000L)).evaluate(expression);
+      Value value =
+          ExpressionCompiler.createConstantEvaluator(
+                  new EvaluationContext(ZONE, 1_769_854_830_000_000L))
+              .evaluate(expression);
       if (value.isNull()) {
         return "NULL";
       }
       String text = new TextCodec(ZONE).format(expression.type(), value);
-      return expression.type().scale() == Decimals.DEFAULT_TYPE.scale() && agreesInCommonDigits(text, expected) ? expected : text;
+      return expression.type().scale() == Decimals.DEFAULT_TYPE.scale()
+              && agreesInCommonDigits(text, expected)
+          ? expected
+          : text;
     } catch (WharfException e) {
       return "ERROR " + e.getSqlState().getCode();
     }
@@ -77,6 +97,8 @@ class PostgresResultsTest {
       return false;
     }
     int scale = Math.min(new BigDecimal(actual).scale(), new BigDecimal(expected).scale());
-    return new BigDecimal(actual).setScale(scale, RoundingMode.HALF_UP).equals(new BigDecimal(expected).setScale(scale, RoundingMode.HALF_UP));
+    return new BigDecimal(actual)
+        .setScale(scale, RoundingMode.HALF_UP)
+        .equals(new BigDecimal(expected).setScale(scale, RoundingMode.HALF_UP));
   }
 }

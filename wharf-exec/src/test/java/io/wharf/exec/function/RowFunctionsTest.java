@@ -1,43 +1,45 @@
 package io.wharf.exec.function;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.wharf.sql.expression.ConstantEvaluator;
-import io.wharf.type.Decimals;
-import java.util.EnumSet;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
-import io.wharf.exec.expression.ExpressionCompiler;
-import io.wharf.sql.function.FunctionCatalog;
-import java.util.List;
-import java.util.Random;
-import io.wharf.sql.function.ScalarFunction;
-import java.util.Set;
-import io.wharf.sql.function.Signature;
-import io.wharf.error.SqlState;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
-import io.wharf.text.TextCodec;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import java.util.UUID;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import java.time.ZoneId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.sql.expression.ConstantEvaluator;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.function.Signature;
+import io.wharf.text.TextCodec;
+import io.wharf.type.Decimals;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 class RowFunctionsTest {
   private static final ZoneId ZONE = ZoneId.of("America/New_York");
 
   private final Random random = new Random(1);
-  private final ConstantEvaluator evaluator = ExpressionCompiler.createConstantEvaluator(new EvaluationContext(ZONE, 0));
+  private final ConstantEvaluator evaluator =
+      ExpressionCompiler.createConstantEvaluator(new EvaluationContext(ZONE, 0));
   private final TextCodec codec = new TextCodec(ZONE);
 
   @Test
@@ -48,11 +50,13 @@ class RowFunctionsTest {
         kinds.addAll(Collections.nCopies(signature.variadic() ? 2 : 0, TypeKind.DECIMAL));
         for (int i = 0; i < 60; i++) {
           List<Expression> arguments = kinds.stream().map(this::generateConstant).toList();
-          assertValidOutcome(() -> {
-            Call call = (Call) FunctionCatalog.resolveFunction(function.getSqlName(), arguments);
-            assertThat(call.function()).isEqualTo(function);
-            return call;
-          });
+          assertValidOutcome(
+              () -> {
+                Call call =
+                    (Call) FunctionCatalog.resolveFunction(function.getSqlName(), arguments);
+                assertThat(call.function()).isEqualTo(function);
+                return call;
+              });
         }
       }
     }
@@ -64,7 +68,12 @@ class RowFunctionsTest {
     for (TypeKind source : kinds) {
       for (TypeKind target : kinds) {
         for (int i = 0; i < 20; i++) {
-          assertValidOutcome(() -> Coercions.coerce(generateConstant(source), generateConstant(target).type(), CastContext.EXPLICIT));
+          assertValidOutcome(
+              () ->
+                  Coercions.coerce(
+                      generateConstant(source),
+                      generateConstant(target).type(),
+                      CastContext.EXPLICIT));
         }
       }
     }
@@ -75,15 +84,28 @@ class RowFunctionsTest {
     for (int i = 0; i < 10_000; i++) {
       String text = generateText(List.of("a", "b", "é", "ab"), 14);
       String pattern = generateText(List.of("a", "b", "é", "%", "%", "_"), 7);
-      Expression like = FunctionCatalog.resolveOperator("~~", List.of(new Constant(Type.TEXT, Value.of(text)), new Constant(Type.TEXT, Value.of(pattern))));
-      assertThat(evaluator.evaluate(like)).as("%s LIKE %s", text, pattern).isEqualTo(Value.of(text.matches(pattern.replace("_", ".").replace("%", ".*"))));
+      Expression like =
+          FunctionCatalog.resolveOperator(
+              "~~",
+              List.of(
+                  new Constant(Type.TEXT, Value.of(text)),
+                  new Constant(Type.TEXT, Value.of(pattern))));
+      assertThat(evaluator.evaluate(like))
+          .as("%s LIKE %s", text, pattern)
+          .isEqualTo(Value.of(text.matches(pattern.replace("_", ".").replace("%", ".*"))));
     }
   }
 
   @Test
   void refusesARegularExpressionWithNestedLargeRepetitions() {
-    Expression match = FunctionCatalog.resolveOperator("~", List.of(new Constant(Type.TEXT, Value.of("a")), new Constant(Type.TEXT, Value.of("((a{999}){999}){999}"))));
-    assertThatThrownBy(() -> evaluator.evaluate(match)).hasFieldOrPropertyWithValue("sqlState", SqlState.INVALID_REGULAR_EXPRESSION);
+    Expression match =
+        FunctionCatalog.resolveOperator(
+            "~",
+            List.of(
+                new Constant(Type.TEXT, Value.of("a")),
+                new Constant(Type.TEXT, Value.of("((a{999}){999}){999}"))));
+    assertThatThrownBy(() -> evaluator.evaluate(match))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.INVALID_REGULAR_EXPRESSION);
   }
 
   /** A result must be a value of its type, which the text codec verifies. */
@@ -94,37 +116,50 @@ class RowFunctionsTest {
       expression = supplier.get();
       value = evaluator.evaluate(expression);
     } catch (WharfException e) {
-      assertThat(e.getSqlState()).isNotIn(SqlState.UNDEFINED_FUNCTION, SqlState.AMBIGUOUS_FUNCTION, SqlState.INTERNAL_ERROR);
+      assertThat(e.getSqlState())
+          .isNotIn(
+              SqlState.UNDEFINED_FUNCTION, SqlState.AMBIGUOUS_FUNCTION, SqlState.INTERNAL_ERROR);
       return;
     } catch (RuntimeException e) {
       throw new AssertionError(expression.toString(), e);
     }
     if (!value.isNull()) {
-      assertThat(codec.parse(expression.type(), codec.format(expression.type(), value))).as("%s", expression).isEqualTo(value);
+      assertThat(codec.parse(expression.type(), codec.format(expression.type(), value)))
+          .as("%s", expression)
+          .isEqualTo(value);
     }
   }
 
   private String generateText(List<String> alphabet, int lengthBound) {
-    return random.ints(random.nextInt(lengthBound), 0, alphabet.size()).mapToObj(alphabet::get).collect(Collectors.joining());
+    return random
+        .ints(random.nextInt(lengthBound), 0, alphabet.size())
+        .mapToObj(alphabet::get)
+        .collect(Collectors.joining());
   }
 
   private Expression generateConstant(TypeKind kind) {
-    List<String> samples = List.of((switch (kind) {
-      case BOOLEAN -> "t;f";
-      case SMALLINT -> "0;1;-1;32767;-32768";
-      case INTEGER -> "0;1;2;3;12;-1;2147483647;-2147483648";
-      case BIGINT -> "0;1;-1;9223372036854775807;-9223372036854775808";
-      case REAL -> "0;0.5;-2;3e38;NaN;Infinity";
-      case DOUBLE -> "0;0.5;-2;1e308;1e-300;NaN;Infinity";
-      case DECIMAL -> "0;1;-2;2.50;-0.001;99999999999999999999999999999999999999;0.00000000000000000000000000000000000001";
-      case DATE -> "2026-01-31;4714-11-24 BC;5874897-12-31";
-      case TIME -> "00:00;10:20:30.5;24:00";
-      case TIMESTAMP, TIMESTAMPTZ -> "2026-03-08 02:30;4713-01-01 BC;294246-12-30";
-      case INTERVAL -> "0;1 day;-1 mon 2 hours;15 min;2147483647 mons;-2147483648 days;2562047788 hours";
-      case UUID -> "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
-      case BYTEA -> ";\\x00ff;abc";
-      case UNKNOWN, VARCHAR, TEXT -> ";a;é%;\\;(a)|b;day;epoch;century;utc;hex;i;2026-01-31;YYYY-MM-DD Dy TZ;FM990.09;%s%I";
-    }).split(";", -1));
+    List<String> samples =
+        List.of(
+            (switch (kind) {
+                  case BOOLEAN -> "t;f";
+                  case SMALLINT -> "0;1;-1;32767;-32768";
+                  case INTEGER -> "0;1;2;3;12;-1;2147483647;-2147483648";
+                  case BIGINT -> "0;1;-1;9223372036854775807;-9223372036854775808";
+                  case REAL -> "0;0.5;-2;3e38;NaN;Infinity";
+                  case DOUBLE -> "0;0.5;-2;1e308;1e-300;NaN;Infinity";
+                  case DECIMAL ->
+                      "0;1;-2;2.50;-0.001;99999999999999999999999999999999999999;0.00000000000000000000000000000000000001";
+                  case DATE -> "2026-01-31;4714-11-24 BC;5874897-12-31";
+                  case TIME -> "00:00;10:20:30.5;24:00";
+                  case TIMESTAMP, TIMESTAMPTZ -> "2026-03-08 02:30;4713-01-01 BC;294246-12-30";
+                  case INTERVAL ->
+                      "0;1 day;-1 mon 2 hours;15 min;2147483647 mons;-2147483648 days;2562047788 hours";
+                  case UUID -> "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+                  case BYTEA -> ";\\x00ff;abc";
+                  case UNKNOWN, VARCHAR, TEXT ->
+                      ";a;é%;\\;(a)|b;day;epoch;century;utc;hex;i;2026-01-31;YYYY-MM-DD Dy TZ;FM990.09;%s%I";
+                })
+                .split(";", -1));
     String text = samples.get(random.nextInt(samples.size()));
     Type type = kind == TypeKind.DECIMAL ? Decimals.inferType(new BigDecimal(text)) : Type.of(kind);
     return new Constant(type, random.nextInt(20) == 0 ? Value.NULL : codec.parse(type, text));

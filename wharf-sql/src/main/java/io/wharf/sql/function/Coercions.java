@@ -1,31 +1,32 @@
 package io.wharf.sql.function;
 
-import io.wharf.type.Decimals;
-import java.util.EnumSet;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.wharf.error.SqlState;
-import io.wharf.text.TextCodec;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
 import io.wharf.error.WharfException;
-import java.time.ZoneOffset;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Cast;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.Parameter;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.text.TextCodec;
+import io.wharf.type.Decimals;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.time.ZoneOffset;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL's conversions between types.
  *
  * <p>An unknown literal is parsed when it is coerced, unless its value depends on the session. An
- * unknown {@link Parameter} is replaced by one of the target type without modifiers, so the inferred
- * types can be read from the bound statement. A numeric parameter is inferred as {@link
- * Decimals#DEFAULT_TYPE}; to keep it exact, bind again with {@link Decimals#inferType} of its value.
+ * unknown {@link Parameter} is replaced by one of the target type without modifiers, so the
+ * inferred types can be read from the bound statement. A numeric parameter is inferred as {@link
+ * Decimals#DEFAULT_TYPE}; to keep it exact, bind again with {@link Decimals#inferType} of its
+ * value.
  */
 public final class Coercions {
   private static final Set<String> RELATIVE_DATES = Set.of("now", "today", "tomorrow", "yesterday");
@@ -51,18 +52,29 @@ public final class Coercions {
       return CastContext.EXPLICIT;
     }
     if (target == TypeKind.TIME) {
-      return source == TypeKind.TIMESTAMP || source == TypeKind.TIMESTAMPTZ || source == TypeKind.INTERVAL ? CastContext.ASSIGNMENT : null;
+      return source == TypeKind.TIMESTAMP
+              || source == TypeKind.TIMESTAMPTZ
+              || source == TypeKind.INTERVAL
+          ? CastContext.ASSIGNMENT
+          : null;
     }
     if (source == TypeKind.TIME) {
       return target == TypeKind.INTERVAL ? CastContext.IMPLICIT : null;
     }
     if (sourceCategory == targetCategory) {
-      return sourceCategory.getRank(source) < sourceCategory.getRank(target) ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
+      return sourceCategory.getRank(source) < sourceCategory.getRank(target)
+          ? CastContext.IMPLICIT
+          : CastContext.ASSIGNMENT;
     }
-    return EnumSet.of(source, target).equals(EnumSet.of(TypeKind.INTEGER, TypeKind.BOOLEAN)) ? CastContext.EXPLICIT : null;
+    return EnumSet.of(source, target).equals(EnumSet.of(TypeKind.INTEGER, TypeKind.BOOLEAN))
+        ? CastContext.EXPLICIT
+        : null;
   }
 
-  /** Returns {@code expression} with exactly the type {@code target}, or throws 42846 (explicit) or 42804. */
+  /**
+   * Returns {@code expression} with exactly the type {@code target}, or throws 42846 (explicit) or
+   * 42804.
+   */
   public static Expression coerce(Expression expression, Type target, CastContext context) {
     Type source = expression.type();
     if (source.equals(target)) {
@@ -70,7 +82,12 @@ public final class Coercions {
     }
     boolean explicit = context == CastContext.EXPLICIT;
     if (!canCoerce(source, target, context)) {
-      throw WharfException.format(explicit ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH, "cannot %s type %s to %s", explicit ? "cast" : "convert", source.kind().getSqlName(), target.kind().getSqlName());
+      throw WharfException.format(
+          explicit ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH,
+          "cannot %s type %s to %s",
+          explicit ? "cast" : "convert",
+          source.kind().getSqlName(),
+          target.kind().getSqlName());
     }
     if (expression instanceof Constant constant && constant.value().isNull()) {
       return new Constant(target, Value.NULL);
@@ -82,7 +99,8 @@ public final class Coercions {
       return coerceLiteral(value, target, explicit);
     }
     if (expression instanceof Parameter parameter) {
-      Type inferred = target.kind() == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : Type.of(target.kind());
+      Type inferred =
+          target.kind() == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : Type.of(target.kind());
       return coerce(new Parameter(parameter.index(), inferred), target, context);
     }
     return new Cast(expression, target, explicit);
@@ -93,8 +111,9 @@ public final class Coercions {
       return new Constant(target, literal);
     }
     String text = literal.toString();
-    boolean dependsOnSession = target.kind() == TypeKind.TIMESTAMPTZ
-        || (TypeCategory.of(target.kind()) == TypeCategory.DATETIME && isRelativeDate(text));
+    boolean dependsOnSession =
+        target.kind() == TypeKind.TIMESTAMPTZ
+            || (TypeCategory.of(target.kind()) == TypeCategory.DATETIME && isRelativeDate(text));
     return dependsOnSession || target.isString()
         ? new Cast(new Constant(Type.TEXT, literal), target, explicit)
         : new Constant(target, new TextCodec(ZoneOffset.UTC).parse(target, text));
@@ -105,14 +124,20 @@ public final class Coercions {
     return RELATIVE_DATES.contains(text.strip().toLowerCase(Locale.ROOT));
   }
 
-  /** Converts to {@code numeric} without modifiers, keeping the operand's own scale if it has one. */
+  /**
+   * Converts to {@code numeric} without modifiers, keeping the operand's own scale if it has one.
+   */
   public static Expression coerceToNumeric(Expression expression, CastContext context) {
     return coerce(expression, getNumericType(expression), context);
   }
 
-  /** Gives an unknown literal or parameter the type text, and returns other expressions unchanged. */
+  /**
+   * Gives an unknown literal or parameter the type text, and returns other expressions unchanged.
+   */
   public static Expression resolveUnknown(Expression expression) {
-    return expression.type().kind() == TypeKind.UNKNOWN ? coerce(expression, Type.TEXT, CastContext.IMPLICIT) : expression;
+    return expression.type().kind() == TypeKind.UNKNOWN
+        ? coerce(expression, Type.TEXT, CastContext.IMPLICIT)
+        : expression;
   }
 
   /** Returns the narrowest decimal type for the values of {@code expression}. */
@@ -129,7 +154,9 @@ public final class Coercions {
         return Decimals.inferType(TextCodec.parseNumeric(value.toString()));
       }
     }
-    return type.isInteger() || type.kind() == TypeKind.DECIMAL ? Decimals.toDecimalType(type) : Decimals.DEFAULT_TYPE;
+    return type.isInteger() || type.kind() == TypeKind.DECIMAL
+        ? Decimals.toDecimalType(type)
+        : Decimals.DEFAULT_TYPE;
   }
 
   /**
@@ -142,7 +169,12 @@ public final class Coercions {
     for (Expression expression : expressions) {
       Type merged = mergeTypes(common, expression.type());
       if (merged == null) {
-        throw WharfException.format(SqlState.DATATYPE_MISMATCH, "%s types %s and %s cannot be matched", construct, common.kind().getSqlName(), expression.type().kind().getSqlName());
+        throw WharfException.format(
+            SqlState.DATATYPE_MISMATCH,
+            "%s types %s and %s cannot be matched",
+            construct,
+            common.kind().getSqlName(),
+            expression.type().kind().getSqlName());
       }
       common = merged;
     }
@@ -158,9 +190,11 @@ public final class Coercions {
   }
 
   /** Returns {@code expressions} converted to their {@linkplain #getCommonType common type}. */
-  public static List<Expression> coerceToCommonType(String construct, List<Expression> expressions) {
+  public static List<Expression> coerceToCommonType(
+      String construct, List<Expression> expressions) {
     Type common = getCommonType(construct, expressions);
-    return Expressions.mapAll(expressions, expression -> coerce(expression, common, CastContext.IMPLICIT));
+    return Expressions.mapAll(
+        expressions, expression -> coerce(expression, common, CastContext.IMPLICIT));
   }
 
   /** Returns the type to which the other converts implicitly, or null if there is none. */
@@ -190,32 +224,53 @@ public final class Coercions {
 
   /**
    * Returns the operands of a comparison or an IN list in one representation, or throws 42883. An
-   * operand that already has that representation gets no cast, so its type may differ from the others'.
+   * operand that already has that representation gets no cast, so its type may differ from the
+   * others'.
    */
-  public static List<Expression> coerceComparisonOperands(String operator, List<Expression> operands) {
+  public static List<Expression> coerceComparisonOperands(
+      String operator, List<Expression> operands) {
     Type common = Type.UNKNOWN;
     for (Expression operand : operands) {
       Type type = operand.type();
       Type merged = mergeTypes(common, type);
       if (merged == null) {
-        throw WharfException.format(SqlState.UNDEFINED_FUNCTION, "operator does not exist: %s %s %s", common.kind().getSqlName(), operator, type.kind().getSqlName());
+        throw WharfException.format(
+            SqlState.UNDEFINED_FUNCTION,
+            "operator does not exist: %s %s %s",
+            common.kind().getSqlName(),
+            operator,
+            type.kind().getSqlName());
       }
-      boolean mixed = common.kind() != type.kind() && common.kind() != TypeKind.UNKNOWN && type.kind() != TypeKind.UNKNOWN;
+      boolean mixed =
+          common.kind() != type.kind()
+              && common.kind() != TypeKind.UNKNOWN
+              && type.kind() != TypeKind.UNKNOWN;
       common = mixed && merged.kind() == TypeKind.REAL ? Type.DOUBLE : merged;
     }
-    Type target = switch (common.kind()) {
-      case DECIMAL -> getCommonNumericType(operands);
-      case UNKNOWN, VARCHAR -> Type.TEXT;
-      default -> common;
-    };
-    return Expressions.mapAll(operands, operand -> hasRepresentation(operand.type(), target) ? operand : coerce(operand, target, CastContext.IMPLICIT));
+    Type target =
+        switch (common.kind()) {
+          case DECIMAL -> getCommonNumericType(operands);
+          case UNKNOWN, VARCHAR -> Type.TEXT;
+          default -> common;
+        };
+    return Expressions.mapAll(
+        operands,
+        operand ->
+            hasRepresentation(operand.type(), target)
+                ? operand
+                : coerce(operand, target, CastContext.IMPLICIT));
   }
 
-  /** Returns whether values of {@code source} are, unchanged, values of the wider {@code target}. */
+  /**
+   * Returns whether values of {@code source} are, unchanged, values of the wider {@code target}.
+   */
   static boolean hasRepresentation(Type source, Type target) {
     if (source.kind() == TypeKind.DECIMAL && target.kind() == TypeKind.DECIMAL) {
-      return source.scale() == target.scale() && source.getPhysicalType() == target.getPhysicalType();
+      return source.scale() == target.scale()
+          && source.getPhysicalType() == target.getPhysicalType();
     }
-    return source.kind() == target.kind() || (source.isInteger() && target.isInteger()) || (source.isString() && target.isString());
+    return source.kind() == target.kind()
+        || (source.isInteger() && target.isInteger())
+        || (source.isString() && target.isString());
   }
 }

@@ -1,20 +1,20 @@
 package io.wharf.sql.function;
 
-import java.util.function.BiPredicate;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.expression.Expression.Comparison;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Comparison;
+import java.util.function.BiPredicate;
 
 /**
  * Resolves functions and operators by name and argument types, with the steps of PostgreSQL's "Type
@@ -42,7 +42,10 @@ public final class FunctionCatalog {
   /** Resolves a prefix or infix operator, including the comparisons. */
   public static Expression resolveOperator(String symbol, List<Expression> operands) {
     if (operands.size() == 1) {
-      return symbol.equals("+") && TypeCategory.of(operands.getFirst().type().kind()) == TypeCategory.NUMERIC ? operands.getFirst() : resolveCall(symbol, operands, true);
+      return symbol.equals("+")
+              && TypeCategory.of(operands.getFirst().type().kind()) == TypeCategory.NUMERIC
+          ? operands.getFirst()
+          : resolveCall(symbol, operands, true);
     }
     for (ComparisonOperator operator : ComparisonOperator.values()) {
       if (operator.getSymbol().equals(symbol)) {
@@ -51,30 +54,44 @@ public final class FunctionCatalog {
     }
     return switch (symbol) {
       case "!=" -> resolveOperator("<>", operands);
-      case "!~", "!~*", "!~~", "!~~*" -> new Expression.Not(resolveCall(symbol.substring(1), operands, true));
+      case "!~", "!~*", "!~~", "!~~*" ->
+          new Expression.Not(resolveCall(symbol.substring(1), operands, true));
       case "||" -> resolveCall(symbol, convertConcatenationOperands(operands), true);
       default -> resolveCall(symbol, operands, true);
     };
   }
 
-  public static Expression resolveComparison(ComparisonOperator operator, Expression left, Expression right) {
-    List<Expression> operands = Coercions.coerceComparisonOperands(operator.getSymbol(), List.of(left, right));
+  public static Expression resolveComparison(
+      ComparisonOperator operator, Expression left, Expression right) {
+    List<Expression> operands =
+        Coercions.coerceComparisonOperands(operator.getSymbol(), List.of(left, right));
     return new Comparison(operator, operands.getFirst(), operands.getLast());
   }
 
   /** Converts one operand of any type to text, if the other is a string. */
   private static List<Expression> convertConcatenationOperands(List<Expression> operands) {
     List<TypeKind> kinds = getKinds(operands);
-    boolean hasString = kinds.contains(TypeKind.TEXT) || kinds.contains(TypeKind.VARCHAR) || (kinds.contains(TypeKind.UNKNOWN) && !kinds.contains(TypeKind.BYTEA));
+    boolean hasString =
+        kinds.contains(TypeKind.TEXT)
+            || kinds.contains(TypeKind.VARCHAR)
+            || (kinds.contains(TypeKind.UNKNOWN) && !kinds.contains(TypeKind.BYTEA));
     return hasString ? Expressions.mapAll(operands, FunctionCatalog::convertToString) : operands;
   }
 
   private static Expression convertToString(Expression operand) {
-    return operand.type().isString() ? operand : Coercions.coerce(operand, Type.TEXT, CastContext.EXPLICIT);
+    return operand.type().isString()
+        ? operand
+        : Coercions.coerce(operand, Type.TEXT, CastContext.EXPLICIT);
   }
 
   private static Expression resolveCall(String name, List<Expression> arguments, boolean operator) {
-    Signature signature = selectSignature(name, name.equals("quote_literal") ? Collections.nCopies(arguments.size(), TypeKind.TEXT) : getKinds(arguments), operator);
+    Signature signature =
+        selectSignature(
+            name,
+            name.equals("quote_literal")
+                ? Collections.nCopies(arguments.size(), TypeKind.TEXT)
+                : getKinds(arguments),
+            operator);
     ScalarFunction function = signature.function();
     if (function == ScalarFunction.GREATEST || function == ScalarFunction.LEAST) {
       List<Expression> coerced = Coercions.coerceToCommonType(function.name(), arguments);
@@ -82,9 +99,17 @@ public final class FunctionCatalog {
     }
     List<Expression> coerced = new ArrayList<>(arguments.size());
     for (int i = 0; i < arguments.size(); i++) {
-      coerced.add(i < signature.parameters().size() ? coerceArgument(arguments.get(i), signature.parameters().get(i)) : Coercions.resolveUnknown(arguments.get(i)));
+      coerced.add(
+          i < signature.parameters().size()
+              ? coerceArgument(arguments.get(i), signature.parameters().get(i))
+              : Coercions.resolveUnknown(arguments.get(i)));
     }
-    return new Call(function, coerced, signature.result() == TypeKind.DECIMAL ? NumericResultTypes.getResultType(function, coerced) : Type.of(signature.result()));
+    return new Call(
+        function,
+        coerced,
+        signature.result() == TypeKind.DECIMAL
+            ? NumericResultTypes.getResultType(function, coerced)
+            : Type.of(signature.result()));
   }
 
   private static Expression coerceArgument(Expression argument, TypeKind parameter) {
@@ -103,8 +128,10 @@ public final class FunctionCatalog {
 
   private static Signature selectSignature(String name, List<TypeKind> kinds, boolean operator) {
     // An operator's unknown operand is first assumed to have the type of the other one.
-    List<TypeKind> exactKinds = operator && kinds.size() == 2 && kinds.contains(TypeKind.UNKNOWN)
-        ? Collections.nCopies(2, kinds.get(1 - kinds.indexOf(TypeKind.UNKNOWN))) : kinds;
+    List<TypeKind> exactKinds =
+        operator && kinds.size() == 2 && kinds.contains(TypeKind.UNKNOWN)
+            ? Collections.nCopies(2, kinds.get(1 - kinds.indexOf(TypeKind.UNKNOWN)))
+            : kinds;
     List<Signature> candidates = new ArrayList<>();
     for (Signature signature : SIGNATURES_BY_NAME.getOrDefault(name, List.of())) {
       if (!signature.variadic() && signature.parameters().equals(exactKinds)) {
@@ -115,29 +142,49 @@ public final class FunctionCatalog {
       }
     }
     if (candidates.isEmpty()) {
-      throw new WharfException(SqlState.UNDEFINED_FUNCTION, describeFailure(name, kinds, operator, "does not exist"));
+      throw new WharfException(
+          SqlState.UNDEFINED_FUNCTION, describeFailure(name, kinds, operator, "does not exist"));
     }
     retainBest(candidates, kinds, (argument, parameter) -> argument == parameter);
-    retainBest(candidates, kinds, (argument, parameter) -> argument == parameter
-        || (TypeCategory.isPreferred(parameter) && TypeCategory.of(argument) == TypeCategory.of(parameter)));
-    retainBest(candidates, kinds, (argument, parameter) -> argument == TypeKind.UNKNOWN && parameter == TypeKind.TEXT);
+    retainBest(
+        candidates,
+        kinds,
+        (argument, parameter) ->
+            argument == parameter
+                || (TypeCategory.isPreferred(parameter)
+                    && TypeCategory.of(argument) == TypeCategory.of(parameter)));
+    retainBest(
+        candidates,
+        kinds,
+        (argument, parameter) -> argument == TypeKind.UNKNOWN && parameter == TypeKind.TEXT);
     if (hasOneCategoryForEachUnknown(candidates, kinds)) {
-      retainBest(candidates, kinds, (argument, parameter) -> argument == TypeKind.UNKNOWN && TypeCategory.isPreferred(parameter));
+      retainBest(
+          candidates,
+          kinds,
+          (argument, parameter) ->
+              argument == TypeKind.UNKNOWN && TypeCategory.isPreferred(parameter));
     }
     // Last, unknown arguments are assumed to have the type of the known ones, if those agree.
-    List<TypeKind> knownKinds = kinds.stream().filter(kind -> kind != TypeKind.UNKNOWN).distinct().toList();
+    List<TypeKind> knownKinds =
+        kinds.stream().filter(kind -> kind != TypeKind.UNKNOWN).distinct().toList();
     if (candidates.size() > 1 && knownKinds.size() == 1) {
-      candidates.removeIf(signature -> !acceptsArguments(signature, Collections.nCopies(kinds.size(), knownKinds.getFirst())));
+      candidates.removeIf(
+          signature ->
+              !acceptsArguments(
+                  signature, Collections.nCopies(kinds.size(), knownKinds.getFirst())));
     }
     if (candidates.size() != 1) {
-      throw new WharfException(SqlState.AMBIGUOUS_FUNCTION, describeFailure(name, kinds, operator, "is not unique"));
+      throw new WharfException(
+          SqlState.AMBIGUOUS_FUNCTION, describeFailure(name, kinds, operator, "is not unique"));
     }
     return candidates.getFirst();
   }
 
   private static boolean acceptsArguments(Signature signature, List<TypeKind> kinds) {
     List<TypeKind> parameters = signature.parameters();
-    if (signature.variadic() ? kinds.size() <= parameters.size() : kinds.size() != parameters.size()) {
+    if (signature.variadic()
+        ? kinds.size() <= parameters.size()
+        : kinds.size() != parameters.size()) {
       return false;
     }
     for (int i = 0; i < parameters.size(); i++) {
@@ -149,7 +196,8 @@ public final class FunctionCatalog {
   }
 
   /** Keeps the candidates with the most arguments that satisfy {@code criterion}. */
-  private static void retainBest(List<Signature> candidates, List<TypeKind> kinds, BiPredicate<TypeKind, TypeKind> criterion) {
+  private static void retainBest(
+      List<Signature> candidates, List<TypeKind> kinds, BiPredicate<TypeKind, TypeKind> criterion) {
     List<Signature> best = new ArrayList<>();
     int bestScore = -1;
     for (Signature candidate : candidates) {
@@ -169,11 +217,14 @@ public final class FunctionCatalog {
     candidates.addAll(best);
   }
 
-  private static boolean hasOneCategoryForEachUnknown(List<Signature> candidates, List<TypeKind> kinds) {
+  private static boolean hasOneCategoryForEachUnknown(
+      List<Signature> candidates, List<TypeKind> kinds) {
     List<TypeKind> firstParameters = candidates.getFirst().parameters();
     for (Signature candidate : candidates) {
       for (int i = 0; i < firstParameters.size(); i++) {
-        if (kinds.get(i) == TypeKind.UNKNOWN && TypeCategory.of(candidate.parameters().get(i)) != TypeCategory.of(firstParameters.get(i))) {
+        if (kinds.get(i) == TypeKind.UNKNOWN
+            && TypeCategory.of(candidate.parameters().get(i))
+                != TypeCategory.of(firstParameters.get(i))) {
           return false;
         }
       }
@@ -181,7 +232,8 @@ public final class FunctionCatalog {
     return true;
   }
 
-  private static String describeFailure(String name, List<TypeKind> kinds, boolean operator, String failure) {
+  private static String describeFailure(
+      String name, List<TypeKind> kinds, boolean operator, String failure) {
     List<String> words = new ArrayList<>(kinds.stream().map(TypeKind::getSqlName).toList());
     if (!operator) {
       return "function " + name + "(" + String.join(", ", words) + ") " + failure;

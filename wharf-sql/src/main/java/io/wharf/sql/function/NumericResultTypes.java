@@ -1,16 +1,16 @@
 package io.wharf.sql.function;
 
-import io.wharf.type.Decimals;
-import io.wharf.sql.expression.Expression;
-import java.util.List;
-import io.wharf.text.TimeUnitName;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
 import static io.wharf.type.Decimals.createType;
 import static io.wharf.type.Decimals.getIntegerDigits;
 
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.text.TimeUnitName;
+import io.wharf.type.Decimals;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.util.List;
 
 /** The static precision and scale of each function that returns {@code numeric}. */
 final class NumericResultTypes {
@@ -27,14 +27,23 @@ final class NumericResultTypes {
     int maxScale = Math.max(left.scale(), right.scale());
     return switch (function) {
       case ADD, SUBTRACT -> createType(Math.max(leftDigits, rightDigits) + 1, maxScale);
-      case MULTIPLY -> createType(leftDigits + rightDigits, Math.min(left.scale() + right.scale(),
-          Math.max(Math.max(maxScale, MINIMUM_ROUNDED_PRODUCT_SCALE), Type.MAX_DECIMAL_PRECISION - leftDigits - rightDigits)));
+      case MULTIPLY ->
+          createType(
+              leftDigits + rightDigits,
+              Math.min(
+                  left.scale() + right.scale(),
+                  Math.max(
+                      Math.max(maxScale, MINIMUM_ROUNDED_PRODUCT_SCALE),
+                      Type.MAX_DECIMAL_PRECISION - leftDigits - rightDigits)));
       case DIVIDE -> Decimals.getQuotientType(left, right);
       case MODULO -> createType(Math.min(leftDigits, rightDigits), maxScale);
       case DIV -> createType(leftDigits + right.scale(), 0);
       case NEGATE, ABS -> left;
       case SIGN -> createType(1, 0);
-      case ROUND, TRUNC, CEIL, FLOOR -> createType(leftDigits + 1, arguments.size() == 1 ? 0 : getRoundedScale(left, arguments.getLast()));
+      case ROUND, TRUNC, CEIL, FLOOR ->
+          createType(
+              leftDigits + 1,
+              arguments.size() == 1 ? 0 : getRoundedScale(left, arguments.getLast()));
       case EXTRACT -> getExtractType(arguments.getFirst(), right);
       default -> Decimals.DEFAULT_TYPE;
     };
@@ -42,8 +51,10 @@ final class NumericResultTypes {
 
   private static int getRoundedScale(Type operandType, Expression digitCount) {
     return switch (digitCount) {
-      case Constant(_, Value.LongValue(long value)) -> Math.clamp(value, 0, Type.MAX_DECIMAL_PRECISION);
-      case Expression.Cast cast when cast.operand().type().isInteger() -> getRoundedScale(operandType, cast.operand());
+      case Constant(_, Value.LongValue(long value)) ->
+          Math.clamp(value, 0, Type.MAX_DECIMAL_PRECISION);
+      case Expression.Cast cast when cast.operand().type().isInteger() ->
+          getRoundedScale(operandType, cast.operand());
       default -> operandType.scale();
     };
   }

@@ -1,25 +1,34 @@
 package io.wharf.sql.function;
 
 import java.util.List;
+
 /**
  * Scalar functions and operators, with their SQL names and signatures.
  *
- * <p>Signatures are separated by semicolons, and name types as {@code pg_type} does. A signature with
- * {@code I} stands for one for each integer type, and one with {@code N} for one for each numeric
- * type. {@code any...} accepts the remaining arguments unconverted. The precision and scale of a
- * {@code numeric} result come from {@link NumericResultTypes}.
+ * <p>Signatures are separated by semicolons, and name types as {@code pg_type} does. A signature
+ * with {@code I} stands for one for each integer type, and one with {@code N} for one for each
+ * numeric type. {@code any...} accepts the remaining arguments unconverted. The precision and scale
+ * of a {@code numeric} result come from {@link NumericResultTypes}.
  */
 public enum ScalarFunction {
-  ADD("+", "N N -> N; float4 float8 -> float8; float8 float4 -> float8; date int4 -> date; int4 date -> date;"
-      + "date interval -> timestamp; interval date -> timestamp; date time -> timestamp; time date -> timestamp;"
-      + "timestamp interval -> timestamp; interval timestamp -> timestamp; timestamptz interval -> timestamptz;"
-      + "interval timestamptz -> timestamptz; time interval -> time; interval time -> time; interval interval -> interval"),
-  SUBTRACT("-", "N N -> N; float4 float8 -> float8; float8 float4 -> float8; date int4 -> date; date date -> int4;"
-      + "date interval -> timestamp; timestamp interval -> timestamp; timestamptz interval -> timestamptz;"
-      + "timestamp timestamp -> interval; timestamptz timestamptz -> interval; time interval -> time;"
-      + "time time -> interval; interval interval -> interval"),
-  MULTIPLY("*", "N N -> N; float4 float8 -> float8; float8 float4 -> float8; interval float8 -> interval; float8 interval -> interval"),
-  DIVIDE("/", "N N -> N; float4 float8 -> float8; float8 float4 -> float8; interval float8 -> interval"),
+  ADD(
+      "+",
+      "N N -> N; float4 float8 -> float8; float8 float4 -> float8; date int4 -> date; int4 date -> date;"
+          + "date interval -> timestamp; interval date -> timestamp; date time -> timestamp; time date -> timestamp;"
+          + "timestamp interval -> timestamp; interval timestamp -> timestamp; timestamptz interval -> timestamptz;"
+          + "interval timestamptz -> timestamptz; time interval -> time; interval time -> time; interval interval -> interval"),
+  SUBTRACT(
+      "-",
+      "N N -> N; float4 float8 -> float8; float8 float4 -> float8; date int4 -> date; date date -> int4;"
+          + "date interval -> timestamp; timestamp interval -> timestamp; timestamptz interval -> timestamptz;"
+          + "timestamp timestamp -> interval; timestamptz timestamptz -> interval; time interval -> time;"
+          + "time time -> interval; interval interval -> interval"),
+  MULTIPLY(
+      "*",
+      "N N -> N; float4 float8 -> float8; float8 float4 -> float8; interval float8 -> interval; float8 interval -> interval"),
+  DIVIDE(
+      "/",
+      "N N -> N; float4 float8 -> float8; float8 float4 -> float8; interval float8 -> interval"),
   MODULO("% mod", "I I -> I; numeric numeric -> numeric"),
   NEGATE("-", "N -> N; interval -> interval"),
   BIT_AND("&", "I I -> I"),
@@ -58,7 +67,8 @@ public enum ScalarFunction {
   SINH("sinh", "float8 -> float8"),
   COSH("cosh", "float8 -> float8"),
   TANH("tanh", "float8 -> float8"),
-  WIDTH_BUCKET("width_bucket", "float8 float8 float8 int4 -> int4; numeric numeric numeric int4 -> int4"),
+  WIDTH_BUCKET(
+      "width_bucket", "float8 float8 float8 int4 -> int4; numeric numeric numeric int4 -> int4"),
   RANDOM("random", "-> float8; int4 int4 -> int4; int8 int8 -> int8"),
   /** The arguments and the result have their common type. */
   GREATEST("greatest", "any... -> unknown"),
@@ -74,7 +84,9 @@ public enum ScalarFunction {
   LOWER("lower", "text -> text"),
   UPPER("upper", "text -> text"),
   INITCAP("initcap", "text -> text"),
-  SUBSTRING("substring substr", "text int4 -> text; text int4 int4 -> text; bytea int4 -> bytea; bytea int4 int4 -> bytea"),
+  SUBSTRING(
+      "substring substr",
+      "text int4 -> text; text int4 int4 -> text; bytea int4 -> bytea; bytea int4 int4 -> bytea"),
   SUBSTRING_REGEX("substring", "text text -> text"),
   OVERLAY("overlay", "text text int4 -> text; text text int4 int4 -> text"),
   LEFT("left", "text int4 -> text"),
@@ -112,31 +124,52 @@ public enum ScalarFunction {
   REGEXP_LIKE("~ regexp_like", "text text -> bool; text text text -> bool"),
   REGEXP_ILIKE("~*", "text text -> bool"),
   REGEXP_REPLACE("regexp_replace", "text text text -> text; text text text text -> text"),
-  REGEXP_SUBSTR("regexp_substr", "text text -> text; text text int4 -> text; text text int4 int4 -> text;"
-      + "text text int4 int4 text -> text; text text int4 int4 text int4 -> text"),
-  REGEXP_COUNT("regexp_count", "text text -> int4; text text int4 -> int4; text text int4 text -> int4"),
+  REGEXP_SUBSTR(
+      "regexp_substr",
+      "text text -> text; text text int4 -> text; text text int4 int4 -> text;"
+          + "text text int4 int4 text -> text; text text int4 int4 text int4 -> text"),
+  REGEXP_COUNT(
+      "regexp_count", "text text -> int4; text text int4 -> int4; text text int4 text -> int4"),
 
   NOW("now transaction_timestamp statement_timestamp current_timestamp", "-> timestamptz"),
   CURRENT_DATE("current_date", "-> date"),
   LOCALTIMESTAMP("localtimestamp", "-> timestamp"),
   LOCALTIME("localtime", "-> time"),
   CLOCK_TIMESTAMP("clock_timestamp", "-> timestamptz"),
-  EXTRACT("extract", "text date -> numeric; text time -> numeric; text timestamp -> numeric; text timestamptz -> numeric; text interval -> numeric"),
-  DATE_PART("date_part", "text date -> float8; text time -> float8; text timestamp -> float8; text timestamptz -> float8; text interval -> float8"),
-  DATE_TRUNC("date_trunc", "text timestamp -> timestamp; text timestamptz -> timestamptz; text timestamptz text -> timestamptz; text interval -> interval"),
-  DATE_BIN("date_bin", "interval timestamp timestamp -> timestamp; interval timestamptz timestamptz -> timestamptz"),
-  AGE("age", "timestamp timestamp -> interval; timestamptz timestamptz -> interval; timestamp -> interval; timestamptz -> interval"),
+  EXTRACT(
+      "extract",
+      "text date -> numeric; text time -> numeric; text timestamp -> numeric; text timestamptz -> numeric; text interval -> numeric"),
+  DATE_PART(
+      "date_part",
+      "text date -> float8; text time -> float8; text timestamp -> float8; text timestamptz -> float8; text interval -> float8"),
+  DATE_TRUNC(
+      "date_trunc",
+      "text timestamp -> timestamp; text timestamptz -> timestamptz; text timestamptz text -> timestamptz; text interval -> interval"),
+  DATE_BIN(
+      "date_bin",
+      "interval timestamp timestamp -> timestamp; interval timestamptz timestamptz -> timestamptz"),
+  AGE(
+      "age",
+      "timestamp timestamp -> interval; timestamptz timestamptz -> interval; timestamp -> interval; timestamptz -> interval"),
   MAKE_DATE("make_date", "int4 int4 int4 -> date"),
   MAKE_TIME("make_time", "int4 int4 float8 -> time"),
   MAKE_TIMESTAMP("make_timestamp", "int4 int4 int4 int4 int4 float8 -> timestamp"),
-  MAKE_TIMESTAMPTZ("make_timestamptz", "int4 int4 int4 int4 int4 float8 -> timestamptz; int4 int4 int4 int4 int4 float8 text -> timestamptz"),
-  MAKE_INTERVAL("make_interval", "int4 -> interval; int4 int4 -> interval; int4 int4 int4 -> interval; int4 int4 int4 int4 -> interval;"
-      + "int4 int4 int4 int4 int4 -> interval; int4 int4 int4 int4 int4 int4 -> interval; int4 int4 int4 int4 int4 int4 float8 -> interval"),
-  TO_CHAR("to_char", "timestamp text -> text; timestamptz text -> text; interval text -> text; N text -> text"),
+  MAKE_TIMESTAMPTZ(
+      "make_timestamptz",
+      "int4 int4 int4 int4 int4 float8 -> timestamptz; int4 int4 int4 int4 int4 float8 text -> timestamptz"),
+  MAKE_INTERVAL(
+      "make_interval",
+      "int4 -> interval; int4 int4 -> interval; int4 int4 int4 -> interval; int4 int4 int4 int4 -> interval;"
+          + "int4 int4 int4 int4 int4 -> interval; int4 int4 int4 int4 int4 int4 -> interval; int4 int4 int4 int4 int4 int4 float8 -> interval"),
+  TO_CHAR(
+      "to_char",
+      "timestamp text -> text; timestamptz text -> text; interval text -> text; N text -> text"),
   TO_DATE("to_date", "text text -> date"),
   TO_TIMESTAMP("to_timestamp", "float8 -> timestamptz; text text -> timestamptz"),
   /** {@code AT TIME ZONE}: the zone, then the value. */
-  TIMEZONE("timezone", "text timestamp -> timestamptz; text timestamptz -> timestamp; interval timestamp -> timestamptz; interval timestamptz -> timestamp"),
+  TIMEZONE(
+      "timezone",
+      "text timestamp -> timestamptz; text timestamptz -> timestamp; interval timestamp -> timestamptz; interval timestamptz -> timestamp"),
   JUSTIFY_DAYS("justify_days", "interval -> interval"),
   JUSTIFY_HOURS("justify_hours", "interval -> interval"),
   JUSTIFY_INTERVAL("justify_interval", "interval -> interval"),
@@ -154,9 +187,13 @@ public enum ScalarFunction {
   }
 
   /** Returns the function's main name, or the operator's symbol. */
-  public String getSqlName() { return getNames().getFirst(); }
+  public String getSqlName() {
+    return getNames().getFirst();
+  }
 
-  public boolean isOperator() { return !Character.isLetter(names.charAt(0)); }
+  public boolean isOperator() {
+    return !Character.isLetter(names.charAt(0));
+  }
 
   /** Returns whether two evaluations on the same arguments in one statement may differ. */
   public boolean isVolatile() {
@@ -165,10 +202,18 @@ public enum ScalarFunction {
 
   /** Returns whether the result is NULL whenever an argument is. */
   public boolean isStrict() {
-    return this != GREATEST && this != LEAST && this != CONCAT && this != CONCAT_WS && this != FORMAT;
+    return this != GREATEST
+        && this != LEAST
+        && this != CONCAT
+        && this != CONCAT_WS
+        && this != FORMAT;
   }
 
-  public List<String> getNames() { return List.of(names.split(" ")); }
+  public List<String> getNames() {
+    return List.of(names.split(" "));
+  }
 
-  public List<Signature> getSignatures() { return Signature.parseAll(this, signatures); }
+  public List<Signature> getSignatures() {
+    return Signature.parseAll(this, signatures);
+  }
 }

@@ -1,14 +1,21 @@
 package io.wharf.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.type.TypeKind;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.type.TypeKind;
-import java.util.UUID;
-import static java.util.Objects.requireNonNull;
+
 /** PostgreSQL's groups of types for overload resolution. */
 enum TypeCategory {
-  NUMERIC(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.DECIMAL, TypeKind.REAL, TypeKind.DOUBLE),
+  NUMERIC(
+      TypeKind.SMALLINT,
+      TypeKind.INTEGER,
+      TypeKind.BIGINT,
+      TypeKind.DECIMAL,
+      TypeKind.REAL,
+      TypeKind.DOUBLE),
   STRING(TypeKind.VARCHAR, TypeKind.TEXT),
   DATETIME(TypeKind.TIME, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ),
   TIMESPAN(TypeKind.INTERVAL),
@@ -29,11 +36,19 @@ enum TypeCategory {
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<TypeKind> kinds;
 
-  TypeCategory(TypeKind... kinds) { this.kinds = List.of(kinds); }
+  TypeCategory(TypeKind... kinds) {
+    this.kinds = List.of(kinds);
+  }
 
-  static TypeCategory of(TypeKind kind) { return requireNonNull(BY_KIND.get(kind)); }
+  static TypeCategory of(TypeKind kind) {
+    return requireNonNull(BY_KIND.get(kind));
+  }
 
-  static boolean isPreferred(TypeKind kind) { return of(kind).kinds.getLast() == kind; }
+  static boolean isPreferred(TypeKind kind) {
+    return of(kind).kinds.getLast() == kind;
+  }
 
-  int getRank(TypeKind kind) { return kinds.indexOf(kind); }
+  int getRank(TypeKind kind) {
+    return kinds.indexOf(kind);
+  }
 }

@@ -43,7 +43,7 @@ final class IntervalParser {
   private final String text;
   private final Set<TimeUnitName> seenUnits = EnumSet.noneOf(TimeUnitName.class);
   private long months;
-  private long days;
+  private int days;
   private long microseconds;
 
   private IntervalParser(String text) {
@@ -77,7 +77,7 @@ final class IntervalParser {
     if (seenUnits.isEmpty()) {
       throw createSyntaxError();
     }
-    IntervalArithmetic.set(result, months, Math.toIntExact(days), microseconds);
+    IntervalArithmetic.set(result, months, days, microseconds);
     if (ago) {
       IntervalArithmetic.negate(result);
     }
@@ -163,7 +163,7 @@ final class IntervalParser {
 
   private void addDays(BigDecimal quantity, int daysPerUnit) {
     BigDecimal total = quantity.multiply(BigDecimal.valueOf(daysPerUnit));
-    days += total.toBigInteger().intValueExact();
+    days = Math.addExact(days, total.toBigInteger().intValueExact());
     addMicroseconds(total.remainder(BigDecimal.ONE), DateTimes.MICROSECONDS_PER_DAY);
   }
 

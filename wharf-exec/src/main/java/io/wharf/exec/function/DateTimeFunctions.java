@@ -92,7 +92,7 @@ final class DateTimeFunctions {
     if (Double.isNaN(seconds) || Math.abs(seconds) >= 0x1p63 / MICROSECONDS_PER_SECOND) {
       throw DateTimes.createRangeError(typeName);
     }
-    return (long) seconds * MICROSECONDS_PER_SECOND
+    return ((long) seconds) * MICROSECONDS_PER_SECOND
         + (long) Math.rint(seconds % 1 * MICROSECONDS_PER_SECOND);
   }
 
@@ -154,14 +154,14 @@ final class DateTimeFunctions {
     LocalDate earlierDate = LocalDate.ofEpochDay(DateTimes.getDate(earlier));
     LocalDate laterDate = LocalDate.ofEpochDay(DateTimes.getDate(later));
     long microseconds = DateTimes.getTime(later) - DateTimes.getTime(earlier);
-    long days =
+    int days =
         laterDate.getDayOfMonth() - earlierDate.getDayOfMonth() - (microseconds < 0 ? 1 : 0);
     long months =
         (laterDate.getYear() - earlierDate.getYear()) * 12L
             + laterDate.getMonthValue()
             - earlierDate.getMonthValue()
             - (days < 0 ? 1 : 0);
-    int sign = end < start ? -1 : 1;
+    long sign = end < start ? -1 : 1;
     IntervalArithmetic.set(
         call.getAccumulator(),
         sign * months,

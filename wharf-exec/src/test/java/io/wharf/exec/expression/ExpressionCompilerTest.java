@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import io.wharf.type.DateTimes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

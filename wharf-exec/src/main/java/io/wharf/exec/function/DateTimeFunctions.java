@@ -154,8 +154,7 @@ final class DateTimeFunctions {
     LocalDate earlierDate = LocalDate.ofEpochDay(DateTimes.getDate(earlier));
     LocalDate laterDate = LocalDate.ofEpochDay(DateTimes.getDate(later));
     long microseconds = DateTimes.getTime(later) - DateTimes.getTime(earlier);
-    int days =
-        laterDate.getDayOfMonth() - earlierDate.getDayOfMonth() - (microseconds < 0 ? 1 : 0);
+    int days = laterDate.getDayOfMonth() - earlierDate.getDayOfMonth() - (microseconds < 0 ? 1 : 0);
     long months =
         (laterDate.getYear() - earlierDate.getYear()) * 12L
             + laterDate.getMonthValue()

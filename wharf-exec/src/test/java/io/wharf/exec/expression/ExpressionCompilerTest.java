@@ -1,6 +1,5 @@
 package io.wharf.exec.expression;
 
-import io.wharf.type.DateTimes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
@@ -167,7 +167,7 @@ class ExpressionCompilerTest {
       assertThat(Arrays.copyOf(rows, count))
           .isEqualTo(
               IntStream.range(0, rows.length)
-                  .filter(row -> BigDecimal.ONE.equals(expected.get(row)))
+                  .filter(row -> ReferenceInterpreter.hasValue(expected.get(row), BigDecimal.ONE))
                   .toArray());
     }
   }

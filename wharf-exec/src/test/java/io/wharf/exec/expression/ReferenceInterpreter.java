@@ -34,6 +34,10 @@ final class ReferenceInterpreter {
             : Decimals.toBigDecimal(type, value);
   }
 
+  static boolean hasValue(Object value, BigDecimal expected) {
+    return value instanceof BigDecimal number && number.compareTo(expected) == 0;
+  }
+
   /** Throws ArithmeticException on overflow or division by zero. */
   Object evaluate(Expression expression) {
     return switch (expression) {
@@ -60,7 +64,7 @@ final class ReferenceInterpreter {
       case Expression.Case searched ->
           evaluate(
               searched.branches().stream()
-                  .filter(branch -> BigDecimal.ONE.equals(evaluate(branch.condition())))
+                  .filter(branch -> hasValue(evaluate(branch.condition()), BigDecimal.ONE))
                   .map(Expression.When::result)
                   .findFirst()
                   .orElse(searched.otherwise()));
@@ -137,7 +141,7 @@ final class ReferenceInterpreter {
     Object result = BigDecimal.ONE.subtract(decidingValue);
     for (Expression operand : operands) {
       Object value = evaluate(operand);
-      if (decidingValue.equals(value)) {
+      if (hasValue(value, decidingValue)) {
         return value;
       }
       result = value == null ? null : result;

@@ -98,7 +98,8 @@ class PostgresResultsTest {
     }
     int scale = Math.min(new BigDecimal(actual).scale(), new BigDecimal(expected).scale());
     return new BigDecimal(actual)
-        .setScale(scale, RoundingMode.HALF_UP)
-        .equals(new BigDecimal(expected).setScale(scale, RoundingMode.HALF_UP));
+            .setScale(scale, RoundingMode.HALF_UP)
+            .compareTo(new BigDecimal(expected).setScale(scale, RoundingMode.HALF_UP))
+        == 0;
   }
 }

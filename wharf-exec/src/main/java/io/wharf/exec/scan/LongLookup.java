@@ -9,22 +9,8 @@ sealed interface LongLookup {
   long MAX_BITMAP_BITS_PER_KEY = 512;
   long MAX_BITMAP_BITS = 1L << 30;
 
-  /** Returns a bit for each member among {@code values[start, end)}, which are at most 64. */
-  long matchWord(long[] values, int start, int end);
-
-  /**
-   * Stores the indexes of the members among {@code values[0, count)}, and returns how many there
-   * are. Matching a word at a time keeps stores out of the probe loop, so its cache misses overlap.
-   */
-  default int selectContained(long[] values, int count, int[] selectedRows) {
-    int selectedCount = 0;
-    for (int start = 0; start < count; start += Long.SIZE) {
-      for (long bits = matchWord(values, start, Math.min(count, start + Long.SIZE)); bits != 0; bits &= bits - 1) {
-        selectedRows[selectedCount++] = start + Long.numberOfTrailingZeros(bits);
-      }
-    }
-    return selectedCount;
-  }
+  /** Stores the indexes of the members among {@code values[0, count)}, and returns how many there are. */
+  int selectContained(long[] values, int count, int[] selectedRows);
 
   /** Returns a lookup of {@code keys}, which are distinct and ascending. */
   static LongLookup create(long[] keys) {
@@ -54,24 +40,27 @@ sealed interface LongLookup {
     }
 
     @Override
-    public long matchWord(long[] values, int start, int end) {
+    public int selectContained(long[] values, int count, int[] selectedRows) {
+      int selectedCount = 0;
       long lastWord = words.length - 1;
-      long bits = 0;
-      for (int row = end - 1; row >= start; row--) {
+      for (int row = 0; row < count; row++) {
         long offset = values[row] - minimum;
-        bits = bits << 1 | ((words[(int) Math.min(offset >>> 6, lastWord)] >>> offset) & 1);
+        selectedRows[selectedCount] = row;
+        selectedCount += (int) (words[(int) Math.min(offset >>> 6, lastWord)] >>> offset) & 1;
       }
-      return bits;
+      return selectedCount;
     }
   }
 
   /**
    * A Bloom filter with three bits in one word, at 16 to 32 bits per key so that it stays in the CPU
-   * cache. The few values that pass are searched in the sorted keys, from a radix directory.
+   * cache. The few values that pass are searched in the sorted keys, from a radix directory. Random
+   * loads have loops of their own, without branches, so that their cache misses overlap.
    */
   final class Prefiltered implements LongLookup {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int MIN_WORD_BITS = 7;
+    private static final int CHUNK_ROWS = 256;
 
     private final long[] keys;
     private final long[] filterWords;
@@ -89,7 +78,7 @@ sealed interface LongLookup {
       for (long key : keys) {
         long hash = key * MULTIPLIER;
         filterWords[(int) (hash >>> filterShift)] |= computeFilterBits(hash);
-        bucketStarts[(int) ((key - keys[0]) >>> bucketShift) + 1]++;
+        bucketStarts[getBucket(key) + 1]++;
       }
       for (int i = 1; i < bucketStarts.length; i++) {
         bucketStarts[i] += bucketStarts[i - 1];
@@ -101,27 +90,47 @@ sealed interface LongLookup {
     }
 
     @Override
-    public long matchWord(long[] values, int start, int end) {
-      long bits = 0;
-      for (int row = end - 1; row >= start; row--) {
-        long hash = values[row] * MULTIPLIER;
-        long missingBits = computeFilterBits(hash) & ~filterWords[(int) (hash >>> filterShift)];
-        bits = (bits << 1) | ((Long.bitCount(missingBits) - 1) >>> 31);
-      }
-      for (long candidates = bits; candidates != 0; candidates &= candidates - 1) {
-        if (!containsKey(values[start + Long.numberOfTrailingZeros(candidates)])) {
-          bits ^= Long.lowestOneBit(candidates);
-        }
-      }
-      return bits;
+    public int selectContained(long[] values, int count, int[] selectedRows) {
+      return retainKeys(values, selectedRows, selectCandidates(values, count, selectedRows));
     }
 
-    private boolean containsKey(long value) {
-      if (value < keys[0] || value > keys[keys.length - 1]) {
-        return false;
+    private int selectCandidates(long[] values, int count, int[] rows) {
+      long[] loadedWords = new long[Math.min(count, CHUNK_ROWS)];
+      int candidateCount = 0;
+      for (int start = 0; start < count; start += CHUNK_ROWS) {
+        int length = Math.min(CHUNK_ROWS, count - start);
+        for (int i = 0; i < length; i++) {
+          loadedWords[i] = filterWords[(int) ((values[start + i] * MULTIPLIER) >>> filterShift)];
+        }
+        for (int i = 0; i < length; i++) {
+          long value = values[start + i];
+          if ((computeFilterBits(value * MULTIPLIER) & ~loadedWords[i]) == 0 && value >= keys[0] && value <= keys[keys.length - 1]) {
+            rows[candidateCount++] = start + i;
+          }
+        }
       }
-      int bucket = (int) ((value - keys[0]) >>> bucketShift);
-      return Arrays.binarySearch(keys, bucketStarts[bucket], bucketStarts[bucket + 1], value) >= 0;
+      return candidateCount;
+    }
+
+    /** Keeps those of {@code rows[0, count)} whose value, which is within the keys' bounds, is a key. */
+    private int retainKeys(long[] values, int[] rows, int count) {
+      long[] firstKeys = new long[count];
+      for (int i = 0; i < count; i++) {
+        firstKeys[i] = keys[bucketStarts[getBucket(values[rows[i]])]];
+      }
+      int keptCount = 0;
+      for (int i = 0; i < count; i++) {
+        long value = values[rows[i]];
+        int bucket = getBucket(value);
+        if (firstKeys[i] == value || Arrays.binarySearch(keys, bucketStarts[bucket], bucketStarts[bucket + 1], value) >= 0) {
+          rows[keptCount++] = rows[i];
+        }
+      }
+      return keptCount;
+    }
+
+    private int getBucket(long value) {
+      return (int) ((value - keys[0]) >>> bucketShift);
     }
   }
 }

@@ -1,14 +1,14 @@
 package io.wharf.exec.cache;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.exec.pipeline.MorselScheduler;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import io.wharf.exec.pipeline.MorselScheduler;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values of several types under one byte limit. Thread-safe.
@@ -41,7 +41,10 @@ final class ByteBoundedCache {
   }
 
   private static <V> int computeWeight(Key<V> key, Object value) {
-    return Math.clamp(ENTRY_OVERHEAD_BYTES + key.computeRetainedBytes(key.getValueClass().cast(value)), 0, Integer.MAX_VALUE);
+    return Math.clamp(
+        ENTRY_OVERHEAD_BYTES + key.computeRetainedBytes(key.getValueClass().cast(value)),
+        0,
+        Integer.MAX_VALUE);
   }
 
   long getMaxBytes() {

@@ -1,24 +1,26 @@
 package io.wharf.exec.cache;
 
-import java.util.ArrayList;
-import io.wharf.storage.parquet.ColumnChunk;
-import io.wharf.storage.DataFile;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
-import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.RowGroup;
-import io.wharf.error.SqlState;
 import io.wharf.type.Type;
-import io.wharf.error.WharfException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The footer of a data file and its division into segments. Immutable.
  *
  * @param content the whole file if it is small; else null
  */
-public record CachedFile(ParquetFooter footer, List<Segment> segments, @Nullable RangeReader content) {
+public record CachedFile(
+    ParquetFooter footer, List<Segment> segments, @Nullable RangeReader content) {
   /** The most rows in a segment, the unit of caching and of parallel work. */
   public static final int MAX_SEGMENT_ROWS = 1 << 17;
 
@@ -47,7 +49,8 @@ public record CachedFile(ParquetFooter footer, List<Segment> segments, @Nullable
         segments.add(new Segment(group, (int) group.getFirstRow() + row, row, rowCount));
       }
     }
-    return new CachedFile(footer, List.copyOf(segments), input instanceof RangeReader.LoadedObject ? input : null);
+    return new CachedFile(
+        footer, List.copyOf(segments), input instanceof RangeReader.LoadedObject ? input : null);
   }
 
   /** Returns null if the file lacks {@code field}, which then reads as NULL. */
@@ -61,7 +64,8 @@ public record CachedFile(ParquetFooter footer, List<Segment> segments, @Nullable
   }
 
   static void requireRepresentation(Type storedType, Field field) {
-    if (storedType.getPhysicalType() != field.type().getPhysicalType() || storedType.scale() != field.type().scale()) {
+    if (storedType.getPhysicalType() != field.type().getPhysicalType()
+        || storedType.scale() != field.type().scale()) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,
           "column \"%s\" has type %s, but a data file stores it as %s",

@@ -1,10 +1,13 @@
 package io.wharf.exec.cache;
 
 import io.wharf.vector.Batch;
-import jdk.incubator.vector.VectorMask;
 import io.wharf.vector.Gatherer;
+import jdk.incubator.vector.VectorMask;
 import org.jspecify.annotations.Nullable;
-/** The arrays that one column's batches are unpacked into, allocated at first use. Not thread-safe. */
+
+/**
+ * The arrays that one column's batches are unpacked into, allocated at first use. Not thread-safe.
+ */
 public final class ColumnBuffers {
   private static final int CAPACITY = Batch.MAX_ROWS + IntegerArray.PADDING;
 

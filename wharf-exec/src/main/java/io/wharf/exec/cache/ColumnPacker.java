@@ -1,7 +1,6 @@
 package io.wharf.exec.cache;
 
-import java.util.Arrays;
-import java.util.BitSet;
+import io.wharf.type.Type;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
@@ -10,13 +9,18 @@ import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.Type;
+
 /** Converts decoded columns to their packed form, reusing its buffer. Not thread-safe. */
 public final class ColumnPacker {
   private long[] scratch = {};
 
-  /** Returns a packed copy of rows [0, rowCount) of {@code column}, where {@code rowCount} is positive. */
+  /**
+   * Returns a packed copy of rows [0, rowCount) of {@code column}, where {@code rowCount} is
+   * positive.
+   */
   public PackedColumn pack(Type type, ColumnVector column, int rowCount) {
     long[] nullWords = packNulls(column.nulls(), rowCount);
     return switch (column) {
@@ -34,7 +38,8 @@ public final class ColumnPacker {
         widenCodes(codes.codes(), rowCount, getScratch(rowCount));
         yield new PackedColumn.Codes(codes.dictionary(), packScratch(rowCount, nullWords));
       }
-      case BytesColumn strings -> new PackedColumn.Strings(concatenateStrings(strings, rowCount), nullWords);
+      case BytesColumn strings ->
+          new PackedColumn.Strings(concatenateStrings(strings, rowCount), nullWords);
       case Int128Column _ -> {
         ColumnBuilder copy = new ColumnBuilder(type);
         copy.appendRange(column, 0, rowCount);
@@ -100,11 +105,15 @@ public final class ColumnPacker {
       offsets[row + 1] = Math.addExact(offsets[row], column.getEnd(row) - column.getStart(row));
     }
     if (contiguous) {
-      return new Dictionary(Arrays.copyOfRange(column.data(), firstStart, firstStart + offsets[rowCount]), offsets, rowCount);
+      return new Dictionary(
+          Arrays.copyOfRange(column.data(), firstStart, firstStart + offsets[rowCount]),
+          offsets,
+          rowCount);
     }
     byte[] data = new byte[offsets[rowCount]];
     for (int row = 0; row < rowCount; row++) {
-      System.arraycopy(column.data(), column.getStart(row), data, offsets[row], offsets[row + 1] - offsets[row]);
+      System.arraycopy(
+          column.data(), column.getStart(row), data, offsets[row], offsets[row + 1] - offsets[row]);
     }
     return new Dictionary(data, offsets, rowCount);
   }

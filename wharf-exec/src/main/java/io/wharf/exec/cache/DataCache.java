@@ -1,26 +1,26 @@
 package io.wharf.exec.cache;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
-import java.time.Duration;
-import io.wharf.storage.index.KeyIndex;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.RangeReader;
-import org.roaringbitmap.RoaringBitmap;
-import io.wharf.error.SqlState;
+import io.wharf.storage.index.KeyIndex;
+import io.wharf.storage.parquet.ParquetFooter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import io.wharf.error.WharfException;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A node's cache of table data. Thread-safe. Methods that may read the store add the bytes that
@@ -42,10 +42,15 @@ public final class DataCache {
   private final StoreReader store;
   private final ByteBoundedCache cache;
   private final Cache<ByteBoundedCache.Key<?>, AtomicInteger> partialReadCosts =
-      Caffeine.newBuilder().maximumSize(MAX_TRACKED_KEYS).expireAfterWrite(COST_RETENTION).executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .maximumSize(MAX_TRACKED_KEYS)
+          .expireAfterWrite(COST_RETENTION)
+          .executor(Runnable::run)
+          .build();
 
   /** Identifies one column of the segment that starts at {@code firstPosition}. */
-  public record ColumnKey(long fileId, int firstPosition, int fieldId) implements ByteBoundedCache.Key<PackedColumn> {
+  public record ColumnKey(long fileId, int firstPosition, int fieldId)
+      implements ByteBoundedCache.Key<PackedColumn> {
     @Override
     public Class<PackedColumn> getValueClass() {
       return PackedColumn.class;
@@ -93,7 +98,8 @@ public final class DataCache {
     }
   }
 
-  private record VectorKey(String objectName, long offset) implements ByteBoundedCache.Key<RoaringBitmap> {
+  private record VectorKey(String objectName, long offset)
+      implements ByteBoundedCache.Key<RoaringBitmap> {
     @Override
     public Class<RoaringBitmap> getValueClass() {
       return RoaringBitmap.class;
@@ -151,7 +157,10 @@ public final class DataCache {
     return cache.get(key, loader);
   }
 
-  /** Records a read of {@code rowCount} rows, and returns whether earlier ones justify caching the column. */
+  /**
+   * Records a read of {@code rowCount} rows, and returns whether earlier ones justify caching the
+   * column.
+   */
   public boolean recordPartialRead(ColumnKey key, int rowCount) {
     return addCost(key, rowCount);
   }
@@ -164,7 +173,10 @@ public final class DataCache {
       input =
           keyCount >= FULL_READ_COST || addCost(key, READS_PER_INDEX_PROBE * keyCount)
               ? loadIndex(file, storeBytes)
-              : store.open(ObjectNames.getIndexName(file.objectName()), KeyIndex.computeByteSize(file), storeBytes);
+              : store.open(
+                  ObjectNames.getIndexName(file.objectName()),
+                  KeyIndex.computeByteSize(file),
+                  storeBytes);
     }
     return new KeyIndex(input, file, fieldId);
   }
@@ -174,7 +186,12 @@ public final class DataCache {
     IndexKey key = new IndexKey(file.id());
     partialReadCosts.invalidate(key);
     return cache.get(
-        key, () -> loadObject(ObjectNames.getIndexName(file.objectName()), KeyIndex.computeByteSize(file), storeBytes));
+        key,
+        () ->
+            loadObject(
+                ObjectNames.getIndexName(file.objectName()),
+                KeyIndex.computeByteSize(file),
+                storeBytes));
   }
 
   /**
@@ -193,7 +210,10 @@ public final class DataCache {
       parts.add(
           cache.get(
               new VectorKey(vector.objectName(), vector.offset()),
-              () -> DeletionVectors.decode(store.read(vector.objectName(), vector.offset(), vector.length(), storeBytes), vector)));
+              () ->
+                  DeletionVectors.decode(
+                      store.read(vector.objectName(), vector.offset(), vector.length(), storeBytes),
+                      vector)));
     }
     if (cardinality != deleted.cardinality()) {
       throw WharfException.format(
@@ -207,9 +227,13 @@ public final class DataCache {
   }
 
   private boolean addCost(ByteBoundedCache.Key<?> key, int readCount) {
-    int earlierCost = partialReadCosts.get(key, _ -> new AtomicInteger()).getAndAdd(Math.min(readCount, FULL_READ_COST));
+    int earlierCost =
+        partialReadCosts
+            .get(key, _ -> new AtomicInteger())
+            .getAndAdd(Math.min(readCount, FULL_READ_COST));
     return earlierCost >= ADMISSION_COST_WHEN_FULL
-        || (earlierCost >= ADMISSION_COST_WITH_FREE_SPACE && cache.getRetainedBytes() < cache.getMaxBytes() / 2);
+        || (earlierCost >= ADMISSION_COST_WITH_FREE_SPACE
+            && cache.getRetainedBytes() < cache.getMaxBytes() / 2);
   }
 
   private RangeReader loadObject(String name, long size, LongAdder storeBytes) {

@@ -1,28 +1,29 @@
 package io.wharf.exec.cache;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.wharf.storage.ObjectStore;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the range reads of a remote store on a local disk, across restarts. Scans read the same
@@ -47,7 +48,8 @@ public final class DiskCachingObjectStore implements ObjectStore {
   private final Cache<Path, Entry> entries;
 
   /** Opens the cache in {@code directory}, which it creates if necessary and then owns. */
-  public DiskCachingObjectStore(ObjectStore delegate, Path directory, String warehouseId, long maxBytes) throws IOException {
+  public DiskCachingObjectStore(
+      ObjectStore delegate, Path directory, String warehouseId, long maxBytes) throws IOException {
     this.delegate = delegate;
     this.directory = Files.createDirectories(directory);
     this.warehouseId = warehouseId;
@@ -56,8 +58,12 @@ public final class DiskCachingObjectStore implements ObjectStore {
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
             .scheduler(Scheduler.systemScheduler())
-            .<Path, Entry>weigher((_, entry) -> Math.clamp(entry.size() + FILE_OVERHEAD_BYTES, 0, Integer.MAX_VALUE))
-            .expireAfter(Expiry.<Path, Entry>writing((_, entry) -> Duration.between(Instant.now(), entry.writeTime().plus(RETENTION))))
+            .<Path, Entry>weigher(
+                (_, entry) -> Math.clamp(entry.size() + FILE_OVERHEAD_BYTES, 0, Integer.MAX_VALUE))
+            .expireAfter(
+                Expiry.<Path, Entry>writing(
+                    (_, entry) ->
+                        Duration.between(Instant.now(), entry.writeTime().plus(RETENTION))))
             .<Path, Entry>evictionListener((path, _, _) -> deleteFile(requireNonNull(path)))
             .build();
     try (Stream<Path> files = Files.list(directory)) {
@@ -124,7 +130,8 @@ public final class DiskCachingObjectStore implements ObjectStore {
   private static boolean tryReadFile(Path file, byte[] key, int length, byte[] target) {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] checksum = input.readNBytes(Integer.BYTES);
-      return input.readNBytes(target, 0, length) == length && Arrays.equals(checksum, computeChecksum(key, target, length));
+      return input.readNBytes(target, 0, length) == length
+          && Arrays.equals(checksum, computeChecksum(key, target, length));
     } catch (IOException e) {
       LOGGER.debug("could not read cache file {}", file, e);
       return false;

@@ -1,6 +1,5 @@
 package io.wharf.exec.cache;
 
-import java.util.Arrays;
 import static jdk.incubator.vector.VectorOperators.B2I;
 import static jdk.incubator.vector.VectorOperators.B2L;
 import static jdk.incubator.vector.VectorOperators.I2L;
@@ -8,6 +7,7 @@ import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.S2I;
 import static jdk.incubator.vector.VectorOperators.S2L;
 
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -62,7 +62,8 @@ abstract sealed class IntegerArray {
    * The range lies within the array's bounds and does not cover both. Words that are zero in {@code
    * mask} may be skipped.
    */
-  abstract void matchRange(long low, long high, long[] mask, int startWord, int endWord, long[] matches);
+  abstract void matchRange(
+      long low, long high, long[] mask, int startWord, int endWord, long[] matches);
 
   abstract long get(int row);
 
@@ -112,7 +113,12 @@ abstract sealed class IntegerArray {
       for (int word = startWord; word < endWord; word++) {
         long bits = 0;
         for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
-          bits |= ByteVector.fromArray(BYTES, offsets, (word << 6) + lane).add(bias).compare(LT, limit).toLong() << lane;
+          bits |=
+              ByteVector.fromArray(BYTES, offsets, (word << 6) + lane)
+                      .add(bias)
+                      .compare(LT, limit)
+                      .toLong()
+                  << lane;
         }
         matches[word] |= bits;
       }
@@ -137,7 +143,9 @@ abstract sealed class IntegerArray {
         int start = runEdges[edge];
         int length = runEdges[edge + 1] - start;
         for (int i = 0; i < length; i += LONGS.length()) {
-          ((LongVector) ByteVector.fromArray(BYTES, offsets, start + i).convertShape(B2L, LONGS, 0)).add(base).intoArray(target, index + i);
+          ((LongVector) ByteVector.fromArray(BYTES, offsets, start + i).convertShape(B2L, LONGS, 0))
+              .add(base)
+              .intoArray(target, index + i);
         }
         index += length;
       }
@@ -153,7 +161,9 @@ abstract sealed class IntegerArray {
         int start = selection.runEdges[edge];
         int length = selection.runEdges[edge + 1] - start;
         for (int i = 0; i < length; i += INTS.length()) {
-          ((IntVector) ByteVector.fromArray(BYTES, offsets, start + i).convertShape(B2I, INTS, 0)).add((int) base).intoArray(target, index + i);
+          ((IntVector) ByteVector.fromArray(BYTES, offsets, start + i).convertShape(B2I, INTS, 0))
+              .add((int) base)
+              .intoArray(target, index + i);
         }
         index += length;
       }
@@ -185,7 +195,12 @@ abstract sealed class IntegerArray {
       for (int word = startWord; word < endWord; word++) {
         long bits = 0;
         for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
-          bits |= ShortVector.fromArray(SHORTS, offsets, (word << 6) + lane).add(bias).compare(LT, limit).toLong() << lane;
+          bits |=
+              ShortVector.fromArray(SHORTS, offsets, (word << 6) + lane)
+                      .add(bias)
+                      .compare(LT, limit)
+                      .toLong()
+                  << lane;
         }
         matches[word] |= bits;
       }
@@ -210,7 +225,10 @@ abstract sealed class IntegerArray {
         int start = runEdges[edge];
         int length = runEdges[edge + 1] - start;
         for (int i = 0; i < length; i += LONGS.length()) {
-          ((LongVector) ShortVector.fromArray(SHORTS, offsets, start + i).convertShape(S2L, LONGS, 0)).add(base).intoArray(target, index + i);
+          ((LongVector)
+                  ShortVector.fromArray(SHORTS, offsets, start + i).convertShape(S2L, LONGS, 0))
+              .add(base)
+              .intoArray(target, index + i);
         }
         index += length;
       }
@@ -226,7 +244,9 @@ abstract sealed class IntegerArray {
         int start = selection.runEdges[edge];
         int length = selection.runEdges[edge + 1] - start;
         for (int i = 0; i < length; i += INTS.length()) {
-          ((IntVector) ShortVector.fromArray(SHORTS, offsets, start + i).convertShape(S2I, INTS, 0)).add((int) base).intoArray(target, index + i);
+          ((IntVector) ShortVector.fromArray(SHORTS, offsets, start + i).convertShape(S2I, INTS, 0))
+              .add((int) base)
+              .intoArray(target, index + i);
         }
         index += length;
       }
@@ -259,7 +279,12 @@ abstract sealed class IntegerArray {
         if (mask[word] != 0) {
           long bits = 0;
           for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-            bits |= IntVector.fromArray(INTS, offsets, (word << 6) + lane).add(bias).compare(LT, limit).toLong() << lane;
+            bits |=
+                IntVector.fromArray(INTS, offsets, (word << 6) + lane)
+                        .add(bias)
+                        .compare(LT, limit)
+                        .toLong()
+                    << lane;
           }
           matches[word] |= bits;
         }
@@ -285,7 +310,9 @@ abstract sealed class IntegerArray {
         int start = runEdges[edge];
         int length = runEdges[edge + 1] - start;
         for (int i = 0; i < length; i += LONGS.length()) {
-          ((LongVector) IntVector.fromArray(INTS, offsets, start + i).convertShape(I2L, LONGS, 0)).add(base).intoArray(target, index + i);
+          ((LongVector) IntVector.fromArray(INTS, offsets, start + i).convertShape(I2L, LONGS, 0))
+              .add(base)
+              .intoArray(target, index + i);
         }
         index += length;
       }
@@ -313,7 +340,12 @@ abstract sealed class IntegerArray {
         if (mask[word] != 0) {
           long bits = 0;
           for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
-            bits |= LongVector.fromArray(LONGS, values, (word << 6) + lane).add(bias).compare(LT, limit).toLong() << lane;
+            bits |=
+                LongVector.fromArray(LONGS, values, (word << 6) + lane)
+                        .add(bias)
+                        .compare(LT, limit)
+                        .toLong()
+                    << lane;
           }
           matches[word] |= bits;
         }

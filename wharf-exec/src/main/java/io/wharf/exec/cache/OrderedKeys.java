@@ -1,8 +1,9 @@
 package io.wharf.exec.cache;
 
-import java.util.Arrays;
 import io.wharf.type.Domain;
 import io.wharf.type.Value;
+import java.util.Arrays;
+
 /**
  * Maps doubles to longs of the same order, so that they share the kernels of integers. NaN has the
  * greatest key, and the two zeros have adjacent keys.

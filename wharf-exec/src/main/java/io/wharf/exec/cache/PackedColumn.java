@@ -7,6 +7,7 @@ import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.LongColumn;
 import org.jspecify.annotations.Nullable;
+
 /** One column of one segment, in the form that the cache holds. Immutable. */
 public sealed interface PackedColumn {
   long getRetainedBytes();
@@ -82,7 +83,8 @@ public sealed interface PackedColumn {
         starts[i] = offsets[rows[i]];
         ends[i] = offsets[rows[i] + 1];
       }
-      return new FlatBytesColumn(values.getData(), starts, ends, buffers.unpackNulls(nullWords, selection));
+      return new FlatBytesColumn(
+          values.getData(), starts, ends, buffers.unpackNulls(nullWords, selection));
     }
   }
 
@@ -95,7 +97,9 @@ public sealed interface PackedColumn {
 
     @Override
     public ColumnVector unpack(RowSelection selection, ColumnBuffers buffers) {
-      return buffers.getGatherer().gather(values.getView(), selection.getRows(), 0, selection.getCount());
+      return buffers
+          .getGatherer()
+          .gather(values.getView(), selection.getRows(), 0, selection.getCount());
     }
   }
 }

@@ -1,13 +1,14 @@
 package io.wharf.exec.cache;
 
-import java.util.Arrays;
 import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Value;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.LongColumn;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.util.function.Predicate;
-import io.wharf.type.Value;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A segment's integers, dictionary codes or {@link OrderedKeys} of doubles, with a NULL bitmap and
  * the bounds of each block. Immutable.
@@ -56,7 +57,9 @@ public final class PackedIntegers {
   }
 
   long getRetainedBytes() {
-    return array.getRetainedBytes() + 8L * blockBounds.length + (nullWords == null ? 0 : 8L * nullWords.length);
+    return array.getRetainedBytes()
+        + 8L * blockBounds.length
+        + (nullWords == null ? 0 : 8L * nullWords.length);
   }
 
   /**
@@ -124,13 +127,15 @@ public final class PackedIntegers {
     return new LongColumn(values, buffers.unpackNulls(nullWords, selection), minimum, maximum);
   }
 
-  DictionaryColumn unpackCodes(Dictionary dictionary, RowSelection selection, ColumnBuffers buffers) {
+  DictionaryColumn unpackCodes(
+      Dictionary dictionary, RowSelection selection, ColumnBuffers buffers) {
     int[] codes = buffers.getStarts();
     array.unpackCodes(selection, codes);
     return new DictionaryColumn(dictionary, codes, buffers.unpackNulls(nullWords, selection));
   }
 
-  private void matchBlock(long[] ranges, int block, long[] mask, int startWord, int endWord, long[] matches) {
+  private void matchBlock(
+      long[] ranges, int block, long[] mask, int startWord, int endWord, long[] matches) {
     long blockMinimum = blockBounds[2 * block];
     long blockMaximum = blockBounds[2 * block + 1];
     for (int i = 0; i < ranges.length; i += 2) {

@@ -2,9 +2,9 @@ package io.wharf.exec.cache;
 
 import io.wharf.vector.Batch;
 import java.util.Arrays;
-import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.PeekableIntIterator;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The rows of one segment that are still selected, one bit each. Not thread-safe.
@@ -50,7 +50,9 @@ public final class RowMask {
 
   /** Removes the rows of {@code positions} from a segment that starts at {@code firstPosition}. */
   public void removePositions(RoaringBitmap positions, int firstPosition) {
-    for (ContainerPointer pointer = positions.getContainerPointer(); pointer.getContainer() != null; pointer.advance()) {
+    for (ContainerPointer pointer = positions.getContainerPointer();
+        pointer.getContainer() != null;
+        pointer.advance()) {
       int containerRow = (pointer.key() << 16) - firstPosition;
       int wordOffset = containerRow >> 6;
       if (wordOffset >= endWord) {
@@ -108,7 +110,8 @@ public final class RowMask {
     }
     int index = 0;
     for (int word = selection.startWord; word < selection.endWord; word++) {
-      long keptBits = keptIndexWords[index >>> 6] >>> index | keptIndexWords[(index >>> 6) + 1] << 1 << ~index;
+      long keptBits =
+          keptIndexWords[index >>> 6] >>> index | keptIndexWords[(index >>> 6) + 1] << 1 << ~index;
       index += Long.bitCount(words[word]);
       words[word] = Long.expand(keptBits, words[word]);
     }

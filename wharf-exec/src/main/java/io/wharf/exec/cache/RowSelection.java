@@ -1,6 +1,7 @@
 package io.wharf.exec.cache;
 
 import io.wharf.vector.Batch;
+
 /**
  * Iterates over a {@link RowMask} in batches. A nearly full batch is held as runs of consecutive
  * rows, which unpack with vector instructions, and any other as row indexes. Not thread-safe.

@@ -1,15 +1,15 @@
 package io.wharf.exec.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.IOException;
-import java.util.concurrent.atomic.LongAdder;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
-import io.wharf.error.SqlState;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import io.wharf.error.WharfException;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Range reads of the warehouse's objects from CPU threads. Thread-safe.
@@ -55,13 +55,15 @@ final class StoreReader {
     return content;
   }
 
-  private void readInto(String name, long offset, int length, byte[] target, LongAdder byteCounter) {
+  private void readInto(
+      String name, long offset, int length, byte[] target, LongAdder byteCounter) {
     long average = averageReadNanos.get();
     long nanos =
         average >= SLOW_READ_NANOS
             ? MorselScheduler.callBlocking(() -> timeRead(name, offset, length, target))
             : timeRead(name, offset, length, target);
-    averageReadNanos.set(average + (Math.min(nanos, MAX_SAMPLE_NANOS) - average) / AVERAGED_READ_COUNT);
+    averageReadNanos.set(
+        average + (Math.min(nanos, MAX_SAMPLE_NANOS) - average) / AVERAGED_READ_COUNT);
     byteCounter.add(length);
   }
 
@@ -72,7 +74,8 @@ final class StoreReader {
     } catch (NoSuchFileException e) {
       throw new WharfException(
           SqlState.UNDEFINED_FILE,
-          "object \"%s\" is missing from the store; the statement's snapshot may have expired".formatted(name),
+          "object \"%s\" is missing from the store; the statement's snapshot may have expired"
+              .formatted(name),
           e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,17 +1,18 @@
 package io.wharf.exec.cache;
 
-import io.wharf.vector.ColumnBuilder;
+import io.wharf.schema.Field;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
-import io.wharf.vector.ColumnVector;
-import io.wharf.storage.DataFile;
-import io.wharf.schema.Field;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
-import io.wharf.storage.RangeReader;
 import io.wharf.type.Type;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * All columns of a file with few rows, decoded, so that a scan needs one cache lookup and no
  * Parquet metadata. Immutable.

@@ -1,38 +1,42 @@
 package io.wharf.exec.scan;
 
-import io.wharf.vector.Batch;
-import io.wharf.vector.DoubleColumn;
-import io.wharf.vector.FlatBytesColumn;
-import io.wharf.vector.Int128Column;
-import java.util.List;
-import io.wharf.type.PhysicalType;
-import java.util.Arrays;
 import io.wharf.exec.cache.ColumnBuffers;
-import io.wharf.vector.ColumnVector;
-import io.wharf.vector.LongColumn;
-import org.jspecify.annotations.Nullable;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
+import io.wharf.type.PhysicalType;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.FlatBytesColumn;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** One column of the rows that a {@link RowMask} ranges over. Not thread-safe. */
 interface ColumnCursor {
   /** Returns the selected rows, which are valid until the column's next read. */
   ColumnVector read(RowSelection selection);
 
   /**
-   * Announces reads of {@code rowCount} rows in all, and returns the packed column, or null if there
-   * is none.
+   * Announces reads of {@code rowCount} rows in all, and returns the packed column, or null if
+   * there is none.
    */
   default @Nullable PackedColumn prepare(int rowCount) {
     return null;
   }
 
-  /** Removes from {@code mask} the pages or blocks in which no row satisfies {@code restriction}. */
+  /**
+   * Removes from {@code mask} the pages or blocks in which no row satisfies {@code restriction}.
+   */
   default void prune(ScanFilter.Restriction restriction, RowMask mask) {}
 
   /** A column that the file lacks, with a full batch of {@code nulls}. */
   record Absent(ColumnVector nulls) implements ColumnCursor {
-    private static final List<Absent> BY_PHYSICAL_TYPE = Arrays.stream(PhysicalType.values()).map(Absent::create).toList();
+    private static final List<Absent> BY_PHYSICAL_TYPE =
+        Arrays.stream(PhysicalType.values()).map(Absent::create).toList();
 
     static Absent of(PhysicalType type) {
       return BY_PHYSICAL_TYPE.get(type.ordinal());

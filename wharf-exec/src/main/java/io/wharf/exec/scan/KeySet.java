@@ -1,27 +1,27 @@
 package io.wharf.exec.scan;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import java.io.ByteArrayOutputStream;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.vector.ColumnVector;
-import io.wharf.type.Domain;
-import io.wharf.vector.Hashing;
-import java.io.IOException;
-import java.util.List;
-import io.wharf.vector.LongColumn;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.Ordering;
-import io.wharf.type.PhysicalType;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import java.io.UncheckedIOException;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import io.wharf.type.Ordering;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Hashing;
+import io.wharf.vector.LongColumn;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The join keys of a set of rows: a runtime filter, and a part of a read set. Immutable and
@@ -84,15 +84,20 @@ public final class KeySet {
     return keys.length == 0;
   }
 
-  /** Returns a superset of the values of key column {@code keyIndex}, in a bounded number of ranges. */
+  /**
+   * Returns a superset of the values of key column {@code keyIndex}, in a bounded number of ranges.
+   */
   public Domain getDomain(int keyIndex) {
     if (!holdsValues(types)) {
-      return new Domain(types.get(keyIndex), isEmpty() ? List.of() : List.of(bounds.get(keyIndex)), false);
+      return new Domain(
+          types.get(keyIndex), isEmpty() ? List.of() : List.of(bounds.get(keyIndex)), false);
     }
     List<Domain.Range> ranges = new ArrayList<>();
     int stride = Math.ceilDiv(keys.length, MAX_DOMAIN_RANGES);
     for (int i = 0; i < keys.length; i += stride) {
-      ranges.add(Domain.Range.between(Value.of(keys[i]), Value.of(keys[Math.min(keys.length, i + stride) - 1])));
+      ranges.add(
+          Domain.Range.between(
+              Value.of(keys[i]), Value.of(keys[Math.min(keys.length, i + stride) - 1])));
     }
     return new Domain(types.getFirst(), ranges, false);
   }
@@ -125,7 +130,8 @@ public final class KeySet {
 
   /** Returns the number of keys in [low, high]. */
   private int countBetween(long low, long high) {
-    return (high == Long.MAX_VALUE ? keys.length : findFirstAtLeast(high + 1)) - findFirstAtLeast(low);
+    return (high == Long.MAX_VALUE ? keys.length : findFirstAtLeast(high + 1))
+        - findFirstAtLeast(low);
   }
 
   /** Returns the probe structure, which the first caller builds: most sets are only forwarded. */
@@ -160,7 +166,10 @@ public final class KeySet {
     return removeNullRows(keyColumns, selectedRows, count);
   }
 
-  /** Removes from {@code rows[0, count)} those with a NULL in {@code batch}, and returns the new count. */
+  /**
+   * Removes from {@code rows[0, count)} those with a NULL in {@code batch}, and returns the new
+   * count.
+   */
   static int removeNullRows(Batch batch, int[] rows, int count) {
     int remainingCount = count;
     for (ColumnVector column : batch.columns()) {
@@ -178,10 +187,14 @@ public final class KeySet {
     return remainingCount;
   }
 
-  /** Returns bytes that depend only on the set's content: Protocol Buffers varints, with keys as deltas. */
+  /**
+   * Returns bytes that depend only on the set's content: Protocol Buffers varints, with keys as
+   * deltas.
+   */
   public byte[] serialize() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(64 + keys.length);
-    CodedOutputStream output = CodedOutputStream.newInstance(bytes, Math.min(4096, 64 + keys.length));
+    CodedOutputStream output =
+        CodedOutputStream.newInstance(bytes, Math.min(4096, 64 + keys.length));
     try {
       output.writeUInt32NoTag(FORMAT_VERSION);
       output.writeUInt32NoTag(types.size());
@@ -223,7 +236,8 @@ public final class KeySet {
       List<Type> types = new ArrayList<>();
       List<Domain.Range> bounds = new ArrayList<>();
       for (int i = 0; i < columnCount; i++) {
-        Type type = new Type(TypeKind.valueOf(input.readString()), input.readUInt32(), input.readUInt32());
+        Type type =
+            new Type(TypeKind.valueOf(input.readString()), input.readUInt32(), input.readUInt32());
         types.add(type);
         if (keys.length > 0) {
           bounds.add(Domain.Range.between(readValue(input, type), readValue(input, type)));
@@ -237,7 +251,9 @@ public final class KeySet {
       return new KeySet(types, keys, bounds);
     } catch (IOException e) {
       throw new WharfException(
-          SqlState.DATA_CORRUPTED, "key set of %d bytes is malformed".formatted(serialized.length), e);
+          SqlState.DATA_CORRUPTED,
+          "key set of %d bytes is malformed".formatted(serialized.length),
+          e);
     }
   }
 

@@ -1,27 +1,24 @@
 package io.wharf.exec.scan;
 
 import io.wharf.exec.sort.RowComparator;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchSink;
-import io.wharf.vector.BytesColumn;
-import io.wharf.vector.ColumnVector;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.wharf.type.Domain;
-import io.wharf.vector.DoubleColumn;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.vector.Gatherer;
-import io.wharf.vector.Hashing;
-import io.wharf.vector.Int128Column;
-import java.util.List;
-import io.wharf.vector.LongColumn;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
-import io.wharf.type.Ordering;
-import java.util.Queue;
-import io.wharf.type.Type;
+import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
+import io.wharf.type.Domain;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Gatherer;
+import io.wharf.vector.Hashing;
+import io.wharf.vector.LongColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /**
  * Collects a {@link KeySet} from several threads. Each sink sorts its own keys, so that {@link
  * #build} only merges. Thread-safe.
@@ -69,8 +66,14 @@ public final class KeySetBuilder implements AutoCloseable {
     int greatestRow = rows[0];
     for (int i = 1; i < count; i++) {
       int row = rows[i];
-      leastRow = RowComparator.compareValues(type.kind(), column, row, column, leastRow) < 0 ? row : leastRow;
-      greatestRow = RowComparator.compareValues(type.kind(), column, row, column, greatestRow) > 0 ? row : greatestRow;
+      leastRow =
+          RowComparator.compareValues(type.kind(), column, row, column, leastRow) < 0
+              ? row
+              : leastRow;
+      greatestRow =
+          RowComparator.compareValues(type.kind(), column, row, column, greatestRow) > 0
+              ? row
+              : greatestRow;
     }
     return Domain.Range.between(column.getValue(leastRow), column.getValue(greatestRow));
   }

@@ -1,6 +1,7 @@
 package io.wharf.exec.scan;
 
 import java.util.Arrays;
+
 /** Tests membership in a fixed set of longs, a batch at a time. Immutable and thread-safe. */
 sealed interface LongLookup {
   /** A range this small always gets a bitmap, which then fits the L1 cache. */
@@ -9,7 +10,10 @@ sealed interface LongLookup {
   long MAX_BITMAP_BITS_PER_KEY = 512;
   long MAX_BITMAP_BITS = 1L << 30;
 
-  /** Stores the indexes of the members among {@code values[0, count)}, and returns how many there are. */
+  /**
+   * Stores the indexes of the members among {@code values[0, count)}, and returns how many there
+   * are.
+   */
   int selectContained(long[] values, int count, int[] selectedRows);
 
   /** Returns a lookup of {@code keys}, which are distinct and ascending. */
@@ -22,7 +26,9 @@ sealed interface LongLookup {
     return span >= 0 && span < maxSpan ? new Bitmap(keys, span) : new Prefiltered(keys, span);
   }
 
-  /** One bit for each value of the keys' range, then a zero word that other values are mapped to. */
+  /**
+   * One bit for each value of the keys' range, then a zero word that other values are mapped to.
+   */
   final class Bitmap implements LongLookup {
     private final long minimum;
     private final long[] words;
@@ -53,9 +59,9 @@ sealed interface LongLookup {
   }
 
   /**
-   * A Bloom filter with three bits in one word, at 16 to 32 bits per key so that it stays in the CPU
-   * cache. The few values that pass are searched in the sorted keys, from a radix directory. Random
-   * loads have loops of their own, without branches, so that their cache misses overlap.
+   * A Bloom filter with three bits in one word, at 16 to 32 bits per key so that it stays in the
+   * CPU cache. The few values that pass are searched in the sorted keys, from a radix directory.
+   * Random loads have loops of their own, without branches, so that their cache misses overlap.
    */
   final class Prefiltered implements LongLookup {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -70,7 +76,8 @@ sealed interface LongLookup {
 
     private Prefiltered(long[] keys, long span) {
       this.keys = keys;
-      int wordBits = Math.max(MIN_WORD_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(keys.length / 4));
+      int wordBits =
+          Math.max(MIN_WORD_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(keys.length / 4));
       filterWords = new long[1 << wordBits];
       filterShift = Long.SIZE - wordBits;
       bucketShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - wordBits);
@@ -104,7 +111,9 @@ sealed interface LongLookup {
         }
         for (int i = 0; i < length; i++) {
           long value = values[start + i];
-          if ((computeFilterBits(value * MULTIPLIER) & ~loadedWords[i]) == 0 && value >= keys[0] && value <= keys[keys.length - 1]) {
+          if ((computeFilterBits(value * MULTIPLIER) & ~loadedWords[i]) == 0
+              && value >= keys[0]
+              && value <= keys[keys.length - 1]) {
             rows[candidateCount++] = start + i;
           }
         }
@@ -112,7 +121,10 @@ sealed interface LongLookup {
       return candidateCount;
     }
 
-    /** Keeps those of {@code rows[0, count)} whose value, which is within the keys' bounds, is a key. */
+    /**
+     * Keeps those of {@code rows[0, count)} whose value, which is within the keys' bounds, is a
+     * key.
+     */
     private int retainKeys(long[] values, int[] rows, int count) {
       long[] firstKeys = new long[count];
       for (int i = 0; i < count; i++) {
@@ -122,7 +134,9 @@ sealed interface LongLookup {
       for (int i = 0; i < count; i++) {
         long value = values[rows[i]];
         int bucket = getBucket(value);
-        if (firstKeys[i] == value || Arrays.binarySearch(keys, bucketStarts[bucket], bucketStarts[bucket + 1], value) >= 0) {
+        if (firstKeys[i] == value
+            || Arrays.binarySearch(keys, bucketStarts[bucket], bucketStarts[bucket + 1], value)
+                >= 0) {
           rows[keptCount++] = rows[i];
         }
       }

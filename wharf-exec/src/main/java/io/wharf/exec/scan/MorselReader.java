@@ -1,20 +1,21 @@
 package io.wharf.exec.scan;
 
+import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.cache.RowMask;
+import io.wharf.exec.cache.RowSelection;
+import io.wharf.exec.cache.TinyFile;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.index.KeyIndex;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import io.wharf.exec.cache.CachedFile;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.FileVersion;
-import io.wharf.storage.index.KeyIndex;
 import java.util.List;
-import io.wharf.exec.pipeline.MorselScheduler;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import io.wharf.exec.cache.RowMask;
-import io.wharf.exec.cache.RowSelection;
-import io.wharf.exec.cache.TinyFile;
+
 /** Reads the morsels of one scan. The rows of a file are output in the order of their positions. */
 final class MorselReader implements BatchSource.Reader {
   /** In a morsel of several files, results with fewer rows are coalesced into shared batches. */
@@ -68,7 +69,8 @@ final class MorselReader implements BatchSource.Reader {
       if (candidates != null && candidates.isEmpty()) {
         return true;
       }
-      List<RoaringBitmap> deletedParts = scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
+      List<RoaringBitmap> deletedParts =
+          scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
       if (candidates != null) {
         deletedParts.forEach(candidates::andNot);
       }
@@ -99,15 +101,22 @@ final class MorselReader implements BatchSource.Reader {
         return null;
       }
       RoaringBitmap candidates = new RoaringBitmap();
-      KeyIndex index = scan.cache.getIndex(file, probe.fieldId(), probe.keys().length, scan.storeBytes);
+      KeyIndex index =
+          scan.cache.getIndex(file, probe.fieldId(), probe.keys().length, scan.storeBytes);
       for (long key : probe.keys()) {
         index.addCandidates(key, candidates);
       }
       return candidates;
     }
 
-    /** Fills the mask with the live rows that no bounds exclude, or returns false if statistics exclude all. */
-    private boolean selectLiveRows(SegmentColumns columns, @Nullable RoaringBitmap liveCandidates, List<RoaringBitmap> deletedParts) {
+    /**
+     * Fills the mask with the live rows that no bounds exclude, or returns false if statistics
+     * exclude all.
+     */
+    private boolean selectLiveRows(
+        SegmentColumns columns,
+        @Nullable RoaringBitmap liveCandidates,
+        List<RoaringBitmap> deletedParts) {
       for (ScanFilter.Restriction restriction : scan.filter.getRestrictions()) {
         if (!columns.mayMatch(restriction)) {
           return false;
@@ -121,7 +130,8 @@ final class MorselReader implements BatchSource.Reader {
       }
       mask.selectAll(segment.rowCount());
       for (ScanFilter.Restriction restriction : scan.filter.getRestrictions()) {
-        if (!(restriction instanceof ScanFilter.DomainRestriction bounds && columns.isCoveredBy(bounds.columnIndex(), bounds.domain()))) {
+        if (!(restriction instanceof ScanFilter.DomainRestriction bounds
+            && columns.isCoveredBy(bounds.columnIndex(), bounds.domain()))) {
           columns.getCursor(restriction.columnIndex()).prune(restriction, mask);
         }
       }
@@ -169,7 +179,8 @@ final class MorselReader implements BatchSource.Reader {
     private boolean appendPendingRows(Batch batch) {
       pendingRows = pendingRows == null ? new BatchBuilder(scan.getOutputTypes()) : pendingRows;
       pendingRows.append(batch);
-      return pendingRows.getRowCount() <= Batch.MAX_ROWS - MIN_DIRECT_ROW_COUNT || flushPendingRows();
+      return pendingRows.getRowCount() <= Batch.MAX_ROWS - MIN_DIRECT_ROW_COUNT
+          || flushPendingRows();
     }
 
     private boolean flushPendingRows() {

@@ -1,27 +1,28 @@
 package io.wharf.exec.scan;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.expression.Evaluator;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.schema.Field;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.ColumnReader;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.storage.parquet.RowGroup;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.vector.ColumnVector;
-import io.wharf.exec.expression.Evaluator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.exec.expression.ExpressionCompiler;
-import io.wharf.schema.Field;
+import java.util.ArrayList;
 import java.util.List;
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.storage.parquet.ParquetColumn;
-import io.wharf.storage.parquet.ParquetFooter;
-import io.wharf.storage.RangeReader;
-import io.wharf.storage.parquet.RowGroup;
-import io.wharf.error.SqlState;
-import io.wharf.exec.task.TaskContext;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+
 /**
  * The rows of foreign Parquet files, for COPY FROM. Columns are matched by name and converted with
  * assignment casts; a file's other columns are ignored. A file is one morsel unless it is large, so
@@ -62,7 +63,8 @@ public final class ParquetImportSource implements BatchSource {
 
   private boolean readMorsel(Morsel morsel, List<ColumnImport> columns, BatchSink sink) {
     ParquetFooter footer = ParquetFooter.read(morsel.file());
-    List<ColumnImport.Source> sources = columns.stream().map(column -> column.resolveSource(morsel.file(), footer)).toList();
+    List<ColumnImport.Source> sources =
+        columns.stream().map(column -> column.resolveSource(morsel.file(), footer)).toList();
     List<RowGroup> groups = footer.getRowGroups();
     int start = (int) ((long) groups.size() * morsel.partIndex() / morsel.partCount());
     int end = (int) ((long) groups.size() * (morsel.partIndex() + 1) / morsel.partCount());
@@ -106,7 +108,10 @@ public final class ParquetImportSource implements BatchSource {
       try {
         Variable stored = new Variable(0, field.name(), column.getType());
         Expression cast = Coercions.coerce(stored, field.type(), CastContext.ASSIGNMENT);
-        return new Source(file, column, ExpressionCompiler.compile(cast, List.of(stored), context.getEvaluationContext()));
+        return new Source(
+            file,
+            column,
+            ExpressionCompiler.compile(cast, List.of(stored), context.getEvaluationContext()));
       } catch (WharfException e) {
         throw addLocation(e, file);
       }
@@ -114,7 +119,10 @@ public final class ParquetImportSource implements BatchSource {
 
     private WharfException addLocation(WharfException error, RangeReader file) {
       return new WharfException(
-          error.getSqlState(), "column \"%s\" of file \"%s\": %s".formatted(field.name(), file.getName(), error.getMessage()), error);
+          error.getSqlState(),
+          "column \"%s\" of file \"%s\": %s"
+              .formatted(field.name(), file.getName(), error.getMessage()),
+          error);
     }
 
     /** The field's column in one file. */

@@ -1,11 +1,14 @@
 package io.wharf.exec.scan;
 
-import io.wharf.vector.Batch;
-import io.wharf.vector.ColumnVector;
-import io.wharf.type.Domain;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.RowSelection;
-/** The scan's columns for the rows that a {@link RowMask} ranges over, by their index in the scan. */
+import io.wharf.type.Domain;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+
+/**
+ * The scan's columns for the rows that a {@link RowMask} ranges over, by their index in the scan.
+ */
 interface ScanColumns {
   ColumnCursor getCursor(int columnIndex);
 

@@ -1,29 +1,31 @@
 package io.wharf.exec.scan;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.type.ColumnStatistics;
-import java.util.Comparator;
-import io.wharf.storage.DataFile;
-import io.wharf.type.Domain;
-import io.wharf.sql.optimizer.DomainExtractor;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.exec.cache.OrderedKeys;
+import io.wharf.exec.cache.PackedIntegers;
+import io.wharf.schema.Field;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import io.wharf.schema.Field;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.DataFile;
 import io.wharf.storage.index.KeyIndex;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import io.wharf.type.Ordering;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.wharf.exec.cache.OrderedKeys;
-import io.wharf.type.Ordering;
-import io.wharf.exec.cache.PackedIntegers;
-import io.wharf.type.PhysicalType;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import static java.util.Objects.requireNonNull;
+
 /** A scan's filter and key sets, analyzed once for all of its readers. Immutable. */
 final class ScanFilter {
   /** A probe of a cached index costs about as much as scanning this many cached rows. */
@@ -42,22 +44,29 @@ final class ScanFilter {
    *
    * @param ranges the domain as {@link OrderedKeys}, or null if the range kernels do not apply
    */
-  record DomainConjunct(int[] columnIndexes, Expression predicate, Domain domain, long @Nullable [] ranges) implements Conjunct {}
+  record DomainConjunct(
+      int[] columnIndexes, Expression predicate, Domain domain, long @Nullable [] ranges)
+      implements Conjunct {}
 
   record KeyConjunct(int[] columnIndexes, KeySet keys) implements Conjunct {}
 
-  record ResidualConjunct(int[] columnIndexes, Expression predicate, boolean deterministic) implements Conjunct {}
+  record ResidualConjunct(int[] columnIndexes, Expression predicate, boolean deterministic)
+      implements Conjunct {}
 
   /** A superset of the values that one table column has in output rows. */
   sealed interface Restriction {
     int columnIndex();
 
-    /** Returns false only if none of the {@code rowCount} rows that {@code statistics} describes is output. */
+    /**
+     * Returns false only if none of the {@code rowCount} rows that {@code statistics} describes is
+     * output.
+     */
     boolean mayMatch(ColumnStatistics statistics, long rowCount);
   }
 
   /** The domain of a column; {@code hasKernel} if a range kernel checks the same block bounds. */
-  record DomainRestriction(int columnIndex, Domain domain, boolean hasKernel) implements Restriction {
+  record DomainRestriction(int columnIndex, Domain domain, boolean hasKernel)
+      implements Restriction {
     @Override
     public boolean mayMatch(ColumnStatistics statistics, long rowCount) {
       return domain.mayOverlap(statistics, rowCount);
@@ -89,11 +98,15 @@ final class ScanFilter {
     List<Conjunct> residuals = new ArrayList<>();
     for (Expression predicate : Expressions.splitConjuncts(scan.filter())) {
       List<Variable> inputs = List.copyOf(Expressions.collectVariables(predicate));
-      if (inputs.size() == 1 && isTableColumn(variables.indexOf(inputs.getFirst())) && equalsItsDomain(predicate)) {
+      if (inputs.size() == 1
+          && isTableColumn(variables.indexOf(inputs.getFirst()))
+          && equalsItsDomain(predicate)) {
         domainPredicates.computeIfAbsent(inputs.getFirst(), _ -> new ArrayList<>()).add(predicate);
       } else {
         boolean isVolatile =
-            Expressions.containsMatch(predicate, node -> node instanceof Expression.Call call && call.function().isVolatile());
+            Expressions.containsMatch(
+                predicate,
+                node -> node instanceof Expression.Call call && call.function().isVolatile());
         residuals.add(new ResidualConjunct(getColumnIndexes(inputs), predicate, !isVolatile));
       }
     }
@@ -123,7 +136,10 @@ final class ScanFilter {
     return indexes;
   }
 
-  /** Returns the domain conjuncts, then the key sets, then the residual ones in their original order. */
+  /**
+   * Returns the domain conjuncts, then the key sets, then the residual ones in their original
+   * order.
+   */
   List<Conjunct> getConjuncts() {
     return conjuncts;
   }
@@ -132,7 +148,9 @@ final class ScanFilter {
     return restrictions;
   }
 
-  /** Returns false only if no row of {@code file} is output. A field without statistics is unknown. */
+  /**
+   * Returns false only if no row of {@code file} is output. A field without statistics is unknown.
+   */
   boolean mayMatch(DataFile file) {
     for (Restriction restriction : restrictions) {
       int fieldId = fields.get(restriction.columnIndex()).id();
@@ -148,14 +166,18 @@ final class ScanFilter {
   /** Returns null if scanning {@code file} is cheaper than any probe of its key index. */
   @Nullable IndexProbe findIndexProbe(DataFile file) {
     for (IndexProbe probe : indexProbes) {
-      if (probe.keys().length <= file.rowCount() / ROWS_PER_INDEX_PROBE && file.indexedFieldIds().contains(probe.fieldId())) {
+      if (probe.keys().length <= file.rowCount() / ROWS_PER_INDEX_PROBE
+          && file.indexedFieldIds().contains(probe.fieldId())) {
         return probe;
       }
     }
     return null;
   }
 
-  /** Returns true only if all {@code rowCount} rows that {@code statistics} describes are in {@code domain}. */
+  /**
+   * Returns true only if all {@code rowCount} rows that {@code statistics} describes are in {@code
+   * domain}.
+   */
   static boolean covers(Domain domain, ColumnStatistics statistics, long rowCount) {
     if (statistics.nullCount() != 0 && !domain.nullAllowed()) {
       return false;
@@ -163,11 +185,14 @@ final class ScanFilter {
     if (statistics.nullCount() == rowCount) {
       return true;
     }
-    boolean mayHaveNan = domain.type().getPhysicalType() == PhysicalType.DOUBLE && statistics.nanCount() != 0;
+    boolean mayHaveNan =
+        domain.type().getPhysicalType() == PhysicalType.DOUBLE && statistics.nanCount() != 0;
     Value maximum = mayHaveNan ? new Value.DoubleValue(Double.NaN) : statistics.maximum();
     for (Domain.Range range : domain.ranges()) {
-      if ((range.low().isNull() || isOrdered(domain.type(), range.low(), statistics.minimum(), range.lowInclusive()))
-          && (range.high().isNull() || isOrdered(domain.type(), maximum, range.high(), range.highInclusive()))) {
+      if ((range.low().isNull()
+              || isOrdered(domain.type(), range.low(), statistics.minimum(), range.lowInclusive()))
+          && (range.high().isNull()
+              || isOrdered(domain.type(), maximum, range.high(), range.highInclusive()))) {
         return true;
       }
     }
@@ -175,18 +200,32 @@ final class ScanFilter {
   }
 
   private static boolean isOrdered(Type type, Value lower, Value upper, boolean equalAllowed) {
-    return !lower.isNull() && !upper.isNull() && Ordering.compare(type, lower, upper) < (equalAllowed ? 1 : 0);
+    return !lower.isNull()
+        && !upper.isNull()
+        && Ordering.compare(type, lower, upper) < (equalAllowed ? 1 : 0);
   }
 
-  /** Returns whether a predicate on one column accepts exactly the domain that is extracted from it. */
+  /**
+   * Returns whether a predicate on one column accepts exactly the domain that is extracted from it.
+   */
   private static boolean equalsItsDomain(Expression predicate) {
     return switch (predicate) {
-      case Variable _, Expression.Not(Variable _), Expression.IsNull(Variable _), Expression.Not(Expression.IsNull(Variable _)) -> true;
+      case Variable _,
+          Expression.Not(Variable _),
+          Expression.IsNull(Variable _),
+          Expression.Not(Expression.IsNull(Variable _)) ->
+          true;
       case Expression.Comparison(var _, Variable _, Expression.Constant _),
-          Expression.Comparison(var _, Expression.Constant _, Variable _) -> true;
-      case Expression.InList(Variable _, var elements) -> elements.stream().allMatch(Expression.Constant.class::isInstance);
+          Expression.Comparison(var _, Expression.Constant _, Variable _) ->
+          true;
+      case Expression.InList(Variable _, var elements) ->
+          elements.stream().allMatch(Expression.Constant.class::isInstance);
       case Expression.Not(Expression.InList(Variable _, var elements)) ->
-          elements.stream().allMatch(element -> element instanceof Expression.Constant constant && !constant.value().isNull());
+          elements.stream()
+              .allMatch(
+                  element ->
+                      element instanceof Expression.Constant constant
+                          && !constant.value().isNull());
       case Expression.And(var operands) -> operands.stream().allMatch(ScanFilter::equalsItsDomain);
       case Expression.Or(var operands) -> operands.stream().allMatch(ScanFilter::equalsItsDomain);
       default -> false;
@@ -205,7 +244,11 @@ final class ScanFilter {
         (physicalType == PhysicalType.LONG || physicalType == PhysicalType.DOUBLE)
             && domain.ranges().size() <= PackedIntegers.MAX_RANGE_COUNT;
     conjuncts.add(
-        new DomainConjunct(new int[] {variables.indexOf(variable)}, predicate, domain, hasKernel ? OrderedKeys.toRanges(domain) : null));
+        new DomainConjunct(
+            new int[] {variables.indexOf(variable)},
+            predicate,
+            domain,
+            hasKernel ? OrderedKeys.toRanges(domain) : null));
   }
 
   private void addDomainRestriction(Variable variable, Domain domain) {
@@ -215,7 +258,10 @@ final class ScanFilter {
     }
     boolean hasKernel = false;
     for (Conjunct conjunct : conjuncts) {
-      hasKernel |= conjunct instanceof DomainConjunct exact && exact.columnIndexes()[0] == columnIndex && exact.ranges() != null;
+      hasKernel |=
+          conjunct instanceof DomainConjunct exact
+              && exact.columnIndexes()[0] == columnIndex
+              && exact.ranges() != null;
     }
     restrictions.add(new DomainRestriction(columnIndex, domain, hasKernel));
     if (domain.nullAllowed() || domain.ranges().size() > MAX_INDEX_KEYS) {

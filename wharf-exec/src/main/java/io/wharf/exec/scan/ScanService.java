@@ -1,33 +1,33 @@
 package io.wharf.exec.scan;
 
-import java.util.ArrayList;
-import io.wharf.vector.BatchSink;
-import io.wharf.vector.BatchSource;
-import io.wharf.exec.cache.CachedFile;
-import io.wharf.storage.parquet.ColumnChunk;
-import java.util.concurrent.CompletableFuture;
-import io.wharf.exec.cache.DataCache;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import io.wharf.sql.expression.Expression;
-import io.wharf.schema.Field;
-import io.wharf.storage.FileVersion;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.storage.ObjectStore;
-import io.wharf.exec.cache.PackedColumn;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.RangeReader;
-import org.roaringbitmap.RoaringBitmap;
-import io.wharf.exec.task.TaskContext;
-import io.wharf.exec.cache.TinyFile;
-import io.wharf.sql.expression.Variable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.cache.DataCache;
+import io.wharf.exec.cache.PackedColumn;
+import io.wharf.exec.cache.TinyFile;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.schema.Field;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A node's access to table data, through its caches. Thread-safe. */
 public final class ScanService {
@@ -45,25 +45,48 @@ public final class ScanService {
   }
 
   /**
-   * Returns the rows of {@code files} that {@code scan} selects. The call does no I/O. Scans use the
-   * statistics of {@code files} only to prune them, so a caller may omit those.
+   * Returns the rows of {@code files} that {@code scan} selects. The call does no I/O. Scans use
+   * the statistics of {@code files} only to prune them, so a caller may omit those.
    *
    * @param keySets by filter id; a key filter without an entry is not applied
    */
   public TableScan openScan(
-      PlanNode.Scan scan, List<FileVersion> files, Map<Integer, KeySet> keySets, TaskContext context) {
+      PlanNode.Scan scan,
+      List<FileVersion> files,
+      Map<Integer, KeySet> keySets,
+      TaskContext context) {
     return new TableScan(
-        cache, scan, files, keySets, context, true, field -> hotFields.get(new HotField(scan.tableId(), field), _ -> true));
+        cache,
+        scan,
+        files,
+        keySets,
+        context,
+        true,
+        field -> hotFields.get(new HotField(scan.tableId(), field), _ -> true));
   }
 
-  /** Passes {@code fields} of the live rows of {@code file} to {@code sink} in order, and caches no column. */
+  /**
+   * Passes {@code fields} of the live rows of {@code file} to {@code sink} in order, and caches no
+   * column.
+   */
   public void readFile(FileVersion file, List<Field> fields, TaskContext context, BatchSink sink) {
     List<PlanNode.ScanColumn> columns = new ArrayList<>();
     for (Field field : fields) {
-      columns.add(new PlanNode.ScanColumn(new Variable(columns.size(), field.name(), field.type()), field));
+      columns.add(
+          new PlanNode.ScanColumn(new Variable(columns.size(), field.name(), field.type()), field));
     }
     List<Variable> outputs = columns.stream().map(PlanNode.ScanColumn::variable).toList();
-    PlanNode.Scan node = new PlanNode.Scan(0, 0, "", PlanNode.Scan.CURRENT_VERSION, columns, Expression.TRUE, List.of(), false, outputs);
+    PlanNode.Scan node =
+        new PlanNode.Scan(
+            0,
+            0,
+            "",
+            PlanNode.Scan.CURRENT_VERSION,
+            columns,
+            Expression.TRUE,
+            List.of(),
+            false,
+            outputs);
     TableScan scan = new TableScan(cache, node, List.of(file), Map.of(), context, false, _ -> {});
     BatchSource.Reader reader = scan.openReader();
     int morselIndex = 0;
@@ -81,11 +104,18 @@ public final class ScanService {
 
   /** Returns the fields of a table that recent scans on this node read from the cache. */
   public List<Field> getHotFields(long tableId) {
-    return hotFields.asMap().keySet().stream().filter(hot -> hot.tableId() == tableId).map(HotField::field).toList();
+    return hotFields.asMap().keySet().stream()
+        .filter(hot -> hot.tableId() == tableId)
+        .map(HotField::field)
+        .toList();
   }
 
-  /** Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}, in one job per file. */
-  public CompletableFuture<Void> warm(List<FileVersion> files, List<Field> fields, Executor executor) {
+  /**
+   * Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}, in one job
+   * per file.
+   */
+  public CompletableFuture<Void> warm(
+      List<FileVersion> files, List<Field> fields, Executor executor) {
     return CompletableFuture.allOf(
         files.stream()
             .map(file -> CompletableFuture.runAsync(() -> warmFile(file, fields), executor))

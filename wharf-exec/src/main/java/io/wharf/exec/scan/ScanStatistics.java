@@ -7,7 +7,8 @@ package io.wharf.exec.scan;
  * @param scannedRowCount the live rows that neither page bounds nor key indexes excluded
  * @param storeBytes the bytes that were read from the store
  */
-public record ScanStatistics(long fileCount, long scannedRowCount, long outputRowCount, long storeBytes) {
+public record ScanStatistics(
+    long fileCount, long scannedRowCount, long outputRowCount, long storeBytes) {
   public static final ScanStatistics ZERO = new ScanStatistics(0, 0, 0, 0);
 
   public ScanStatistics add(ScanStatistics other) {

@@ -1,19 +1,20 @@
 package io.wharf.exec.scan;
 
-import java.util.ArrayList;
-import io.wharf.vector.Batch;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.ColumnBuffers;
-import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.exec.cache.ColumnPacker;
-import io.wharf.storage.parquet.ColumnReader;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.wharf.exec.cache.PackedColumn;
-import io.wharf.storage.RangeReader;
 import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The buffers that reading a morsel needs. A thread keeps them from scan to scan, so a task
  * allocates none.
@@ -38,7 +39,10 @@ final class ScanWorkspace {
     return workspace != null ? workspace : new ScanWorkspace();
   }
 
-  /** Returns the workspace to its thread. Not called after a failure, which may leave it inconsistent. */
+  /**
+   * Returns the workspace to its thread. Not called after a failure, which may leave it
+   * inconsistent.
+   */
   void release() {
     IDLE_WORKSPACE.set(this);
   }
@@ -57,8 +61,10 @@ final class ScanWorkspace {
     return readers.get(columnIndex);
   }
 
-  PackedColumn decodeSegment(RangeReader input, CachedFile.Segment segment, ColumnChunk chunk, Type type) {
+  PackedColumn decodeSegment(
+      RangeReader input, CachedFile.Segment segment, ColumnChunk chunk, Type type) {
     segmentReader.open(input, chunk);
-    return packer.pack(type, segmentReader.readRange(segment.firstRow(), segment.rowCount()), segment.rowCount());
+    return packer.pack(
+        type, segmentReader.readRange(segment.firstRow(), segment.rowCount()), segment.rowCount());
   }
 }

@@ -2,14 +2,15 @@ package io.wharf.exec.scan;
 
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.ColumnBuffers;
+import io.wharf.schema.Field;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
-import io.wharf.schema.Field;
-import io.wharf.storage.FileVersion;
-import org.jspecify.annotations.Nullable;
-import io.wharf.storage.RangeReader;
 import io.wharf.type.Value;
+import org.jspecify.annotations.Nullable;
+
 /** The columns of one segment, each opened at its first use. Not thread-safe. */
 final class SegmentColumns implements ScanColumns {
   final TableScan scan;
@@ -19,7 +20,12 @@ final class SegmentColumns implements ScanColumns {
   private final CachedFile file;
   private final @Nullable ColumnCursor[] cursors;
 
-  SegmentColumns(TableScan scan, ScanWorkspace workspace, FileVersion version, CachedFile file, CachedFile.Segment segment) {
+  SegmentColumns(
+      TableScan scan,
+      ScanWorkspace workspace,
+      FileVersion version,
+      CachedFile file,
+      CachedFile.Segment segment) {
     this.scan = scan;
     this.workspace = workspace;
     this.version = version;
@@ -34,7 +40,8 @@ final class SegmentColumns implements ScanColumns {
 
   /** Returns false only if the row group's statistics exclude all of its rows. */
   boolean mayMatch(ScanFilter.Restriction restriction) {
-    return restriction.mayMatch(getStatistics(restriction.columnIndex()), segment.rowGroup().getRowCount());
+    return restriction.mayMatch(
+        getStatistics(restriction.columnIndex()), segment.rowGroup().getRowCount());
   }
 
   @Override
@@ -57,7 +64,8 @@ final class SegmentColumns implements ScanColumns {
     ColumnChunk chunk = file.findChunk(segment, field);
     return chunk != null
         ? chunk.getStatistics()
-        : new ColumnStatistics(field.id(), Value.NULL, Value.NULL, segment.rowGroup().getRowCount(), 0);
+        : new ColumnStatistics(
+            field.id(), Value.NULL, Value.NULL, segment.rowGroup().getRowCount(), 0);
   }
 
   private ColumnCursor openCursor(int columnIndex) {
@@ -67,19 +75,28 @@ final class SegmentColumns implements ScanColumns {
     long base = SystemColumns.getBase(field, version);
     if (base != FileVersion.UNASSIGNED) {
       long step = SystemColumns.getStep(field);
-      ColumnCursor.Linear inherited = new ColumnCursor.Linear(base + step * segment.firstPosition(), step, buffers);
-      return chunk == null ? inherited : new ColumnCursor.Inheriting(new StoredColumn(this, columnIndex, field, chunk), inherited);
+      ColumnCursor.Linear inherited =
+          new ColumnCursor.Linear(base + step * segment.firstPosition(), step, buffers);
+      return chunk == null
+          ? inherited
+          : new ColumnCursor.Inheriting(
+              new StoredColumn(this, columnIndex, field, chunk), inherited);
     }
     if (chunk == null) {
       return ColumnCursor.Absent.of(field.type().getPhysicalType());
     }
     return isConstantLong(chunk.getStatistics())
-        ? new ColumnCursor.Linear(((Value.LongValue) chunk.getStatistics().minimum()).value(), 0, buffers)
+        ? new ColumnCursor.Linear(
+            ((Value.LongValue) chunk.getStatistics().minimum()).value(), 0, buffers)
         : new StoredColumn(this, columnIndex, field, chunk);
   }
 
-  /** Returns whether {@code statistics} gives every row's value, so that the column is never read. */
+  /**
+   * Returns whether {@code statistics} gives every row's value, so that the column is never read.
+   */
   static boolean isConstantLong(ColumnStatistics statistics) {
-    return statistics.nullCount() == 0 && statistics.minimum() instanceof Value.LongValue && statistics.minimum().equals(statistics.maximum());
+    return statistics.nullCount() == 0
+        && statistics.minimum() instanceof Value.LongValue
+        && statistics.minimum().equals(statistics.maximum());
   }
 }

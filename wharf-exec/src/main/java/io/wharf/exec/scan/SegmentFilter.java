@@ -1,28 +1,31 @@
 package io.wharf.exec.scan;
 
-import java.util.Arrays;
+import io.wharf.error.WharfException;
+import io.wharf.exec.cache.PackedColumn;
+import io.wharf.exec.cache.PackedIntegers;
+import io.wharf.exec.cache.RowSelection;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.exec.expression.RowFilter;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
-import io.wharf.sql.expression.Expression;
-import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.vector.FlatBytesColumn;
+import java.util.Arrays;
 import java.util.List;
-import io.wharf.exec.pipeline.MorselScheduler;
 import org.jspecify.annotations.Nullable;
-import io.wharf.exec.cache.PackedColumn;
-import io.wharf.exec.cache.PackedIntegers;
-import io.wharf.type.PhysicalType;
-import io.wharf.exec.expression.RowFilter;
-import io.wharf.exec.cache.RowSelection;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+
 /**
  * Applies a scan's conjuncts to a mask. Domain conjuncts never fail, so they run first, ordered by
  * the selectivity that they have shown so far. Not thread-safe.
  */
 final class SegmentFilter {
-  /** A predicate is evaluated on a dictionary that has at least this many selected rows per entry. */
+  /**
+   * A predicate is evaluated on a dictionary that has at least this many selected rows per entry.
+   */
   private static final int MIN_ROWS_PER_ENTRY = 2;
 
   private final TableScan scan;
@@ -35,19 +38,25 @@ final class SegmentFilter {
     Arrays.setAll(steps, i -> new Step(conjuncts.get(i)));
   }
 
-  /** Removes the rows that fail from the workspace's mask, which has {@code rowCount}, and returns the new count. */
+  /**
+   * Removes the rows that fail from the workspace's mask, which has {@code rowCount}, and returns
+   * the new count.
+   */
   int apply(ScanColumns columns, ScanWorkspace workspace, int rowCount) {
     int remainingCount = rowCount;
     for (int i = 0; i < steps.length && remainingCount > 0; i++) {
       Step step = steps[i];
-      if (step.conjunct instanceof ScanFilter.DomainConjunct exact && columns.isCoveredBy(exact.columnIndexes()[0], exact.domain())) {
+      if (step.conjunct instanceof ScanFilter.DomainConjunct exact
+          && columns.isCoveredBy(exact.columnIndexes()[0], exact.domain())) {
         continue;
       }
       step.inputCount += remainingCount;
       step.apply(columns, workspace, remainingCount);
       remainingCount = workspace.mask.countRows();
       step.outputCount += remainingCount;
-      if (i > 0 && step.conjunct instanceof ScanFilter.DomainConjunct && step.getPassRate() < steps[i - 1].getPassRate()) {
+      if (i > 0
+          && step.conjunct instanceof ScanFilter.DomainConjunct
+          && step.getPassRate() < steps[i - 1].getPassRate()) {
         steps[i] = steps[i - 1];
         steps[i - 1] = step;
       }
@@ -71,7 +80,9 @@ final class SegmentFilter {
 
     void apply(ScanColumns columns, ScanWorkspace workspace, int rowCount) {
       int[] columnIndexes = conjunct.columnIndexes();
-      if (columnIndexes.length == 1 && tryApplyPacked(columns.getCursor(columnIndexes[0]).prepare(rowCount), workspace, rowCount)) {
+      if (columnIndexes.length == 1
+          && tryApplyPacked(
+              columns.getCursor(columnIndexes[0]).prepare(rowCount), workspace, rowCount)) {
         return;
       }
       columns.prepare(columnIndexes, rowCount);
@@ -83,10 +94,12 @@ final class SegmentFilter {
       }
     }
 
-    private boolean tryApplyPacked(@Nullable PackedColumn column, ScanWorkspace workspace, int rowCount) {
+    private boolean tryApplyPacked(
+        @Nullable PackedColumn column, ScanWorkspace workspace, int rowCount) {
       if (column instanceof PackedColumn.Codes codes) {
         return codes.dictionary().getSize() <= rowCount / MIN_ROWS_PER_ENTRY
-            && !(conjunct instanceof ScanFilter.ResidualConjunct residual && !residual.deterministic())
+            && !(conjunct instanceof ScanFilter.ResidualConjunct residual
+                && !residual.deterministic())
             && tryApplyToDictionary(codes, workspace);
       }
       PackedIntegers keys =
@@ -95,8 +108,11 @@ final class SegmentFilter {
             case PackedColumn.Doubles doubles -> doubles.keys();
             case null, default -> null;
           };
-      if (keys != null && conjunct instanceof ScanFilter.DomainConjunct exact && exact.ranges() != null) {
-        keys.retainRanges(exact.ranges(), exact.domain().nullAllowed(), workspace.mask, workspace.matchWords);
+      if (keys != null
+          && conjunct instanceof ScanFilter.DomainConjunct exact
+          && exact.ranges() != null) {
+        keys.retainRanges(
+            exact.ranges(), exact.domain().nullAllowed(), workspace.mask, workspace.matchWords);
         return true;
       }
       return false;
@@ -113,13 +129,19 @@ final class SegmentFilter {
         for (int start = 0; start < acceptedCodes.length; start += Batch.MAX_ROWS) {
           int end = Math.min(acceptedCodes.length, start + Batch.MAX_ROWS);
           ColumnVector entries =
-              new FlatBytesColumn(data, Arrays.copyOfRange(offsets, start, end), Arrays.copyOfRange(offsets, start + 1, end + 1), null);
+              new FlatBytesColumn(
+                  data,
+                  Arrays.copyOfRange(offsets, start, end),
+                  Arrays.copyOfRange(offsets, start + 1, end + 1),
+                  null);
           int count = selectRows(new Batch(end - start, entries), workspace);
           for (int i = 0; i < count; i++) {
             acceptedCodes[start + workspace.selectedRows[i]] = 1;
           }
         }
-        nullAllowed = selectRows(new Batch(1, ColumnCursor.Absent.of(PhysicalType.BYTES).nulls()), workspace) == 1;
+        nullAllowed =
+            selectRows(new Batch(1, ColumnCursor.Absent.of(PhysicalType.BYTES).nulls()), workspace)
+                == 1;
       } catch (WharfException e) {
         compiledFilter = null;
         return false;
@@ -130,16 +152,22 @@ final class SegmentFilter {
 
     private int selectRows(Batch batch, ScanWorkspace workspace) {
       return switch (conjunct) {
-        case ScanFilter.KeyConjunct filter -> filter.keys().selectRows(batch, workspace.hashes, workspace.selectedRows);
-        case ScanFilter.DomainConjunct exact -> getFilter(exact.predicate()).select(batch, workspace.selectedRows);
-        case ScanFilter.ResidualConjunct residual -> getFilter(residual.predicate()).select(batch, workspace.selectedRows);
+        case ScanFilter.KeyConjunct filter ->
+            filter.keys().selectRows(batch, workspace.hashes, workspace.selectedRows);
+        case ScanFilter.DomainConjunct exact ->
+            getFilter(exact.predicate()).select(batch, workspace.selectedRows);
+        case ScanFilter.ResidualConjunct residual ->
+            getFilter(residual.predicate()).select(batch, workspace.selectedRows);
       };
     }
 
     private RowFilter getFilter(Expression predicate) {
       if (compiledFilter == null) {
-        List<Variable> inputs = Arrays.stream(conjunct.columnIndexes()).mapToObj(scan.filter::getVariable).toList();
-        compiledFilter = ExpressionCompiler.compileFilter(predicate, inputs, scan.context.getEvaluationContext());
+        List<Variable> inputs =
+            Arrays.stream(conjunct.columnIndexes()).mapToObj(scan.filter::getVariable).toList();
+        compiledFilter =
+            ExpressionCompiler.compileFilter(
+                predicate, inputs, scan.context.getEvaluationContext());
       }
       return compiledFilter;
     }

@@ -1,21 +1,24 @@
 package io.wharf.exec.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.exec.cache.ColumnBuffers;
-import io.wharf.storage.parquet.ColumnChunk;
-import io.wharf.storage.parquet.ColumnReader;
-import io.wharf.vector.ColumnVector;
 import io.wharf.exec.cache.DataCache;
-import io.wharf.schema.Field;
-import io.wharf.vector.LongColumn;
-import org.jspecify.annotations.Nullable;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.PackedIntegers;
-import io.wharf.storage.parquet.PageIndex;
 import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
-import io.wharf.type.Value;
-import static java.util.Objects.requireNonNull;
-/** A column of a segment that is read from the cache, or else from just the pages with selected rows. */
+import io.wharf.schema.Field;
+import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.storage.parquet.ColumnReader;
+import io.wharf.storage.parquet.PageIndex;
+import io.wharf.vector.ColumnVector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a segment that is read from the cache, or else from just the pages with selected
+ * rows.
+ */
 final class StoredColumn implements ColumnCursor {
   /** A column is cached at once if a scan needs at least one in this many of its rows. */
   private static final int DENSE_ROW_RATIO = 4;
@@ -33,7 +36,9 @@ final class StoredColumn implements ColumnCursor {
     this.columnIndex = columnIndex;
     this.field = field;
     this.chunk = chunk;
-    this.key = new DataCache.ColumnKey(owner.version.file().id(), owner.segment.firstPosition(), field.id());
+    this.key =
+        new DataCache.ColumnKey(
+            owner.version.file().id(), owner.segment.firstPosition(), field.id());
     this.packed = owner.scan.cache.findColumn(key);
   }
 
@@ -43,7 +48,10 @@ final class StoredColumn implements ColumnCursor {
       prunePages(restriction, mask);
     } else if (packed instanceof PackedColumn.Longs(PackedIntegers values)
         && !(restriction instanceof ScanFilter.DomainRestriction domain && domain.hasKernel())) {
-      values.retainBlocks(field.id(), statistics -> restriction.mayMatch(statistics, owner.segment.rowCount()), mask);
+      values.retainBlocks(
+          field.id(),
+          statistics -> restriction.mayMatch(statistics, owner.segment.rowCount()),
+          mask);
     }
   }
 
@@ -65,7 +73,12 @@ final class StoredColumn implements ColumnCursor {
     TableScan scan = owner.scan;
     if (packed == null && pageReader == null) {
       if (scan.admitsColumns && shouldCache(rowCount)) {
-        packed = scan.cache.getColumn(key, () -> owner.workspace.decodeSegment(owner.openInput(), owner.segment, chunk, field.type()));
+        packed =
+            scan.cache.getColumn(
+                key,
+                () ->
+                    owner.workspace.decodeSegment(
+                        owner.openInput(), owner.segment, chunk, field.type()));
       } else {
         pageReader = owner.workspace.getReader(columnIndex);
         pageReader.open(owner.openInput(), chunk);
@@ -97,6 +110,8 @@ final class StoredColumn implements ColumnCursor {
       groupRows[i] = firstRow + rows[i];
     }
     ColumnReader reader = requireNonNull(pageReader);
-    return rows[count - 1] - rows[0] == count - 1 ? reader.readRange(groupRows[0], count) : reader.readSelected(groupRows, 0, count);
+    return rows[count - 1] - rows[0] == count - 1
+        ? reader.readRange(groupRows[0], count)
+        : reader.readSelected(groupRows, 0, count);
   }
 }

@@ -2,6 +2,7 @@ package io.wharf.exec.scan;
 
 import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
+
 /**
  * The system fields of {@link Field}. A row that stores no value for one has the value {@code base
  * + step * position}.
@@ -13,7 +14,9 @@ final class SystemColumns {
     return field.id() >= Field.LAST_UPDATED_SEQUENCE.id();
   }
 
-  /** Returns {@link FileVersion#UNASSIGNED} if rows that store no value for {@code field} are NULL. */
+  /**
+   * Returns {@link FileVersion#UNASSIGNED} if rows that store no value for {@code field} are NULL.
+   */
   static long getBase(Field field, FileVersion version) {
     if (field.id() == Field.FILE_ID.id()) {
       return version.file().id();
@@ -24,7 +27,9 @@ final class SystemColumns {
     if (field.id() == Field.ROW_ID.id()) {
       return version.firstRowId();
     }
-    return field.id() == Field.LAST_UPDATED_SEQUENCE.id() ? version.dataSequence() : FileVersion.UNASSIGNED;
+    return field.id() == Field.LAST_UPDATED_SEQUENCE.id()
+        ? version.dataSequence()
+        : FileVersion.UNASSIGNED;
   }
 
   static long getStep(Field field) {

@@ -1,21 +1,22 @@
 package io.wharf.exec.scan;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.wharf.vector.BatchSource;
 import io.wharf.exec.cache.CachedFile;
-import java.util.function.Consumer;
 import io.wharf.exec.cache.DataCache;
-import io.wharf.storage.DataFile;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.schema.Field;
-import io.wharf.storage.FileVersion;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
 import io.wharf.exec.task.TaskContext;
+import io.wharf.schema.Field;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.FileVersion;
 import io.wharf.type.Type;
+import io.wharf.vector.BatchSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
 /**
  * One task's share of a scan. Thread-safe.
  *
@@ -79,7 +80,10 @@ public final class TableScan implements BatchSource {
         continue;
       }
       plannedCount++;
-      int weight = filter.findIndexProbe(file) != null ? PROBED_FILE_WEIGHT : Math.max(file.rowCount(), MIN_FILE_WEIGHT);
+      int weight =
+          filter.findIndexProbe(file) != null
+              ? PROBED_FILE_WEIGHT
+              : Math.max(file.rowCount(), MIN_FILE_WEIGHT);
       if (weight >= MORSEL_ROWS) {
         for (long start = 0; start < file.rowCount(); start += MORSEL_ROWS) {
           morsels.add(new Morsel(List.of(version), (int) start, start + MORSEL_ROWS));
@@ -109,7 +113,8 @@ public final class TableScan implements BatchSource {
 
   /** Returns the work of the morsels that have been read. */
   public ScanStatistics getStatistics() {
-    return new ScanStatistics(fileCount, scannedRowCount.sum(), outputRowCount.sum(), storeBytes.sum());
+    return new ScanStatistics(
+        fileCount, scannedRowCount.sum(), outputRowCount.sum(), storeBytes.sum());
   }
 
   Morsel getMorsel(int morselIndex) {

@@ -1,16 +1,20 @@
 package io.wharf.exec.scan;
 
-import java.util.Arrays;
-import io.wharf.vector.ColumnBuilder;
-import io.wharf.vector.ColumnVector;
-import io.wharf.type.Domain;
+import io.wharf.exec.cache.PackedColumn;
+import io.wharf.exec.cache.TinyFile;
 import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
+import io.wharf.type.Domain;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import java.util.Arrays;
 import java.util.List;
-import io.wharf.exec.cache.PackedColumn;
 import org.roaringbitmap.RoaringBitmap;
-import io.wharf.exec.cache.TinyFile;
-/** The live rows of many tiny files, coalesced so that they are filtered as one batch. Not thread-safe. */
+
+/**
+ * The live rows of many tiny files, coalesced so that they are filtered as one batch. Not
+ * thread-safe.
+ */
 final class TinyFileRows {
   private final TableScan scan;
   private final List<Field> fields;
@@ -31,7 +35,8 @@ final class TinyFileRows {
   /** Appends the live rows of {@code version}, using {@code liveRows} as scratch space. */
   void append(FileVersion version, int[] liveRows) {
     TinyFile file = scan.cache.getTinyFile(version.file(), scan.storeBytes);
-    List<RoaringBitmap> deletedParts = scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
+    List<RoaringBitmap> deletedParts =
+        scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
     int liveCount = 0;
     for (int position = 0; position < version.file().rowCount(); position++) {
       boolean deleted = false;
@@ -64,7 +69,8 @@ final class TinyFileRows {
     return new ScanColumns() {
       @Override
       public ColumnCursor getCursor(int columnIndex) {
-        return new ColumnCursor.Resident(new PackedColumn.Plain(columns[columnIndex]), workspace.getBuffers(columnIndex));
+        return new ColumnCursor.Resident(
+            new PackedColumn.Plain(columns[columnIndex]), workspace.getBuffers(columnIndex));
       }
 
       @Override

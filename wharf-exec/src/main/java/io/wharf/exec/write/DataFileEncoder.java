@@ -1,21 +1,21 @@
 package io.wharf.exec.write;
 
-import java.util.ArrayList;
-import io.wharf.vector.Batch;
-import java.nio.ByteBuffer;
-import io.wharf.storage.DataFile;
-import io.wharf.schema.Field;
-import io.wharf.vector.Gatherer;
-import java.util.stream.IntStream;
-import io.wharf.storage.index.KeyIndexWriter;
-import java.util.List;
 import io.wharf.exec.pipeline.MorselScheduler;
-import org.jspecify.annotations.Nullable;
-import io.wharf.storage.ObjectNames;
-import io.wharf.storage.parquet.ParquetWriter;
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.index.KeyIndexWriter;
+import io.wharf.storage.parquet.ParquetWriter;
 import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.Gatherer;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of one partition, in order, as data files with key indexes. Not thread-safe. */
 final class DataFileEncoder {
@@ -33,8 +33,16 @@ final class DataFileEncoder {
 
   private record OpenFile(ParquetWriter rows, KeyIndexWriter index) {}
 
-  /** Creates an encoder of batches that have the table's fields, then any lineage fields: {@code fields}. */
-  DataFileEncoder(TableDefinition table, List<Field> fields, List<Value> partitionValues, int rowsPerFile, WriteContext context) {
+  /**
+   * Creates an encoder of batches that have the table's fields, then any lineage fields: {@code
+   * fields}.
+   */
+  DataFileEncoder(
+      TableDefinition table,
+      List<Field> fields,
+      List<Value> partitionValues,
+      int rowsPerFile,
+      WriteContext context) {
     this.table = table;
     this.fields = fields;
     this.partitionValues = partitionValues;
@@ -48,7 +56,10 @@ final class DataFileEncoder {
     context.task().checkCanceled();
     MorselScheduler.yieldIfPreempted();
     for (int start = 0; start < batch.rowCount(); ) {
-      OpenFile file = openFile != null ? openFile : new OpenFile(new ParquetWriter(fields), new KeyIndexWriter(indexedFields));
+      OpenFile file =
+          openFile != null
+              ? openFile
+              : new OpenFile(new ParquetWriter(fields), new KeyIndexWriter(indexedFields));
       openFile = file;
       int count = Math.min(batch.rowCount() - start, rowsPerFile - file.rows().getRowCount());
       Batch part = count == batch.rowCount() ? batch : sliceBatch(batch, start, count);
@@ -62,7 +73,9 @@ final class DataFileEncoder {
   }
 
   long getRetainedBytes() {
-    return openFile == null ? 0 : openFile.rows().getRetainedBytes() + openFile.index().getRetainedBytes();
+    return openFile == null
+        ? 0
+        : openFile.rows().getRetainedBytes() + openFile.index().getRetainedBytes();
   }
 
   /** Stores the last file, and returns all of them in the order of their rows. */
@@ -75,7 +88,8 @@ final class DataFileEncoder {
 
   private static Batch sliceBatch(Batch batch, int start, int count) {
     int[] rows = IntStream.range(start, start + count).toArray();
-    return Gatherer.gatherBatch(Gatherer.createArray(batch.columns().length), batch, rows, 0, count);
+    return Gatherer.gatherBatch(
+        Gatherer.createArray(batch.columns().length), batch, rows, 0, count);
   }
 
   private void storeFile(OpenFile file) {

@@ -1,35 +1,33 @@
 package io.wharf.exec.write;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.storage.DataFile;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import io.wharf.storage.DataFile;
-import io.wharf.schema.Field;
-import io.wharf.sql.plan.Fragment;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import io.wharf.memory.MemoryReservation;
-import io.wharf.exec.pipeline.MorselScheduler;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import java.util.Queue;
-import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableProperty;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes one task's new rows to data files. Thread-safe.
  *
@@ -39,7 +37,9 @@ import io.wharf.error.WharfException;
  * clustered by partition streams through in bounded memory, still with one file for each.
  */
 public final class DataFileWriter implements AutoCloseable {
-  /** Above this many buffered bytes, large idle partitions are written without waiting for the end. */
+  /**
+   * Above this many buffered bytes, large idle partitions are written without waiting for the end.
+   */
   private static final long STREAMING_THRESHOLD_BYTES = 256L << 20;
 
   private static final int MIN_IDLE_FILE_ROWS = 1 << 16;
@@ -65,7 +65,8 @@ public final class DataFileWriter implements AutoCloseable {
   private record PendingFile(List<Value> partitionValues, RowBuffer rows, long bytes) {}
 
   /** Creates a writer of batches whose columns are {@code inputs}. */
-  public DataFileWriter(Fragment.ToDataFiles destination, List<Variable> inputs, WriteContext context) {
+  public DataFileWriter(
+      Fragment.ToDataFiles destination, List<Variable> inputs, WriteContext context) {
     this.table = destination.table();
     this.partitionVariables = destination.columns().partitionValues();
     this.inputs = inputs;
@@ -90,14 +91,19 @@ public final class DataFileWriter implements AutoCloseable {
     return sink;
   }
 
-  /** Writes the remaining rows and returns all files. Called once, after every sink has finished. */
+  /**
+   * Writes the remaining rows and returns all files. Called once, after every sink has finished.
+   */
   public CompletableFuture<List<DataFile>> finish() {
     List<PendingFile> detached = new ArrayList<>();
     partitions.values().forEach(partition -> partition.detachRows(detached));
     detached.sort(Comparator.comparingLong(PendingFile::bytes).reversed());
     Queue<PendingFile> remaining = new ConcurrentLinkedQueue<>(detached);
-    CompletableFuture<?>[] jobs = new CompletableFuture<?>[Math.min(detached.size(), MAX_CONCURRENT_FILES)];
-    Arrays.setAll(jobs, _ -> CompletableFuture.runAsync(() -> writeQueuedFiles(remaining), context.executor()));
+    CompletableFuture<?>[] jobs =
+        new CompletableFuture<?>[Math.min(detached.size(), MAX_CONCURRENT_FILES)];
+    Arrays.setAll(
+        jobs,
+        _ -> CompletableFuture.runAsync(() -> writeQueuedFiles(remaining), context.executor()));
     return CompletableFuture.allOf(jobs).thenApply(_ -> List.copyOf(files));
   }
 
@@ -121,7 +127,8 @@ public final class DataFileWriter implements AutoCloseable {
   private void writeFile(PendingFile file) {
     memory.startWrite(file.bytes());
     try {
-      DataFileEncoder encoder = new DataFileEncoder(table, fields, file.partitionValues(), targetRowCount, context);
+      DataFileEncoder encoder =
+          new DataFileEncoder(table, fields, file.partitionValues(), targetRowCount, context);
       int[] _ = file.rows().writeSorted(encoder);
       files.addAll(encoder.finish());
     } finally {
@@ -136,10 +143,14 @@ public final class DataFileWriter implements AutoCloseable {
         return;
       }
       context.task().checkCanceled();
-      if (writeLargestPartition(partition -> partition.rowCount >= MIN_IDLE_FILE_ROWS && isIdle(partition))) {
+      if (writeLargestPartition(
+          partition -> partition.rowCount >= MIN_IDLE_FILE_ROWS && isIdle(partition))) {
         continue;
       }
-      if (reserved || (!memory.awaitWrite() && !memory.tryReserve() && !writeLargestPartition(partition -> partition.rowCount > 0))) {
+      if (reserved
+          || (!memory.awaitWrite()
+              && !memory.tryReserve()
+              && !writeLargestPartition(partition -> partition.rowCount > 0))) {
         return;
       }
     }
@@ -152,7 +163,10 @@ public final class DataFileWriter implements AutoCloseable {
   /** Returns false if no partition is {@code eligible}. */
   private boolean writeLargestPartition(Predicate<Partition> eligible) {
     List<PendingFile> detached = new ArrayList<>();
-    Optional<Partition> largest = partitions.values().stream().filter(eligible).max(Comparator.comparingInt(partition -> partition.rowCount));
+    Optional<Partition> largest =
+        partitions.values().stream()
+            .filter(eligible)
+            .max(Comparator.comparingInt(partition -> partition.rowCount));
     largest.ifPresent(partition -> partition.detachRows(detached));
     detached.forEach(this::writeFile);
     return largest.isPresent();
@@ -161,7 +175,9 @@ public final class DataFileWriter implements AutoCloseable {
   private void requireNotNull(Batch rows) {
     for (int i = 0; i < fields.size(); i++) {
       boolean[] nulls = rows.getColumn(i).nulls();
-      for (int row = 0; nulls != null && !fields.get(i).nullable() && row < rows.rowCount(); row++) {
+      for (int row = 0;
+          nulls != null && !fields.get(i).nullable() && row < rows.rowCount();
+          row++) {
         if (nulls[row]) {
           throw WharfException.format(
               SqlState.NOT_NULL_VIOLATION,
@@ -173,7 +189,9 @@ public final class DataFileWriter implements AutoCloseable {
     }
   }
 
-  /** The buffered rows of one partition. Methods add the files that are ready to {@code detached}. */
+  /**
+   * The buffered rows of one partition. Methods add the files that are ready to {@code detached}.
+   */
   private final class Partition {
     private final List<Value> values;
     private @Nullable RowBuffer buffer;
@@ -186,7 +204,8 @@ public final class DataFileWriter implements AutoCloseable {
 
     /** Returns false, and appends nothing, if the file is full or the chunk would fill it. */
     synchronized boolean tryAppendChunk(RowBuffer.Chunk chunk, RowBuffer.Producer producer) {
-      if (chunk.rowCount() >= targetRowCount - rowCount || accountedBytes >= memory.getMaxFileBytes()) {
+      if (chunk.rowCount() >= targetRowCount - rowCount
+          || accountedBytes >= memory.getMaxFileBytes()) {
         return false;
       }
       getBuffer().appendChunk(chunk, producer);
@@ -195,7 +214,12 @@ public final class DataFileWriter implements AutoCloseable {
     }
 
     synchronized void appendSelected(
-        Batch batch, int[] rows, int offset, int count, RowBuffer.Producer producer, List<PendingFile> detached) {
+        Batch batch,
+        int[] rows,
+        int offset,
+        int count,
+        RowBuffer.Producer producer,
+        List<PendingFile> detached) {
       for (int appendedCount = 0; appendedCount < count; ) {
         int partCount = Math.min(count - appendedCount, targetRowCount - rowCount);
         getBuffer().appendSelected(batch, rows, offset + appendedCount, partCount, producer);
@@ -231,7 +255,8 @@ public final class DataFileWriter implements AutoCloseable {
 
   private final class Sink implements BatchSink {
     private final PartitionSplitter splitter = new PartitionSplitter(partitionVariables, inputs);
-    private final RowBuffer.Producer producer = new RowBuffer.Producer(layout, nextSinkIndex.getAndIncrement());
+    private final RowBuffer.Producer producer =
+        new RowBuffer.Producer(layout, nextSinkIndex.getAndIncrement());
 
     /** The partitions of the latest batch. */
     private volatile Set<Partition> activePartitions = Set.of();

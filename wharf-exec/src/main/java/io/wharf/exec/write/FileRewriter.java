@@ -1,30 +1,31 @@
 package io.wharf.exec.write;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.wharf.vector.Batch;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.scan.ScanService;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
-import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectNames;
+import io.wharf.table.PositionMap;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.memory.MemoryReservation;
-import io.wharf.exec.pipeline.MorselScheduler;
-import org.jspecify.annotations.Nullable;
-import io.wharf.storage.ObjectNames;
-import io.wharf.table.PositionMap;
-import io.wharf.exec.scan.ScanService;
-import io.wharf.error.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableProperty;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Compacts data files and folds deleted sets. A rewrite yields its CPU slot after every batch.
  *
@@ -41,7 +42,9 @@ public final class FileRewriter {
     this.scanService = scanService;
     this.table = table;
     this.context = context;
-    this.fields = Stream.concat(table.fields().stream(), Stream.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE)).toList();
+    this.fields =
+        Stream.concat(table.fields().stream(), Stream.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE))
+            .toList();
   }
 
   /**
@@ -51,16 +54,23 @@ public final class FileRewriter {
    *     order. Sorting holds all rows in memory, and fails with 53200 if they do not fit.
    */
   public CompletableFuture<RewriteResult> rewrite(List<FileVersion> inputs, boolean sorting) {
-    return CompletableFuture.supplyAsync(() -> rewriteFiles(inputs, sorting && !table.sortFieldIds().isEmpty()), context.executor());
+    return CompletableFuture.supplyAsync(
+        () -> rewriteFiles(inputs, sorting && !table.sortFieldIds().isEmpty()), context.executor());
   }
 
-  /** Writes one Puffin object with the whole deleted set of each file, and returns them by file id. */
+  /**
+   * Writes one Puffin object with the whole deleted set of each file, and returns them by file id.
+   */
   public Map<Long, DeletionVectorReference> foldDeletedSets(List<FileVersion> files) {
     List<DeletionVectorReference> references =
         context.putVectors(
             table,
             files.stream()
-                .map(version -> new DeletionVectors.Entry(version.file().objectName(), scanService.readDeletedPositions(version.deleted())))
+                .map(
+                    version ->
+                        new DeletionVectors.Entry(
+                            version.file().objectName(),
+                            scanService.readDeletedPositions(version.deleted())))
                 .toList());
     Map<Long, DeletionVectorReference> referencesByFileId = new HashMap<>();
     for (int i = 0; i < files.size(); i++) {
@@ -70,7 +80,9 @@ public final class FileRewriter {
   }
 
   private RewriteResult rewriteFiles(List<FileVersion> inputs, boolean sorting) {
-    DataFileEncoder encoder = new DataFileEncoder(table, fields, getPartitionValues(inputs), computeRowsPerFile(inputs), context);
+    DataFileEncoder encoder =
+        new DataFileEncoder(
+            table, fields, getPartitionValues(inputs), computeRowsPerFile(inputs), context);
     try (MemoryReservation reservation = context.task().getMemoryPool().createReservation()) {
       int[] sourceRanks = null;
       if (sorting) {
@@ -89,7 +101,8 @@ public final class FileRewriter {
   }
 
   /** Returns the input rank of each output row, or null if the order did not change. */
-  private int @Nullable [] copySorted(List<FileVersion> inputs, DataFileEncoder encoder, MemoryReservation reservation) {
+  private int @Nullable [] copySorted(
+      List<FileVersion> inputs, DataFileEncoder encoder, MemoryReservation reservation) {
     RowBuffer.Layout layout = new RowBuffer.Layout(table, fields);
     RowBuffer.Producer producer = new RowBuffer.Producer(layout, 0);
     RowBuffer buffer = new RowBuffer(layout);
@@ -127,14 +140,25 @@ public final class FileRewriter {
   }
 
   /** Building the map verifies that the outputs have as many rows as the inputs. */
-  private String storePositionMap(List<FileVersion> inputs, List<DataFile> outputs, int @Nullable [] sourceRanks) {
+  private String storePositionMap(
+      List<FileVersion> inputs, List<DataFile> outputs, int @Nullable [] sourceRanks) {
     List<PositionMap.Input> mapInputs =
         inputs.stream()
-            .map(input -> new PositionMap.Input(input.file().id(), input.file().rowCount(), scanService.readDeletedPositions(input.deleted())))
+            .map(
+                input ->
+                    new PositionMap.Input(
+                        input.file().id(),
+                        input.file().rowCount(),
+                        scanService.readDeletedPositions(input.deleted())))
             .toList();
-    List<PositionMap.Output> mapOutputs = outputs.stream().map(output -> new PositionMap.Output(output.id(), output.rowCount())).toList();
+    List<PositionMap.Output> mapOutputs =
+        outputs.stream()
+            .map(output -> new PositionMap.Output(output.id(), output.rowCount()))
+            .toList();
     PositionMap map =
-        sourceRanks == null ? PositionMap.ofOrder(mapInputs, mapOutputs) : PositionMap.ofPermutation(mapInputs, mapOutputs, sourceRanks);
+        sourceRanks == null
+            ? PositionMap.ofOrder(mapInputs, mapOutputs)
+            : PositionMap.ofPermutation(mapInputs, mapOutputs, sourceRanks);
     String name = context.createName(table, ObjectNames.Kind.MAP);
     context.put(name, List.of(ByteBuffer.wrap(map.serialize())));
     return name;
@@ -143,9 +167,11 @@ public final class FileRewriter {
   private static List<Value> getPartitionValues(List<FileVersion> inputs) {
     List<Value> values = inputs.getFirst().file().partitionValues();
     for (FileVersion input : inputs) {
-      if (input.firstRowId() == FileVersion.UNASSIGNED || !input.file().partitionValues().equals(values)) {
+      if (input.firstRowId() == FileVersion.UNASSIGNED
+          || !input.file().partitionValues().equals(values)) {
         throw new IllegalArgumentException(
-            "input %s is not a committed file of partition %s".formatted(input.file().objectName(), values));
+            "input %s is not a committed file of partition %s"
+                .formatted(input.file().objectName(), values));
       }
     }
     return values;
@@ -154,6 +180,9 @@ public final class FileRewriter {
   /** Divides the rows evenly, so that no output is small enough to be compacted again. */
   private int computeRowsPerFile(List<FileVersion> inputs) {
     long rowCount = Math.max(1, inputs.stream().mapToLong(FileVersion::getLiveRowCount).sum());
-    return (int) Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, (long) table.getProperty(TableProperty.TARGET_FILE_ROWS)));
+    return (int)
+        Math.ceilDiv(
+            rowCount,
+            Math.ceilDiv(rowCount, (long) table.getProperty(TableProperty.TARGET_FILE_ROWS)));
   }
 }

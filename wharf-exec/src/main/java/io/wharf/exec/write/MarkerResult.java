@@ -2,6 +2,7 @@ package io.wharf.exec.write;
 
 import io.wharf.storage.DeletedSet;
 import java.util.Map;
+
 /**
  * The target rows of one task of a DELETE, UPDATE or MERGE.
  *

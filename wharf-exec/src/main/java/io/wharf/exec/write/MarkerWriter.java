@@ -1,25 +1,26 @@
 package io.wharf.exec.write;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchSink;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.RowOperation;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
-import io.wharf.sql.plan.Fragment;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.LongColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import io.wharf.vector.LongColumn;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.roaringbitmap.RoaringBitmap;
-import io.wharf.sql.plan.RowOperation;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+
 /**
  * Collects one task's markers. Thread-safe.
  *
@@ -67,7 +68,8 @@ public final class MarkerWriter {
     Map<Long, FileMatches> matchesByFile = new HashMap<>();
     long[] rowCounts = new long[RowOperation.values().length];
     for (Sink sink : sinks) {
-      sink.matchesByFile.forEach((fileId, matches) -> matchesByFile.merge(fileId, matches, this::mergeMatches));
+      sink.matchesByFile.forEach(
+          (fileId, matches) -> matchesByFile.merge(fileId, matches, this::mergeMatches));
       Arrays.setAll(rowCounts, code -> rowCounts[code] + sink.rowCountsByCode[code]);
     }
     Map<Long, DeletedSet> markers = new HashMap<>();
@@ -79,13 +81,22 @@ public final class MarkerWriter {
           addInline(markers, fileId, matches.matched(), largeBitmaps);
           addInline(unchanged, fileId, matches.unchanged(), largeBitmaps);
         });
-    if (largeBitmaps.stream().mapToLong(bitmap -> bitmap.positions().serializedSizeInBytes()).sum() > MAX_INLINE_BYTES) {
+    if (largeBitmaps.stream().mapToLong(bitmap -> bitmap.positions().serializedSizeInBytes()).sum()
+        > MAX_INLINE_BYTES) {
       storeBitmaps(largeBitmaps);
     }
-    return new MarkerResult(markers, unchanged, rowCounts[RowOperation.UPDATE.getCode()], rowCounts[RowOperation.DELETE.getCode()]);
+    return new MarkerResult(
+        markers,
+        unchanged,
+        rowCounts[RowOperation.UPDATE.getCode()],
+        rowCounts[RowOperation.DELETE.getCode()]);
   }
 
-  private static void addInline(Map<Long, DeletedSet> target, long fileId, RoaringBitmap positions, List<LargeBitmap> largeBitmaps) {
+  private static void addInline(
+      Map<Long, DeletedSet> target,
+      long fileId,
+      RoaringBitmap positions,
+      List<LargeBitmap> largeBitmaps) {
     if (positions.isEmpty()) {
       return;
     }
@@ -96,11 +107,19 @@ public final class MarkerWriter {
     }
   }
 
-  /** A marker's blob holds only a part of its file's deleted set, and refers to the file by its id. */
+  /**
+   * A marker's blob holds only a part of its file's deleted set, and refers to the file by its id.
+   */
   private void storeBitmaps(List<LargeBitmap> bitmaps) {
     List<DeletionVectorReference> references =
         context.putVectors(
-            table, bitmaps.stream().map(bitmap -> new DeletionVectors.Entry(Long.toString(bitmap.fileId()), bitmap.positions())).toList());
+            table,
+            bitmaps.stream()
+                .map(
+                    bitmap ->
+                        new DeletionVectors.Entry(
+                            Long.toString(bitmap.fileId()), bitmap.positions()))
+                .toList());
     for (int i = 0; i < bitmaps.size(); i++) {
       bitmaps.get(i).target().put(bitmaps.get(i).fileId(), DeletedSet.of(references.get(i)));
     }
@@ -140,7 +159,9 @@ public final class MarkerWriter {
         }
         if (matches == null || fileIds[row] != matchesFileId) {
           matchesFileId = fileIds[row];
-          matches = matchesByFile.computeIfAbsent(matchesFileId, _ -> new FileMatches(new RoaringBitmap(), new RoaringBitmap()));
+          matches =
+              matchesByFile.computeIfAbsent(
+                  matchesFileId, _ -> new FileMatches(new RoaringBitmap(), new RoaringBitmap()));
         }
         if (!matches.matched().checkedAdd((int) positions[row])) {
           throw createRepeatedMatchError();

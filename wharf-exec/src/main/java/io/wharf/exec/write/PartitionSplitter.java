@@ -1,19 +1,23 @@
 package io.wharf.exec.write;
 
 import io.wharf.exec.sort.RowComparator;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.ColumnVector;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
-import io.wharf.type.Value;
 import io.wharf.sql.expression.Variable;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Groups the rows of batches by their partition values. Not thread-safe. */
 final class PartitionSplitter {
-  /** Receives the rows {@code rows[offset, offset + count)} of one partition, in their original order. */
+  /**
+   * Receives the rows {@code rows[offset, offset + count)} of one partition, in their original
+   * order.
+   */
   interface GroupConsumer {
     void accept(List<Value> partitionValues, int[] rows, int offset, int count);
   }
@@ -52,7 +56,8 @@ final class PartitionSplitter {
     for (SortColumn key : keys) {
       ColumnVector column = batch.getColumn(key.index());
       int index = start + 1;
-      while (index < end && RowComparator.compare(key, column, rows[start], column, rows[index]) == 0) {
+      while (index < end
+          && RowComparator.compare(key, column, rows[start], column, rows[index]) == 0) {
         index++;
       }
       end = index;

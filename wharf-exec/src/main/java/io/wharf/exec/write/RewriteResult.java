@@ -2,6 +2,7 @@ package io.wharf.exec.write;
 
 import io.wharf.storage.DataFile;
 import java.util.List;
+
 /**
  * The outcome of a rewrite.
  *

@@ -1,21 +1,22 @@
 package io.wharf.exec.write;
 
-import java.util.ArrayList;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.sort.RowSorter;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchCodec;
+import io.wharf.vector.Gatherer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import io.wharf.schema.Field;
-import io.wharf.vector.Gatherer;
 import java.util.List;
-import io.wharf.exec.pipeline.MorselScheduler;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.wharf.exec.sort.RowSorter;
-import io.wharf.exec.sort.SortColumn;
-import io.wharf.schema.TableDefinition;
-import io.wharf.type.Type;
+
 /**
  * The rows that wait for one data file, as compact chunks. Not thread-safe.
  *
@@ -40,7 +41,8 @@ final class RowBuffer {
 
     Layout(TableDefinition table, List<Field> fields) {
       types = fields.stream().map(Field::type).toList();
-      sortColumnIndexes = table.sortFieldIds().stream().map(table::getField).mapToInt(fields::indexOf).toArray();
+      sortColumnIndexes =
+          table.sortFieldIds().stream().map(table::getField).mapToInt(fields::indexOf).toArray();
       for (int columnIndex : sortColumnIndexes) {
         sortKeys.add(SortColumn.ascending(sortKeys.size(), types.get(columnIndex)));
       }
@@ -59,7 +61,11 @@ final class RowBuffer {
     }
 
     Chunk encode(Batch batch) {
-      return new Chunk(index, batch.rowCount(), codec.encode(batch), codec.encode(batch.selectColumns(layout.sortColumnIndexes)));
+      return new Chunk(
+          index,
+          batch.rowCount(),
+          codec.encode(batch),
+          codec.encode(batch.selectColumns(layout.sortColumnIndexes)));
     }
   }
 
@@ -80,7 +86,11 @@ final class RowBuffer {
 
   /** Returns an estimate that counts at least what sorting needs for each row. */
   long getRetainedBytes() {
-    return Math.max(chunkBytes, (long) chunkRowCount * (RowSorter.SCRATCH_BYTES_PER_ROW + Long.BYTES * layout.types.size()) / 2)
+    return Math.max(
+            chunkBytes,
+            (long) chunkRowCount
+                * (RowSorter.SCRATCH_BYTES_PER_ROW + Long.BYTES * layout.types.size())
+                / 2)
         + stagedRows.getRetainedBytes();
   }
 
@@ -115,7 +125,9 @@ final class RowBuffer {
     Batch rows = builder.getView();
     Gatherer[] gatherers = Gatherer.createArray(layout.types.size());
     for (int start = 0; start < order.length; start += Batch.MAX_ROWS) {
-      encoder.append(Gatherer.gatherBatch(gatherers, rows, order, start, Math.min(Batch.MAX_ROWS, order.length - start)));
+      encoder.append(
+          Gatherer.gatherBatch(
+              gatherers, rows, order, start, Math.min(Batch.MAX_ROWS, order.length - start)));
     }
     return order;
   }

@@ -1,24 +1,26 @@
 package io.wharf.exec.write;
 
-import java.nio.ByteBuffer;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
-import java.util.concurrent.Executor;
-import java.io.IOException;
-import java.util.List;
-import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.schema.TableDefinition;
-import io.wharf.exec.task.TaskContext;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.Executor;
+
 /**
  * Where and how one task writes objects.
  *
  * @param startSequence the statement's start sequence, which object names carry
  * @param executor the node's CPU pool at the task's priority
  */
-public record WriteContext(ObjectStore store, long startSequence, Executor executor, TaskContext task) {
+public record WriteContext(
+    ObjectStore store, long startSequence, Executor executor, TaskContext task) {
   private interface StoreCall<T> {
     T call() throws IOException;
   }
@@ -37,10 +39,13 @@ public record WriteContext(ObjectStore store, long startSequence, Executor execu
   }
 
   /** Stores {@code entries} as one Puffin object, and returns their locations in the same order. */
-  List<DeletionVectorReference> putVectors(TableDefinition table, List<DeletionVectors.Entry> entries) {
+  List<DeletionVectorReference> putVectors(
+      TableDefinition table, List<DeletionVectors.Entry> entries) {
     return entries.isEmpty()
         ? List.of()
-        : callStore(() -> DeletionVectors.write(store, createName(table, ObjectNames.Kind.PUFFIN), entries));
+        : callStore(
+            () ->
+                DeletionVectors.write(store, createName(table, ObjectNames.Kind.PUFFIN), entries));
   }
 
   private <T> T callStore(StoreCall<T> action) {

@@ -1,10 +1,11 @@
 package io.wharf.exec.write;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.error.WharfException;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * The memory of a {@link DataFileWriter}: its buffered rows, which may take half of the pool, and
  * the working memory of the files that are being written. Thread-safe.
@@ -39,7 +40,9 @@ final class WriterMemory implements AutoCloseable {
     bufferedBytes.addAndGet(bytes);
   }
 
-  /** Returns the size of the largest buffer whose working memory fits the other half of the pool. */
+  /**
+   * Returns the size of the largest buffer whose working memory fits the other half of the pool.
+   */
   long getMaxFileBytes() {
     return Math.max(UNRESERVED_BYTES, maxBufferedBytes / WORKING_MEMORY_FACTOR);
   }

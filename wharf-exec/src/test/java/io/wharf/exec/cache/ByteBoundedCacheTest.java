@@ -1,10 +1,12 @@
 package io.wharf.exec.cache;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class ByteBoundedCacheTest {
   private record TextKey(int id) implements ByteBoundedCache.Key<String> {
     @Override

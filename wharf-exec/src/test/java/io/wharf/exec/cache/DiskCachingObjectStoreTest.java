@@ -1,19 +1,20 @@
 package io.wharf.exec.cache;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import io.wharf.storage.MemoryObjectStore;
-import io.wharf.storage.ObjectStore;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class DiskCachingObjectStoreTest {
   private static final String NAME = "data/1/object";
@@ -41,7 +42,8 @@ final class DiskCachingObjectStoreTest {
     remote.delete(NAME);
 
     assertThat(readAfterRestart(directory, "a")).containsExactly(2, 3);
-    assertThatThrownBy(() -> readAfterRestart(directory, "b")).isInstanceOf(NoSuchFileException.class);
+    assertThatThrownBy(() -> readAfterRestart(directory, "b"))
+        .isInstanceOf(NoSuchFileException.class);
   }
 
   @Test

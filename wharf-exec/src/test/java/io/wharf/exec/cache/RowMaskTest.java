@@ -1,11 +1,13 @@
 package io.wharf.exec.cache;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
 final class RowMaskTest {
   @Test
   void matchesBitSetForSegmentsAtAnyPosition() {
@@ -13,9 +15,12 @@ final class RowMaskTest {
     RowMask mask = new RowMask();
     RowSelection selection = new RowSelection();
     for (int round = 0; round < 200; round++) {
-      int firstPosition = random.nextBoolean() ? random.nextInt(200_000) : 65536 + random.nextInt(-64, 65);
+      int firstPosition =
+          random.nextBoolean() ? random.nextInt(200_000) : 65536 + random.nextInt(-64, 65);
       int rowCount = 1 + random.nextInt(random.nextBoolean() ? 200 : CachedFile.MAX_SEGMENT_ROWS);
-      RoaringBitmap positions = RoaringBitmap.bitmapOfUnordered(random.ints(1 << random.nextInt(17), 0, 340_000).toArray());
+      RoaringBitmap positions =
+          RoaringBitmap.bitmapOfUnordered(
+              random.ints(1 << random.nextInt(17), 0, 340_000).toArray());
       long runStart = random.nextInt(340_000);
       positions.add(runStart, runStart + random.nextInt(70_000));
       positions.runOptimize();
@@ -33,7 +38,10 @@ final class RowMaskTest {
 
       int[] expected =
           IntStream.range(0, rowCount)
-              .filter(row -> positions.contains(firstPosition + row) != inverted && (row < removedStart || row >= removedEnd))
+              .filter(
+                  row ->
+                      positions.contains(firstPosition + row) != inverted
+                          && (row < removedStart || row >= removedEnd))
               .toArray();
       assertThat(mask.countRows()).isEqualTo(expected.length);
       IntStream.Builder actual = IntStream.builder();

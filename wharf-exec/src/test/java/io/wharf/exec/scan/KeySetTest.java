@@ -1,25 +1,27 @@
 package io.wharf.exec.scan;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchSink;
-import java.util.stream.Collectors;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
-import io.wharf.sql.expression.Expressions;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.vector.LongColumn;
-import io.wharf.memory.MemoryPool;
-import java.util.Set;
-import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.memory.MemoryPool;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 final class KeySetTest {
   private static final Variable NUMBER = new Variable(1, "number", Type.BIGINT);
   private static final Variable TEXT = new Variable(2, "text", Type.TEXT);
@@ -31,7 +33,8 @@ final class KeySetTest {
     MemoryPool pool = new MemoryPool("keys", 1L << 30);
     KeySet result;
     try (KeySetBuilder builder = new KeySetBuilder(keys, inputs, pool)) {
-      for (List<List<Value>> half : List.of(rows.subList(0, rows.size() / 2), rows.subList(rows.size() / 2, rows.size()))) {
+      for (List<List<Value>> half :
+          List.of(rows.subList(0, rows.size() / 2), rows.subList(rows.size() / 2, rows.size()))) {
         BatchSink sink = builder.createSink();
         TestWarehouse.feedRows(Expressions.getTypes(inputs), half, sink);
         sink.finish();
@@ -43,7 +46,10 @@ final class KeySetTest {
   }
 
   private static KeySet buildNumbers(long... numbers) {
-    return buildKeySet(List.of(NUMBER), List.of(NUMBER), Arrays.stream(numbers).mapToObj(number -> List.of(Value.of(number))).toList());
+    return buildKeySet(
+        List.of(NUMBER),
+        List.of(NUMBER),
+        Arrays.stream(numbers).mapToObj(number -> List.of(Value.of(number))).toList());
   }
 
   @Test
@@ -54,22 +60,41 @@ final class KeySetTest {
         Set<Long> expected = Arrays.stream(keys).boxed().collect(Collectors.toSet());
         KeySet set = buildNumbers(keys);
         long[] probes = new long[Batch.MAX_ROWS];
-        Arrays.setAll(probes, i -> keyCount == 0 || i % 4 == 0 ? random.nextLong() >> random.nextInt(64) : keys[random.nextInt(keyCount)] + i % 4 - 2);
+        Arrays.setAll(
+            probes,
+            i ->
+                keyCount == 0 || i % 4 == 0
+                    ? random.nextLong() >> random.nextInt(64)
+                    : keys[random.nextInt(keyCount)] + i % 4 - 2);
         int[] rows = new int[probes.length];
 
-        int count = set.selectRows(new Batch(probes.length, new LongColumn(probes, null)), new long[probes.length], rows);
+        int count =
+            set.selectRows(
+                new Batch(probes.length, new LongColumn(probes, null)),
+                new long[probes.length],
+                rows);
 
         assertThat(set.getSize()).isEqualTo(expected.size());
-        assertThat(Arrays.copyOf(rows, count)).isEqualTo(IntStream.range(0, probes.length).filter(row -> expected.contains(probes[row])).toArray());
+        assertThat(Arrays.copyOf(rows, count))
+            .isEqualTo(
+                IntStream.range(0, probes.length)
+                    .filter(row -> expected.contains(probes[row]))
+                    .toArray());
       }
     }
   }
 
   @Test
   void serializesEqualSetsIdentically() {
-    KeySet union = KeySet.union(List.of(buildNumbers(9, Long.MIN_VALUE), buildNumbers(), buildNumbers(Long.MAX_VALUE, 9, 4)));
+    KeySet union =
+        KeySet.union(
+            List.of(
+                buildNumbers(9, Long.MIN_VALUE),
+                buildNumbers(),
+                buildNumbers(Long.MAX_VALUE, 9, 4)));
 
-    assertThat(union.serialize()).isEqualTo(buildNumbers(4, 4, Long.MAX_VALUE, Long.MIN_VALUE, 9).serialize());
+    assertThat(union.serialize())
+        .isEqualTo(buildNumbers(4, 4, Long.MAX_VALUE, Long.MIN_VALUE, 9).serialize());
   }
 
   @Test
@@ -77,17 +102,22 @@ final class KeySetTest {
     byte[] serialized = buildNumbers(1).serialize();
     serialized[0]++;
 
-    assertThatThrownBy(() -> KeySet.deserialize(serialized)).hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED);
+    assertThatThrownBy(() -> KeySet.deserialize(serialized))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED);
   }
 
   @Test
   void overlapsOnlyBoundsThatContainAKey() {
     KeySet set = buildNumbers(10, 20);
 
-    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.of(11), Value.of(19), 0, 0), 5)).isFalse();
-    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.of(11), Value.of(20), 0, 0), 5)).isTrue();
-    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.NULL, Value.NULL, 4, 0), 5)).isTrue();
-    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.NULL, Value.NULL, 5, 0), 5)).isFalse();
+    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.of(11), Value.of(19), 0, 0), 5))
+        .isFalse();
+    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.of(11), Value.of(20), 0, 0), 5))
+        .isTrue();
+    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.NULL, Value.NULL, 4, 0), 5))
+        .isTrue();
+    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.NULL, Value.NULL, 5, 0), 5))
+        .isFalse();
   }
 
   @Test
@@ -103,10 +133,17 @@ final class KeySetTest {
   void omitsKeysWithNullFromBounds() {
     List<Variable> keys = List.of(NUMBER, TEXT);
 
-    KeySet set = buildKeySet(keys, keys, List.of(
-        List.of(Value.of(1), Value.of("m")), List.of(Value.NULL, Value.of("z")), List.of(Value.of(3), Value.of("c"))));
+    KeySet set =
+        buildKeySet(
+            keys,
+            keys,
+            List.of(
+                List.of(Value.of(1), Value.of("m")),
+                List.of(Value.NULL, Value.of("z")),
+                List.of(Value.of(3), Value.of("c"))));
 
     assertThat(set.getSize()).isEqualTo(2);
-    assertThat(set.getDomain(1).ranges()).containsExactly(Domain.Range.between(Value.of("c"), Value.of("m")));
+    assertThat(set.getDomain(1).ranges())
+        .containsExactly(Domain.Range.between(Value.of("c"), Value.of("m")));
   }
 }

@@ -2,12 +2,16 @@ package io.wharf.exec.scan;
 
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import java.util.function.Function;
-import java.util.List;
+import io.wharf.sql.expression.Variable;
 import io.wharf.type.Ordering;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-/** Evaluates predicates one boxed row at a time, in three-valued logic. A variable's id is its index plus one. */
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Evaluates predicates one boxed row at a time, in three-valued logic. A variable's id is its index
+ * plus one.
+ */
 final class NaiveEvaluator {
   private NaiveEvaluator() {}
 
@@ -20,20 +24,27 @@ final class NaiveEvaluator {
         Value value = evaluate(operand, row);
         yield value.isNull() ? value : Value.of(value.equals(Value.FALSE));
       }
-      case Expression.And(var operands) -> combine(operands, Value.FALSE, operand -> evaluate(operand, row));
-      case Expression.Or(var operands) -> combine(operands, Value.TRUE, operand -> evaluate(operand, row));
+      case Expression.And(var operands) ->
+          combine(operands, Value.FALSE, operand -> evaluate(operand, row));
+      case Expression.Or(var operands) ->
+          combine(operands, Value.TRUE, operand -> evaluate(operand, row));
       case Expression.InList(var operand, var elements) ->
-          combine(elements, Value.TRUE, element -> compare(ComparisonOperator.EQUAL, operand, element, row));
+          combine(
+              elements,
+              Value.TRUE,
+              element -> compare(ComparisonOperator.EQUAL, operand, element, row));
       case Expression.Coalesce(var operands, var _) -> {
         Value first = evaluate(operands.getFirst(), row);
         yield first.isNull() ? evaluate(operands.getLast(), row) : first;
       }
-      case Expression.Comparison(var operator, var left, var right) -> compare(operator, left, right, row);
+      case Expression.Comparison(var operator, var left, var right) ->
+          compare(operator, left, right, row);
       default -> throw new IllegalArgumentException("unexpected expression " + expression);
     };
   }
 
-  private static Value combine(List<Expression> operands, Value decisive, Function<Expression, Value> evaluator) {
+  private static Value combine(
+      List<Expression> operands, Value decisive, Function<Expression, Value> evaluator) {
     Value result = Value.of(decisive.equals(Value.FALSE));
     for (Expression operand : operands) {
       Value value = evaluator.apply(operand);
@@ -45,11 +56,14 @@ final class NaiveEvaluator {
     return result;
   }
 
-  private static Value compare(ComparisonOperator operator, Expression left, Expression right, List<Value> row) {
+  private static Value compare(
+      ComparisonOperator operator, Expression left, Expression right, List<Value> row) {
     Value leftValue = evaluate(left, row);
     Value rightValue = evaluate(right, row);
     if (leftValue.isNull() || rightValue.isNull()) {
-      return operator == ComparisonOperator.NOT_DISTINCT ? Value.of(leftValue.equals(rightValue)) : Value.NULL;
+      return operator == ComparisonOperator.NOT_DISTINCT
+          ? Value.of(leftValue.equals(rightValue))
+          : Value.NULL;
     }
     int order = Ordering.compare(left.type(), leftValue, rightValue);
     return Value.of(

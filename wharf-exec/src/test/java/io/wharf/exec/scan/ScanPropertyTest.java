@@ -1,55 +1,74 @@
 package io.wharf.exec.scan;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.exec.cache.CachedFile;
-import java.util.stream.Collectors;
+import io.wharf.schema.Field;
 import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNode;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Constant;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Compares scans of random files with a row-at-a-time filter. */
 final class ScanPropertyTest {
   private static final List<Field> FIELDS =
       TestWarehouse.createFields(
-          Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.DOUBLE, Type.TEXT, Type.TEXT, Type.decimal(30, 2), Type.BOOLEAN, Type.BIGINT);
+          Type.BIGINT,
+          Type.BIGINT,
+          Type.BIGINT,
+          Type.DOUBLE,
+          Type.TEXT,
+          Type.TEXT,
+          Type.decimal(30, 2),
+          Type.BOOLEAN,
+          Type.BIGINT);
   private static final int BOOLEAN_INDEX = 7;
 
   /** The last field is added after the files are written. */
   private static final int STORED_FIELD_COUNT = FIELDS.size() - 1;
 
-  private static final long[] LONG_SPANS = {0, 1, 20, 255, 256, 65535, 65536, 0xFFFFFFFFL, 1L << 32, -1};
-  private static final double[] SPECIAL_DOUBLES = {0.0, -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 5};
+  private static final long[] LONG_SPANS = {
+    0, 1, 20, 255, 256, 65535, 65536, 0xFFFFFFFFL, 1L << 32, -1
+  };
+  private static final double[] SPECIAL_DOUBLES = {
+    0.0, -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 5
+  };
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final TestWarehouse warehouse =
       new TestWarehouse(
-          TestWarehouse.createTable(FIELDS.subList(0, STORED_FIELD_COUNT), List.of(), List.of(), List.of(2, 4, 6), 5_000_000), 1L << 32);
+          TestWarehouse.createTable(
+              FIELDS.subList(0, STORED_FIELD_COUNT),
+              List.of(),
+              List.of(),
+              List.of(2, 4, 6),
+              5_000_000),
+          1L << 32);
   private final List<FileVersion> files = new ArrayList<>();
 
   /** The values of {@link #FIELDS}, then the file id and the position. */
@@ -60,7 +79,8 @@ final class ScanPropertyTest {
     for (int round = 0; round < 6; round++) {
       files.clear();
       liveRows.clear();
-      for (int rowCount : new int[] {1, 1, 2, 63, 128, 129, 2048, 2049, 4096 + random.nextInt(6000)}) {
+      for (int rowCount :
+          new int[] {1, 1, 2, 63, 128, 129, 2048, 2049, 4096 + random.nextInt(6000)}) {
         addFile(rowCount);
       }
       checkRandomScans(60);
@@ -74,15 +94,20 @@ final class ScanPropertyTest {
   }
 
   private void addFile(int rowCount) throws IOException {
-    List<IntFunction<Value>> generators = IntStream.range(0, STORED_FIELD_COUNT).mapToObj(this::createGenerator).toList();
-    List<List<Value>> rows = IntStream.range(0, rowCount).mapToObj(row -> generators.stream().map(values -> values.apply(row)).toList()).toList();
+    List<IntFunction<Value>> generators =
+        IntStream.range(0, STORED_FIELD_COUNT).mapToObj(this::createGenerator).toList();
+    List<List<Value>> rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> generators.stream().map(values -> values.apply(row)).toList())
+            .toList();
     DataFile file = warehouse.writeRows(rows).getFirst();
     double deletedShare = new double[] {0, 0.001, 0.02, 0.5, 0.99}[random.nextInt(5)];
     int deletedRunStart = random.nextInt(4 * rowCount);
     RoaringBitmap inline = new RoaringBitmap();
     RoaringBitmap stored = new RoaringBitmap();
     for (int position = 0; position < rowCount; position++) {
-      if (random.nextDouble() < deletedShare || (position >= deletedRunStart && position < deletedRunStart + rowCount / 3)) {
+      if (random.nextDouble() < deletedShare
+          || (position >= deletedRunStart && position < deletedRunStart + rowCount / 3)) {
         (position / 1000 % 2 == 0 && random.nextBoolean() ? inline : stored).add(position);
       } else {
         List<Value> row = new ArrayList<>(rows.get(position));
@@ -91,42 +116,85 @@ final class ScanPropertyTest {
       }
     }
     List<DeletionVectorReference> vectors =
-        DeletionVectors.write(warehouse.store, file.objectName() + ".puffin", List.of(new DeletionVectors.Entry(file.objectName(), stored)));
-    files.add(new FileVersion(file, 0, 1, new DeletedSet(inline.getCardinality() + stored.getCardinality(), vectors, inline), true));
+        DeletionVectors.write(
+            warehouse.store,
+            file.objectName() + ".puffin",
+            List.of(new DeletionVectors.Entry(file.objectName(), stored)));
+    files.add(
+        new FileVersion(
+            file,
+            0,
+            1,
+            new DeletedSet(inline.getCardinality() + stored.getCardinality(), vectors, inline),
+            true));
   }
 
   private IntFunction<Value> createGenerator(int columnIndex) {
     double nullShare = new double[] {0, 0, 0, 0.01, 0.5, 1}[random.nextInt(6)];
     long span = LONG_SPANS[random.nextInt(LONG_SPANS.length)];
-    long base = span == -1 ? Long.MIN_VALUE : new long[] {0, -span / 2, Long.MIN_VALUE, Long.MAX_VALUE - span}[random.nextInt(4)];
+    long base =
+        span == -1
+            ? Long.MIN_VALUE
+            : new long[] {0, -span / 2, Long.MIN_VALUE, Long.MAX_VALUE - span}[random.nextInt(4)];
     int distinctCount = new int[] {1, 5, 256, 300, 1_000_000}[random.nextInt(5)];
     boolean special = random.nextBoolean();
     IntFunction<Value> values =
         switch (columnIndex) {
           case 0 -> row -> Value.of(3L * row);
-          case 1, 2 -> row -> Value.of(base + (row % 50 == 0 ? 0 : row % 50 == 1 ? span : Long.remainderUnsigned(random.nextLong(), span == -1 ? -1 : span + 1)));
+          case 1, 2 ->
+              row ->
+                  Value.of(
+                      base
+                          + (row % 50 == 0
+                              ? 0
+                              : row % 50 == 1
+                                  ? span
+                                  : Long.remainderUnsigned(
+                                      random.nextLong(), span == -1 ? -1 : span + 1)));
           case 3 ->
-              _ -> new Value.DoubleValue(
-                  special && random.nextInt(9) == 0 ? SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)] : random.nextInt(distinctCount) - 2.5);
-          case 4, 5 -> _ -> Value.of((special ? "é".repeat(40) : "") + Integer.toString(random.nextInt(distinctCount), 36).replace("0", ""));
-          case 6 -> _ -> new Value.Int128Value(random.nextInt(3) - 1, random.nextInt(distinctCount) - 2);
+              _ ->
+                  new Value.DoubleValue(
+                      special && random.nextInt(9) == 0
+                          ? SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)]
+                          : random.nextInt(distinctCount) - 2.5);
+          case 4, 5 ->
+              _ ->
+                  Value.of(
+                      (special ? "é".repeat(40) : "")
+                          + Integer.toString(random.nextInt(distinctCount), 36).replace("0", ""));
+          case 6 ->
+              _ -> new Value.Int128Value(random.nextInt(3) - 1, random.nextInt(distinctCount) - 2);
           default -> _ -> Value.of(special || random.nextBoolean());
         };
     return row -> random.nextDouble() < nullShare ? Value.NULL : values.apply(row);
   }
 
   private void checkRandomScans(int scanCount) {
-    List<Field> columns = Stream.concat(FIELDS.stream(), Stream.of(Field.FILE_ID, Field.POSITION)).toList();
+    List<Field> columns =
+        Stream.concat(FIELDS.stream(), Stream.of(Field.FILE_ID, Field.POSITION)).toList();
     ScanService warmService = new ScanService(warehouse.store, 1L << 30);
     warmService.warm(files, FIELDS, Runnable::run).join();
     ScanService evictingService = new ScanService(warehouse.store, 300_000);
     for (int i = 0; i < scanCount; i++) {
-      Expression filter = Expressions.combineConjuncts(Stream.generate(() -> createPredicate(2)).limit(random.nextInt(3)).toList());
-      int[] keyIndexes = random.ints(random.nextInt(4) == 0 ? 1 + random.nextInt(2) : 0, 0, STORED_FIELD_COUNT).toArray();
-      List<List<Value>> keyRows = Stream.generate(this::pickRow).limit(new int[] {1, 3, 2000}[random.nextInt(3)]).toList();
-      Set<List<Value>> keys = keyRows.stream().map(row -> normalizeKey(row, keyIndexes)).filter(key -> !key.contains(Value.NULL)).collect(Collectors.toSet());
+      Expression filter =
+          Expressions.combineConjuncts(
+              Stream.generate(() -> createPredicate(2)).limit(random.nextInt(3)).toList());
+      int[] keyIndexes =
+          random
+              .ints(random.nextInt(4) == 0 ? 1 + random.nextInt(2) : 0, 0, STORED_FIELD_COUNT)
+              .toArray();
+      List<List<Value>> keyRows =
+          Stream.generate(this::pickRow).limit(new int[] {1, 3, 2000}[random.nextInt(3)]).toList();
+      Set<List<Value>> keys =
+          keyRows.stream()
+              .map(row -> normalizeKey(row, keyIndexes))
+              .filter(key -> !key.contains(Value.NULL))
+              .collect(Collectors.toSet());
       int[] outputIndexes =
-          IntStream.concat(random.ints(2, 0, FIELDS.size()).distinct(), IntStream.of(FIELDS.size(), FIELDS.size() + 1)).toArray();
+          IntStream.concat(
+                  random.ints(2, 0, FIELDS.size()).distinct(),
+                  IntStream.of(FIELDS.size(), FIELDS.size() + 1))
+              .toArray();
       List<List<Value>> expected =
           liveRows.stream()
               .filter(row -> NaiveEvaluator.evaluate(filter, row).equals(Value.TRUE))
@@ -134,12 +202,26 @@ final class ScanPropertyTest {
               .map(row -> selectElements(row, outputIndexes))
               .toList();
       List<Variable> keyVariables = selectElements(warehouse.variables, keyIndexes);
-      PlanNode.Scan scan = TestWarehouse.createScan(columns, filter, List.of(new PlanNode.KeyFilter(0, keyVariables)), selectElements(columns, outputIndexes));
-      Map<Integer, KeySet> keySets = keyIndexes.length == 0 ? Map.of() : Map.of(0, KeySetTest.buildKeySet(keyVariables, warehouse.variables, keyRows));
-      for (ScanService service : List.of(new ScanService(warehouse.store, 1L << 30), warmService, evictingService)) {
-        List<List<Value>> actual = TestWarehouse.readRows(service.openScan(scan, files, keySets, warehouse));
-        assertThat(actual.size()).as("row count of %s with keys %s", filter, keyVariables).isEqualTo(expected.size());
-        assertThat(haveSameRows(actual, expected)).as("rows of %s with keys %s", filter, keyVariables).isTrue();
+      PlanNode.Scan scan =
+          TestWarehouse.createScan(
+              columns,
+              filter,
+              List.of(new PlanNode.KeyFilter(0, keyVariables)),
+              selectElements(columns, outputIndexes));
+      Map<Integer, KeySet> keySets =
+          keyIndexes.length == 0
+              ? Map.of()
+              : Map.of(0, KeySetTest.buildKeySet(keyVariables, warehouse.variables, keyRows));
+      for (ScanService service :
+          List.of(new ScanService(warehouse.store, 1L << 30), warmService, evictingService)) {
+        List<List<Value>> actual =
+            TestWarehouse.readRows(service.openScan(scan, files, keySets, warehouse));
+        assertThat(actual.size())
+            .as("row count of %s with keys %s", filter, keyVariables)
+            .isEqualTo(expected.size());
+        assertThat(haveSameRows(actual, expected))
+            .as("rows of %s with keys %s", filter, keyVariables)
+            .isTrue();
       }
     }
   }
@@ -154,7 +236,11 @@ final class ScanPropertyTest {
 
   private static List<Value> normalizeKey(List<Value> row, int[] keyIndexes) {
     return selectElements(row, keyIndexes).stream()
-        .map(value -> value instanceof Value.DoubleValue(double number) ? new Value.DoubleValue(number + 0.0) : value)
+        .map(
+            value ->
+                value instanceof Value.DoubleValue(double number)
+                    ? new Value.DoubleValue(number + 0.0)
+                    : value)
         .toList();
   }
 
@@ -169,17 +255,32 @@ final class ScanPropertyTest {
   private Expression createPredicate(int depth, int columnIndex) {
     Variable column = TestWarehouse.toVariable(FIELDS.get(columnIndex));
     Supplier<Expression> constants = () -> new Constant(column.type(), pickValue(columnIndex));
-    ComparisonOperator operator = ComparisonOperator.values()[random.nextInt(ComparisonOperator.values().length)];
+    ComparisonOperator operator =
+        ComparisonOperator.values()[random.nextInt(ComparisonOperator.values().length)];
     return switch (random.nextInt(depth == 0 ? 8 : 13)) {
       case 0, 1 -> new Comparison(operator, column, constants.get());
       case 2 -> new Comparison(operator, constants.get(), column);
       case 3 -> new Comparison(ComparisonOperator.EQUAL, column, constants.get());
-      case 4, 5 -> new Expression.InList(column, Stream.generate(constants).limit(random.nextBoolean() ? 2 : 20).toList());
+      case 4, 5 ->
+          new Expression.InList(
+              column, Stream.generate(constants).limit(random.nextBoolean() ? 2 : 20).toList());
       case 6 -> columnIndex == BOOLEAN_INDEX ? column : new Expression.IsNull(column);
-      case 7 -> new Comparison(operator, new Expression.Coalesce(List.of(column, constants.get()), column.type()), constants.get());
+      case 7 ->
+          new Comparison(
+              operator,
+              new Expression.Coalesce(List.of(column, constants.get()), column.type()),
+              constants.get());
       case 8, 9 -> new Expression.Not(createPredicate(depth - 1, columnIndex));
-      case 10 -> new Expression.And(List.of(createPredicate(depth - 1, columnIndex), createPredicate(depth - 1, columnIndex)));
-      case 11 -> new Expression.Or(List.of(createPredicate(depth - 1, columnIndex), createPredicate(depth - 1, columnIndex)));
+      case 10 ->
+          new Expression.And(
+              List.of(
+                  createPredicate(depth - 1, columnIndex),
+                  createPredicate(depth - 1, columnIndex)));
+      case 11 ->
+          new Expression.Or(
+              List.of(
+                  createPredicate(depth - 1, columnIndex),
+                  createPredicate(depth - 1, columnIndex)));
       default -> new Expression.Or(List.of(createPredicate(depth - 1), createPredicate(depth - 1)));
     };
   }
@@ -188,8 +289,11 @@ final class ScanPropertyTest {
     Value value = pickRow().get(columnIndex);
     value = value.isNull() ? pickRow().get(columnIndex) : value;
     return switch (value) {
-      case Value.LongValue(long number) when columnIndex != BOOLEAN_INDEX && random.nextInt(4) == 0 -> Value.of(number + random.nextInt(3) - 1);
-      case Value.DoubleValue _ when random.nextBoolean() -> new Value.DoubleValue(SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)]);
+      case Value.LongValue(long number)
+          when columnIndex != BOOLEAN_INDEX && random.nextInt(4) == 0 ->
+          Value.of(number + random.nextInt(3) - 1);
+      case Value.DoubleValue _ when random.nextBoolean() ->
+          new Value.DoubleValue(SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)]);
       default -> value;
     };
   }

@@ -1,40 +1,42 @@
 package io.wharf.exec.scan;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.write.DataFileWriter;
+import io.wharf.exec.write.WriteContext;
+import io.wharf.memory.MemoryPool;
+import io.wharf.schema.Field;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import io.wharf.storage.DataFile;
-import io.wharf.exec.write.DataFileWriter;
-import io.wharf.storage.DeletedSet;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.schema.Field;
-import io.wharf.storage.FileVersion;
-import io.wharf.sql.plan.Fragment;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.vector.LongColumn;
-import java.util.Map;
-import io.wharf.storage.MemoryObjectStore;
-import io.wharf.memory.MemoryPool;
-import io.wharf.schema.PartitionField;
 import java.nio.file.Path;
-import io.wharf.sql.plan.PlanNode;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableProperty;
-import io.wharf.exec.task.TaskContext;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.exec.write.WriteContext;
 import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
 /** An in-memory store with helpers that write and scan files of one table. */
 public final class TestWarehouse implements TaskContext {
   public static final long START_SEQUENCE = 7;
@@ -52,33 +54,59 @@ public final class TestWarehouse implements TaskContext {
 
   /** Creates nullable fields with the ids 1, 2 and so on. */
   public static List<Field> createFields(Type... types) {
-    return IntStream.range(0, types.length).mapToObj(i -> new Field(i + 1, "c" + (i + 1), types[i], true, null)).toList();
+    return IntStream.range(0, types.length)
+        .mapToObj(i -> new Field(i + 1, "c" + (i + 1), types[i], true, null))
+        .toList();
   }
 
   public static TableDefinition createTable(
-      List<Field> fields, List<Integer> partitionIds, List<Integer> sortIds, List<Integer> indexIds, int targetFileRows) {
+      List<Field> fields,
+      List<Integer> partitionIds,
+      List<Integer> sortIds,
+      List<Integer> indexIds,
+      int targetFileRows) {
     return new TableDefinition(
-        1, "public", "t", 1, fields, fields.size(),
-        partitionIds.stream().map(id -> new PartitionField(id, PartitionField.Transform.IDENTITY)).toList(),
-        sortIds, indexIds, Map.of(TableProperty.TARGET_FILE_ROWS.name(), Integer.toString(targetFileRows)));
+        1,
+        "public",
+        "t",
+        1,
+        fields,
+        fields.size(),
+        partitionIds.stream()
+            .map(id -> new PartitionField(id, PartitionField.Transform.IDENTITY))
+            .toList(),
+        sortIds,
+        indexIds,
+        Map.of(TableProperty.TARGET_FILE_ROWS.name(), Integer.toString(targetFileRows)));
   }
 
   public static Variable toVariable(Field field) {
     return new Variable(field.id(), field.name(), field.type());
   }
 
-  public static PlanNode.Scan createScan(List<Field> columns, Expression filter, List<PlanNode.KeyFilter> keyFilters, List<Field> outputs) {
+  public static PlanNode.Scan createScan(
+      List<Field> columns,
+      Expression filter,
+      List<PlanNode.KeyFilter> keyFilters,
+      List<Field> outputs) {
     return new PlanNode.Scan(
-        0, 1, "t", PlanNode.Scan.CURRENT_VERSION,
+        0,
+        1,
+        "t",
+        PlanNode.Scan.CURRENT_VERSION,
         columns.stream().map(field -> new PlanNode.ScanColumn(toVariable(field), field)).toList(),
-        filter, keyFilters, false, outputs.stream().map(TestWarehouse::toVariable).toList());
+        filter,
+        keyFilters,
+        false,
+        outputs.stream().map(TestWarehouse::toVariable).toList());
   }
 
   /** Passes {@code rows} to {@code sink} in full batches, without finishing it. */
   public static void feedRows(List<Type> types, List<List<Value>> rows, BatchSink sink) {
     BatchBuilder builder = new BatchBuilder(types);
     for (int start = 0; start < rows.size(); start += Batch.MAX_ROWS) {
-      rows.subList(start, Math.min(rows.size(), start + Batch.MAX_ROWS)).forEach(builder::appendValues);
+      rows.subList(start, Math.min(rows.size(), start + Batch.MAX_ROWS))
+          .forEach(builder::appendValues);
       sink.accept(builder.getView());
       builder.reset();
     }
@@ -126,9 +154,14 @@ public final class TestWarehouse implements TaskContext {
   /** Opens a writer of the table's fields, followed by the row id if {@code withRowId}. */
   public DataFileWriter openWriter(boolean withRowId) {
     Variable rowId = toVariable(Field.ROW_ID);
-    List<Variable> partitionValues = table.partitioning().stream().map(field -> toVariable(table.getField(field.fieldId()))).toList();
+    List<Variable> partitionValues =
+        table.partitioning().stream()
+            .map(field -> toVariable(table.getField(field.fieldId())))
+            .toList();
     return new DataFileWriter(
-        new Fragment.ToDataFiles(table, new LogicalStatement.RowColumns(variables, partitionValues, withRowId ? rowId : null)),
+        new Fragment.ToDataFiles(
+            table,
+            new LogicalStatement.RowColumns(variables, partitionValues, withRowId ? rowId : null)),
         Stream.concat(variables.stream(), Stream.of(rowId)).toList(),
         getWriteContext());
   }
@@ -151,7 +184,12 @@ public final class TestWarehouse implements TaskContext {
   /** Returns {@code fields} of the live rows, through an empty cache. */
   public List<List<Value>> readFile(FileVersion file, List<Field> fields) {
     return readRows(
-        new ScanService(store, 1 << 26).openScan(createScan(fields, Expression.TRUE, List.of(), fields), List.of(file), Map.of(), this));
+        new ScanService(store, 1 << 26)
+            .openScan(
+                createScan(fields, Expression.TRUE, List.of(), fields),
+                List.of(file),
+                Map.of(),
+                this));
   }
 
   @Override

@@ -1,67 +1,91 @@
 package io.wharf.exec.write;
 
-import io.wharf.storage.index.KeyIndexWriter;
-import io.wharf.vector.BatchSink;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import io.wharf.storage.DataFile;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.wharf.schema.Field;
-import java.util.function.Function;
-import java.util.HashSet;
-import io.wharf.vector.Hashing;
-import java.io.IOException;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.storage.ObjectNames;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.Set;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
-import io.wharf.exec.scan.TestWarehouse;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.exec.scan.TestWarehouse;
+import io.wharf.schema.Field;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.index.KeyIndexWriter;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.Hashing;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
 final class DataFileWriterTest {
-  private static final List<Field> FIELDS = TestWarehouse.createFields(Type.BIGINT, Type.BIGINT, Type.TEXT);
+  private static final List<Field> FIELDS =
+      TestWarehouse.createFields(Type.BIGINT, Type.BIGINT, Type.TEXT);
   private static final List<Type> TYPES = FIELDS.stream().map(Field::type).toList();
 
   private static TestWarehouse createWarehouse(int targetFileRows, long memoryBytes) {
-    return new TestWarehouse(TestWarehouse.createTable(FIELDS, List.of(1), List.of(2), List.of(3), targetFileRows), memoryBytes);
+    return new TestWarehouse(
+        TestWarehouse.createTable(FIELDS, List.of(1), List.of(2), List.of(3), targetFileRows),
+        memoryBytes);
   }
 
   /** Creates rows with distinct sort keys in no order. Partition 0 is the NULL partition. */
   private static List<List<Value>> createRows(int start, int end, IntFunction<Integer> partitions) {
     return IntStream.range(start, end)
-        .mapToObj(row -> List.of(partitions.apply(row) == 0 ? Value.NULL : Value.of(partitions.apply(row)), Value.of(Hashing.mix(row)), Value.of("text " + row)))
+        .mapToObj(
+            row ->
+                List.of(
+                    partitions.apply(row) == 0 ? Value.NULL : Value.of(partitions.apply(row)),
+                    Value.of(Hashing.mix(row)),
+                    Value.of("text " + row)))
         .toList();
   }
 
-  /** Writes each input on its own thread, and checks that the files hold exactly those rows, sorted. */
-  private static List<DataFile> writeAndVerify(TestWarehouse warehouse, List<List<List<Value>>> inputs) {
+  /**
+   * Writes each input on its own thread, and checks that the files hold exactly those rows, sorted.
+   */
+  private static List<DataFile> writeAndVerify(
+      TestWarehouse warehouse, List<List<List<Value>>> inputs) {
     List<DataFile> files;
     try (DataFileWriter writer = warehouse.openWriter(false);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       Function<List<List<Value>>, Runnable> createJob =
-          rows -> () -> {
-            BatchSink sink = writer.createSink();
-            TestWarehouse.feedRows(TYPES, rows, sink);
-            sink.finish();
-          };
-      inputs.stream().map(rows -> CompletableFuture.runAsync(createJob.apply(rows), threads)).toList().forEach(CompletableFuture::join);
+          rows ->
+              () -> {
+                BatchSink sink = writer.createSink();
+                TestWarehouse.feedRows(TYPES, rows, sink);
+                sink.finish();
+              };
+      inputs.stream()
+          .map(rows -> CompletableFuture.runAsync(createJob.apply(rows), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
       files = writer.finish().join();
     }
-    Set<List<Value>> missingRows = inputs.stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new));
+    Set<List<Value>> missingRows =
+        inputs.stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new));
     for (DataFile file : files) {
-      List<List<Value>> rows = warehouse.readFile(TestWarehouse.commitFile(file, 0, new RoaringBitmap()), FIELDS);
-      assertThat(rows.stream().map(row -> row.subList(0, 1)).distinct()).containsExactly(file.partitionValues());
-      assertThat(rows.stream().mapToLong(row -> ((Value.LongValue) row.get(1)).value()).toArray()).isSorted();
-      assertThat(rows.stream().allMatch(missingRows::remove)).as("every row is expected and written once").isTrue();
-      assertThat(requireNonNull(ObjectNames.parse(file.objectName())).startSequence()).isEqualTo(TestWarehouse.START_SEQUENCE);
+      List<List<Value>> rows =
+          warehouse.readFile(TestWarehouse.commitFile(file, 0, new RoaringBitmap()), FIELDS);
+      assertThat(rows.stream().map(row -> row.subList(0, 1)).distinct())
+          .containsExactly(file.partitionValues());
+      assertThat(rows.stream().mapToLong(row -> ((Value.LongValue) row.get(1)).value()).toArray())
+          .isSorted();
+      assertThat(rows.stream().allMatch(missingRows::remove))
+          .as("every row is expected and written once")
+          .isTrue();
+      assertThat(requireNonNull(ObjectNames.parse(file.objectName())).startSequence())
+          .isEqualTo(TestWarehouse.START_SEQUENCE);
     }
     assertThat(missingRows).isEmpty();
     assertThat(warehouse.getMemoryPool().getReservedBytes()).isZero();
@@ -73,16 +97,29 @@ final class DataFileWriterTest {
     List<DataFile> files =
         writeAndVerify(
             createWarehouse(1_000_000, 1L << 32),
-            List.of(createRows(0, 20_000, row -> row % 7), createRows(20_000, 40_000, row -> row / 5000 % 7), createRows(40_000, 40_001, _ -> 9)));
+            List.of(
+                createRows(0, 20_000, row -> row % 7),
+                createRows(20_000, 40_000, row -> row / 5000 % 7),
+                createRows(40_000, 40_001, _ -> 9)));
 
-    assertThat(files).hasSize(8).allMatch(file -> file.indexedFieldIds().isEmpty() == (file.rowCount() < KeyIndexWriter.MIN_ROW_COUNT));
+    assertThat(files)
+        .hasSize(8)
+        .allMatch(
+            file ->
+                file.indexedFieldIds().isEmpty()
+                    == (file.rowCount() < KeyIndexWriter.MIN_ROW_COUNT));
   }
 
   @Test
   void rollsFilesAtTargetRowCount() {
-    List<DataFile> files = writeAndVerify(createWarehouse(3000, 1L << 32), List.of(createRows(0, 5000, _ -> 1), createRows(5000, 10_000, _ -> 1)));
+    List<DataFile> files =
+        writeAndVerify(
+            createWarehouse(3000, 1L << 32),
+            List.of(createRows(0, 5000, _ -> 1), createRows(5000, 10_000, _ -> 1)));
 
-    assertThat(files).extracting(DataFile::rowCount).containsExactlyInAnyOrder(3000, 3000, 3000, 1000);
+    assertThat(files)
+        .extracting(DataFile::rowCount)
+        .containsExactlyInAnyOrder(3000, 3000, 3000, 1000);
   }
 
   @Test
@@ -101,7 +138,11 @@ final class DataFileWriterTest {
   @Test
   void keepsEveryRowOfScatteredInputUnderMemoryPressure() {
     List<DataFile> files =
-        writeAndVerify(createWarehouse(1_000_000, 1), List.of(createRows(0, 120_000, row -> row % 5), createRows(120_000, 240_000, row -> row % 5)));
+        writeAndVerify(
+            createWarehouse(1_000_000, 1),
+            List.of(
+                createRows(0, 120_000, row -> row % 5),
+                createRows(120_000, 240_000, row -> row % 5)));
 
     assertThat(files).hasSizeBetween(6, 30);
   }
@@ -109,9 +150,12 @@ final class DataFileWriterTest {
   @Test
   void refusesNullInRequiredColumn() {
     List<Field> fields = List.of(new Field(1, "id", Type.BIGINT, false, null));
-    TestWarehouse warehouse = new TestWarehouse(TestWarehouse.createTable(fields, List.of(), List.of(), List.of(), 10), 1 << 20);
+    TestWarehouse warehouse =
+        new TestWarehouse(
+            TestWarehouse.createTable(fields, List.of(), List.of(), List.of(), 10), 1 << 20);
 
-    assertThatThrownBy(() -> warehouse.writeRows(List.of(List.of(Value.of(1)), List.of(Value.NULL))))
+    assertThatThrownBy(
+            () -> warehouse.writeRows(List.of(List.of(Value.of(1)), List.of(Value.NULL))))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.NOT_NULL_VIOLATION)
         .hasMessageContaining("\"id\"");
   }

@@ -1,91 +1,135 @@
 package io.wharf.exec.write;
 
-import java.util.ArrayList;
-import io.wharf.type.ColumnStatistics;
-import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.exec.scan.ScanService;
+import io.wharf.exec.scan.TestWarehouse;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
-import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
-import java.util.HashMap;
+import io.wharf.table.PositionMap;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.table.PositionMap;
-import org.roaringbitmap.RoaringBitmap;
-import io.wharf.exec.scan.ScanService;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
 import org.junit.jupiter.api.Test;
-import io.wharf.exec.scan.TestWarehouse;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
+import org.roaringbitmap.RoaringBitmap;
+
 final class FileRewriterTest {
-  private static final List<Field> WRITTEN_FIELDS = TestWarehouse.createFields(Type.BIGINT, Type.TEXT, Type.TEXT);
+  private static final List<Field> WRITTEN_FIELDS =
+      TestWarehouse.createFields(Type.BIGINT, Type.TEXT, Type.TEXT);
 
   /** The table after its third column is dropped and a fourth is added. */
   private static final TableDefinition TABLE =
       TestWarehouse.createTable(
-          List.of(WRITTEN_FIELDS.get(0), WRITTEN_FIELDS.get(1), new Field(4, "added", Type.DOUBLE, true, null)), List.of(), List.of(1), List.of(1), 5000);
+          List.of(
+              WRITTEN_FIELDS.get(0),
+              WRITTEN_FIELDS.get(1),
+              new Field(4, "added", Type.DOUBLE, true, null)),
+          List.of(),
+          List.of(1),
+          List.of(1),
+          5000);
 
   private static final List<Field> READ_FIELDS =
-      Stream.concat(TABLE.fields().stream(), Stream.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE)).toList();
+      Stream.concat(TABLE.fields().stream(), Stream.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE))
+          .toList();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final TestWarehouse warehouse =
-      new TestWarehouse(TestWarehouse.createTable(WRITTEN_FIELDS, List.of(), List.of(), List.of(), 1_000_000), 1L << 30);
-  private final FileRewriter rewriter = new FileRewriter(new ScanService(warehouse.store, 1 << 26), TABLE, warehouse.getWriteContext());
+      new TestWarehouse(
+          TestWarehouse.createTable(WRITTEN_FIELDS, List.of(), List.of(), List.of(), 1_000_000),
+          1L << 30);
+  private final FileRewriter rewriter =
+      new FileRewriter(
+          new ScanService(warehouse.store, 1 << 26), TABLE, warehouse.getWriteContext());
 
   /** Writes a file in which the rows at odd positions store the row id {@code -position}. */
   private FileVersion writeInput(int rowCount, int deletedCount, long firstRowId) {
     List<List<Value>> rows =
         IntStream.range(0, rowCount)
-            .mapToObj(row -> List.of(Value.of(random.nextLong(3000)), Value.of("text " + random.nextInt()), Value.of("dropped"), row % 2 == 0 ? Value.NULL : Value.of(-row)))
+            .mapToObj(
+                row ->
+                    List.of(
+                        Value.of(random.nextLong(3000)),
+                        Value.of("text " + random.nextInt()),
+                        Value.of("dropped"),
+                        row % 2 == 0 ? Value.NULL : Value.of(-row)))
             .toList();
     return TestWarehouse.commitFile(
-        warehouse.writeRows(rows).getFirst(), firstRowId, RoaringBitmap.bitmapOfUnordered(random.ints(deletedCount, 0, rowCount).toArray()));
+        warehouse.writeRows(rows).getFirst(),
+        firstRowId,
+        RoaringBitmap.bitmapOfUnordered(random.ints(deletedCount, 0, rowCount).toArray()));
   }
 
   @Test
   void inheritsLineageForRowsThatStoreNone() {
     for (int rowCount : new int[] {2, 300}) {
-      assertThat(warehouse.readFile(writeInput(rowCount, 0, 100), List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE)))
+      assertThat(
+              warehouse.readFile(
+                  writeInput(rowCount, 0, 100), List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE)))
           .isEqualTo(
               IntStream.range(0, rowCount)
-                  .mapToObj(row -> List.of(Value.of(row % 2 == 0 ? 100 + row : -row), Value.of(TestWarehouse.START_SEQUENCE + 1)))
+                  .mapToObj(
+                      row ->
+                          List.of(
+                              Value.of(row % 2 == 0 ? 100 + row : -row),
+                              Value.of(TestWarehouse.START_SEQUENCE + 1)))
                   .toList());
     }
   }
 
   @Test
   void mapsEveryLiveRowToAnIdenticalRow() throws IOException {
-    List<FileVersion> inputs = List.of(writeInput(1, 0, 0), writeInput(9000, 900, 10), writeInput(1, 1, 10_000), writeInput(100, 10, 20_000), writeInput(3000, 0, 30_000));
+    List<FileVersion> inputs =
+        List.of(
+            writeInput(1, 0, 0),
+            writeInput(9000, 900, 10),
+            writeInput(1, 1, 10_000),
+            writeInput(100, 10, 20_000),
+            writeInput(3000, 0, 30_000));
     for (boolean sorting : new boolean[] {false, true}) {
       RewriteResult result = rewriter.rewrite(inputs, sorting).join();
 
       Map<Long, List<List<Value>>> outputRows = new LinkedHashMap<>();
       for (DataFile output : result.outputs()) {
-        outputRows.put(output.id(), warehouse.readFile(new FileVersion(output, 1_000_000, 99, DeletedSet.EMPTY, true), READ_FIELDS));
+        outputRows.put(
+            output.id(),
+            warehouse.readFile(
+                new FileVersion(output, 1_000_000, 99, DeletedSet.EMPTY, true), READ_FIELDS));
         assertThat(output.statistics()).extracting(ColumnStatistics::fieldId).doesNotContain(3);
       }
-      PositionMap map = PositionMap.deserialize("map", requireNonNull(warehouse.store.get(result.positionMapName())));
+      PositionMap map =
+          PositionMap.deserialize(
+              "map", requireNonNull(warehouse.store.get(result.positionMapName())));
       List<List<Value>> inputRows = new ArrayList<>();
       for (FileVersion input : inputs) {
         Iterator<List<Value>> rows = warehouse.readFile(input, READ_FIELDS).iterator();
-        for (int position : RoaringBitmap.flip(input.deleted().inlinePositions(), 0L, input.file().rowCount())) {
+        for (int position :
+            RoaringBitmap.flip(input.deleted().inlinePositions(), 0L, input.file().rowCount())) {
           inputRows.add(rows.next());
           Map<Long, RoaringBitmap> translated = new HashMap<>();
           map.translate(input.file().id(), RoaringBitmap.bitmapOf(position), translated);
           Map.Entry<Long, RoaringBitmap> location = translated.entrySet().iterator().next();
-          assertThat(requireNonNull(outputRows.get(location.getKey())).get(location.getValue().first())).isEqualTo(inputRows.getLast());
+          assertThat(
+                  requireNonNull(outputRows.get(location.getKey()))
+                      .get(location.getValue().first()))
+              .isEqualTo(inputRows.getLast());
         }
       }
       if (sorting) {
@@ -104,13 +148,20 @@ final class FileRewriterTest {
   @Test
   void foldsStoredAndInlinePositions() throws IOException {
     FileVersion file = writeInput(1000, 100, 0);
-    DeletionVectorReference stored = requireNonNull(rewriter.foldDeletedSets(List.of(file)).get(file.file().id()));
+    DeletionVectorReference stored =
+        requireNonNull(rewriter.foldDeletedSets(List.of(file)).get(file.file().id()));
     int position = (int) file.deleted().inlinePositions().nextAbsentValue(0);
-    DeletedSet deleted = new DeletedSet(stored.cardinality() + 1, List.of(stored), RoaringBitmap.bitmapOf(position));
+    DeletedSet deleted =
+        new DeletedSet(stored.cardinality() + 1, List.of(stored), RoaringBitmap.bitmapOf(position));
 
-    Map<Long, DeletionVectorReference> folded = rewriter.foldDeletedSets(List.of(new FileVersion(file.file(), 0, 1, deleted, true)));
+    Map<Long, DeletionVectorReference> folded =
+        rewriter.foldDeletedSets(List.of(new FileVersion(file.file(), 0, 1, deleted, true)));
 
-    assertThat(DeletionVectors.read(warehouse.store, requireNonNull(folded.get(file.file().id()))).toArray())
-        .isEqualTo(RoaringBitmap.or(file.deleted().inlinePositions(), RoaringBitmap.bitmapOf(position)).toArray());
+    assertThat(
+            DeletionVectors.read(warehouse.store, requireNonNull(folded.get(file.file().id())))
+                .toArray())
+        .isEqualTo(
+            RoaringBitmap.or(file.deleted().inlinePositions(), RoaringBitmap.bitmapOf(position))
+                .toArray());
   }
 }

@@ -1,29 +1,37 @@
 package io.wharf.exec.write;
 
-import java.util.Arrays;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.plan.Fragment;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.roaringbitmap.RoaringBitmap;
-import io.wharf.sql.plan.RowOperation;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
-import io.wharf.exec.scan.TestWarehouse;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.exec.scan.TestWarehouse;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.RowOperation;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.DeletionVectors;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
 final class MarkerWriterTest {
   private final TestWarehouse warehouse =
       new TestWarehouse(
-          TestWarehouse.createTable(TestWarehouse.createFields(Type.INTEGER, Type.BIGINT, Type.BIGINT), List.of(), List.of(), List.of(), 10), 1 << 20);
+          TestWarehouse.createTable(
+              TestWarehouse.createFields(Type.INTEGER, Type.BIGINT, Type.BIGINT),
+              List.of(),
+              List.of(),
+              List.of(),
+              10),
+          1 << 20);
 
   private static List<Value> createMarker(RowOperation operation, long fileId, int position) {
     return List.of(Value.of(operation.getCode()), Value.of(fileId), Value.of(position));
@@ -32,8 +40,12 @@ final class MarkerWriterTest {
   private MarkerResult writeMarkers(List<List<List<Value>>> rowsBySink) {
     List<Variable> inputs = warehouse.variables;
     MarkerWriter writer =
-        new MarkerWriter(new Fragment.ToMarkers(warehouse.table, inputs.get(0), inputs.get(1), inputs.get(2)), inputs, warehouse.getWriteContext());
-    rowsBySink.forEach(rows -> TestWarehouse.feedRows(Expressions.getTypes(inputs), rows, writer.createSink()));
+        new MarkerWriter(
+            new Fragment.ToMarkers(warehouse.table, inputs.get(0), inputs.get(1), inputs.get(2)),
+            inputs,
+            warehouse.getWriteContext());
+    rowsBySink.forEach(
+        rows -> TestWarehouse.feedRows(Expressions.getTypes(inputs), rows, writer.createSink()));
     return writer.finish();
   }
 
@@ -42,11 +54,21 @@ final class MarkerWriterTest {
     MarkerResult result =
         writeMarkers(
             List.of(
-                List.of(createMarker(RowOperation.UPDATE, 1, 5), createMarker(RowOperation.NONE, 2, 5), createMarker(RowOperation.INSERT, 1, 5)),
-                List.of(createMarker(RowOperation.DELETE, 1, 6), createMarker(RowOperation.DELETE, 1, 0))));
+                List.of(
+                    createMarker(RowOperation.UPDATE, 1, 5),
+                    createMarker(RowOperation.NONE, 2, 5),
+                    createMarker(RowOperation.INSERT, 1, 5)),
+                List.of(
+                    createMarker(RowOperation.DELETE, 1, 6),
+                    createMarker(RowOperation.DELETE, 1, 0))));
 
     assertThat(result)
-        .isEqualTo(new MarkerResult(Map.of(1L, DeletedSet.of(RoaringBitmap.bitmapOf(0, 5, 6))), Map.of(2L, DeletedSet.of(RoaringBitmap.bitmapOf(5))), 1, 2));
+        .isEqualTo(
+            new MarkerResult(
+                Map.of(1L, DeletedSet.of(RoaringBitmap.bitmapOf(0, 5, 6))),
+                Map.of(2L, DeletedSet.of(RoaringBitmap.bitmapOf(5))),
+                1,
+                2));
     assertThat(warehouse.store.list("")).isEmpty();
   }
 
@@ -56,7 +78,14 @@ final class MarkerWriterTest {
 
     MarkerResult result =
         writeMarkers(
-            LongStream.of(1, 2).mapToObj(fileId -> Arrays.stream(positions).mapToObj(position -> createMarker(RowOperation.DELETE, fileId, position)).toList()).toList());
+            LongStream.of(1, 2)
+                .mapToObj(
+                    fileId ->
+                        Arrays.stream(positions)
+                            .mapToObj(
+                                position -> createMarker(RowOperation.DELETE, fileId, position))
+                            .toList())
+                .toList());
 
     assertThat(warehouse.store.list("")).hasSize(1);
     assertThat(result.markers()).hasSize(2);
@@ -68,13 +97,16 @@ final class MarkerWriterTest {
 
   @Test
   void refusesRowThatIsMatchedTwiceByAnyOperations() {
-    List<RowOperation> operations = List.of(RowOperation.NONE, RowOperation.UPDATE, RowOperation.DELETE);
+    List<RowOperation> operations =
+        List.of(RowOperation.NONE, RowOperation.UPDATE, RowOperation.DELETE);
     for (RowOperation firstOperation : operations) {
       for (RowOperation secondOperation : operations) {
         List<Value> first = createMarker(firstOperation, 1, 5);
         List<Value> second = createMarker(secondOperation, 1, 5);
-        for (List<List<List<Value>>> rowsBySink : List.of(List.of(List.of(first, second)), List.of(List.of(first), List.of(second)))) {
-          assertThatThrownBy(() -> writeMarkers(rowsBySink)).hasFieldOrPropertyWithValue("sqlState", SqlState.CARDINALITY_VIOLATION);
+        for (List<List<List<Value>>> rowsBySink :
+            List.of(List.of(List.of(first, second)), List.of(List.of(first), List.of(second)))) {
+          assertThatThrownBy(() -> writeMarkers(rowsBySink))
+              .hasFieldOrPropertyWithValue("sqlState", SqlState.CARDINALITY_VIOLATION);
         }
       }
     }

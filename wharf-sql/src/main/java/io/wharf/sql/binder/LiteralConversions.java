@@ -15,7 +15,8 @@ final class LiteralConversions {
   private LiteralConversions() {}
 
   static Expression fold(Expression expression) {
-    if (!(expression instanceof Expression.Cast cast && cast.operand() instanceof Constant literal)) {
+    if (!(expression instanceof Expression.Cast cast
+        && cast.operand() instanceof Constant literal)) {
       return expression;
     }
     Type source = literal.type();

@@ -80,7 +80,7 @@ final class HashJoinPlanner {
             / context.getEstimator().estimateRowCount(join.left());
     return kind == JoinKind.INNER || kind == JoinKind.FULL
         ? ratio > 1
-        : hasKeys && ratio > MIN_OUTER_COMMUTE_RATIO;
+        : (hasKeys && ratio > MIN_OUTER_COMMUTE_RATIO);
   }
 
   private boolean isLookupTable(PlanNode node) {

@@ -88,8 +88,7 @@ public final class Plans {
           case SINGLE, MARK ->
               throw new IllegalArgumentException("a " + join.kind() + " join does not commute");
         };
-    return new Join(
-        kind, join.right(), join.left(), List.of(), join.condition(), null, join.outputs());
+    return new Join(kind, /* left= */ join.right(), /* right= */ join.left(), List.of(), join.condition(), null, join.outputs());
   }
 
   static PlanNode addFilter(PlanNode input, List<Expression> conjuncts) {

@@ -88,7 +88,14 @@ public final class Plans {
           case SINGLE, MARK ->
               throw new IllegalArgumentException("a " + join.kind() + " join does not commute");
         };
-    return new Join(kind, /* left= */ join.right(), /* right= */ join.left(), List.of(), join.condition(), null, join.outputs());
+    return new Join(
+        kind,
+        /* left= */ join.right(),
+        /* right= */ join.left(),
+        List.of(),
+        join.condition(),
+        null,
+        join.outputs());
   }
 
   static PlanNode addFilter(PlanNode input, List<Expression> conjuncts) {

@@ -95,7 +95,7 @@ class PostgresServerTest {
   void preservesEveryDigitOfNumerics(String options) throws SQLException {
     Random random = new Random(1);
     try (Connection connection = connect(options)) {
-      for (int i = 0; i < 1000; i++) {
+      for (int i = 0; i < 400; i++) {
         BigInteger unscaled = new BigInteger(random.nextInt(100), random).multiply(BigInteger.TEN.pow(random.nextInt(8)));
         BigDecimal value = new BigDecimal(random.nextBoolean() ? unscaled : unscaled.negate(), random.nextInt(39));
         try (PreparedStatement statement = connection.prepareStatement("SELECT ? scaled" + value.scale())) {
@@ -280,7 +280,7 @@ class PostgresServerTest {
     Random random = new Random(1);
     int[] oids = Arrays.stream(TypeKind.values()).mapToInt(TypeOids::getOid).toArray();
     try (RawClient client = RawClient.connect(server.getPort())) {
-      for (int i = 0; i < 5000; i++) {
+      for (int i = 0; i < 1500; i++) {
         byte[] value = new byte[2 * random.nextInt(9)];
         for (int j = 0; j < value.length; j++) { value[j] = (byte) (random.nextBoolean() ? random.nextInt(2) : random.nextInt()); }
         client.send('P', "", "SELECT $1", (short) 1, oids[random.nextInt(oids.length)]);

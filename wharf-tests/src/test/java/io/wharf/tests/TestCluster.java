@@ -1,29 +1,31 @@
 package io.wharf.tests;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
-import java.io.UncheckedIOException;
-import io.wharf.server.cli.WharfCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.server.cli.WharfCommand;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
- * A cluster of separate processes with small heaps, started by {@code wharf cluster start} on free ports.
- * Nodes are named {@code coordinator-0}, {@code worker-0} and so on.
+ * A cluster of separate processes with small heaps, started by {@code wharf cluster start} on free
+ * ports. Nodes are named {@code coordinator-0}, {@code worker-0} and so on.
  */
 public final class TestCluster implements AutoCloseable {
   private static final int PEER_PORT_OFFSET = 1100;
@@ -38,12 +40,27 @@ public final class TestCluster implements AutoCloseable {
     this.coordinatorCount = coordinatorCount;
   }
 
-  /** Returns when the cluster is ready. {@code options} have the form {@code --name=value}, and override the fixture's. */
-  public static TestCluster start(Path directory, int coordinatorCount, int workerCount, String... options) {
-    TestCluster cluster = new TestCluster(directory, findFreePorts(coordinatorCount + workerCount), coordinatorCount);
-    List<String> arguments = new ArrayList<>(List.of("--coordinators=" + coordinatorCount, "--workers=" + workerCount, "--port=" + cluster.port,
-        "--worker-heap=1g", "--coordinator-heap=1g", "--threads=4"));
-    for (String option : options) { arguments.removeIf(argument -> option.startsWith(argument.substring(0, argument.indexOf('=') + 1))); }
+  /**
+   * Returns when the cluster is ready. {@code options} have the form {@code --name=value}, and
+   * override the fixture's.
+   */
+  public static TestCluster start(
+      Path directory, int coordinatorCount, int workerCount, String... options) {
+    TestCluster cluster =
+        new TestCluster(directory, findFreePorts(coordinatorCount + workerCount), coordinatorCount);
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--coordinators=" + coordinatorCount,
+                "--workers=" + workerCount,
+                "--port=" + cluster.port,
+                "--worker-heap=1g",
+                "--coordinator-heap=1g",
+                "--threads=4"));
+    for (String option : options) {
+      arguments.removeIf(
+          argument -> option.startsWith(argument.substring(0, argument.indexOf('=') + 1)));
+    }
     arguments.addAll(List.of(options));
     arguments.add("--jvm-option=-Duser.timezone=" + System.getProperty("user.timezone"));
     try {
@@ -56,21 +73,33 @@ public final class TestCluster implements AutoCloseable {
     return cluster;
   }
 
-  public int getPort(int coordinatorIndex) { return port + coordinatorIndex; }
+  public int getPort(int coordinatorIndex) {
+    return port + coordinatorIndex;
+  }
 
-  public String getUrl(int coordinatorIndex) { return "jdbc:postgresql://127.0.0.1:" + getPort(coordinatorIndex) + "/wharf?user=wharf"; }
+  public String getUrl(int coordinatorIndex) {
+    return "jdbc:postgresql://127.0.0.1:" + getPort(coordinatorIndex) + "/wharf?user=wharf";
+  }
 
   /** Returns a URL with which the driver connects to the first coordinator that answers. */
   public String getFailoverUrl() {
-    return IntStream.range(0, coordinatorCount).mapToObj(i -> "127.0.0.1:" + getPort(i)).collect(Collectors.joining(",", "jdbc:postgresql://", "/wharf?user=wharf"));
+    return IntStream.range(0, coordinatorCount)
+        .mapToObj(i -> "127.0.0.1:" + getPort(i))
+        .collect(Collectors.joining(",", "jdbc:postgresql://", "/wharf?user=wharf"));
   }
 
-  public Connection connect(int coordinatorIndex) throws SQLException { return DriverManager.getConnection(getUrl(coordinatorIndex)); }
+  public Connection connect(int coordinatorIndex) throws SQLException {
+    return DriverManager.getConnection(getUrl(coordinatorIndex));
+  }
 
   /** Returns the directory that holds the node's {@code pid}, {@code log} and {@code local/}. */
-  public Path getNodeDirectory(String nodeName) { return directory.resolve("nodes").resolve(nodeName); }
+  public Path getNodeDirectory(String nodeName) {
+    return directory.resolve("nodes").resolve(nodeName);
+  }
 
-  public long getPid(String nodeName) throws IOException { return Long.parseLong(Files.readString(getNodeDirectory(nodeName).resolve("pid")).strip()); }
+  public long getPid(String nodeName) throws IOException {
+    return Long.parseLong(Files.readString(getNodeDirectory(nodeName).resolve("pid")).strip());
+  }
 
   /** Sends SIGKILL, and waits for the exit. */
   public void killNode(String nodeName) throws IOException {
@@ -79,33 +108,67 @@ public final class TestCluster implements AutoCloseable {
     process.onExit().join();
   }
 
-  public void pauseNode(String nodeName) throws IOException, InterruptedException { sendSignal(nodeName, "STOP"); }
+  public void pauseNode(String nodeName) throws IOException, InterruptedException {
+    sendSignal(nodeName, "STOP");
+  }
 
-  public void resumeNode(String nodeName) throws IOException, InterruptedException { sendSignal(nodeName, "CONT"); }
+  public void resumeNode(String nodeName) throws IOException, InterruptedException {
+    sendSignal(nodeName, "CONT");
+  }
 
-  /** Restarts the nodes that are down, and returns when the cluster is ready. No node may be paused. */
-  public void restartNodes() { runCommand("start"); }
+  /**
+   * Restarts the nodes that are down, and returns when the cluster is ready. No node may be paused.
+   */
+  public void restartNodes() {
+    runCommand("start");
+  }
 
-  /** Runs a subcommand of {@code wharf cluster}. If it fails, throws an IllegalStateException with its output. */
+  /**
+   * Runs a subcommand of {@code wharf cluster}. If it fails, throws an IllegalStateException with
+   * its output.
+   */
   public void runCommand(String subcommand, String... options) {
     StringWriter output = new StringWriter();
-    String[] arguments = Stream.concat(Stream.of("cluster", subcommand, "--directory=" + directory), Arrays.stream(options)).toArray(String[]::new);
-    if (WharfCommand.createCommandLine().setOut(new PrintWriter(output)).setErr(new PrintWriter(output)).execute(arguments) != 0) {
+    String[] arguments =
+        Stream.concat(
+                Stream.of("cluster", subcommand, "--directory=" + directory),
+                Arrays.stream(options))
+            .toArray(String[]::new);
+    if (WharfCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(output))
+            .execute(arguments)
+        != 0) {
       throw new IllegalStateException("cluster " + subcommand + " failed: " + output);
     }
   }
 
   @Override
-  public void close() { runCommand("stop"); }
-
-  private void sendSignal(String nodeName, String signal) throws IOException, InterruptedException {
-    assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getPid(nodeName)).start().waitFor()).isZero();
+  public void close() {
+    runCommand("stop");
   }
 
-  /** Returns a {@code --port} below the ephemeral range, where outgoing connections cannot take a stopped node's port. */
+  private void sendSignal(String nodeName, String signal) throws IOException, InterruptedException {
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getPid(nodeName))
+                .start()
+                .waitFor())
+        .isZero();
+  }
+
+  /**
+   * Returns a {@code --port} below the ephemeral range, where outgoing connections cannot take a
+   * stopped node's port.
+   */
   private static int findFreePorts(int nodeCount) {
-    return ThreadLocalRandom.current().ints(1000, 10_000, 30_000)
-        .filter(port -> IntStream.range(port, port + nodeCount).allMatch(next -> isPortFree(next) && isPortFree(next + PEER_PORT_OFFSET))).findFirst().orElseThrow();
+    return ThreadLocalRandom.current()
+        .ints(1000, 10_000, 30_000)
+        .filter(
+            port ->
+                IntStream.range(port, port + nodeCount)
+                    .allMatch(next -> isPortFree(next) && isPortFree(next + PEER_PORT_OFFSET)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean isPortFree(int port) {

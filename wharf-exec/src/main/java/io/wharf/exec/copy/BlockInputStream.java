@@ -1,8 +1,9 @@
 package io.wharf.exec.copy;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+
 /** The concatenation of the blocks that a function produces, until it produces an empty one. */
 final class BlockInputStream extends InputStream {
   private final BlockSupplier supplier;
@@ -12,22 +13,32 @@ final class BlockInputStream extends InputStream {
     ByteBuffer readBlock() throws IOException;
   }
 
-  BlockInputStream(BlockSupplier supplier) { this.supplier = supplier; }
+  BlockInputStream(BlockSupplier supplier) {
+    this.supplier = supplier;
+  }
 
   @Override
-  public int read() throws IOException { return fillBlock() ? block.get() & 0xFF : -1; }
+  public int read() throws IOException {
+    return fillBlock() ? block.get() & 0xFF : -1;
+  }
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    if (length == 0) { return 0; }
-    if (!fillBlock()) { return -1; }
+    if (length == 0) {
+      return 0;
+    }
+    if (!fillBlock()) {
+      return -1;
+    }
     int byteCount = Math.min(length, block.remaining());
     block.get(target, offset, byteCount);
     return byteCount;
   }
 
   private boolean fillBlock() throws IOException {
-    if (!block.hasRemaining()) { block = supplier.readBlock(); }
+    if (!block.hasRemaining()) {
+      block = supplier.readBlock();
+    }
     return block.hasRemaining();
   }
 }

@@ -1,32 +1,65 @@
 package io.wharf.exec.copy;
 
-import java.util.Arrays;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.text.DateOrder;
+import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
-import java.nio.charset.Charset;
+
 /**
  * The validated options of one COPY statement.
  *
  * @param encoding a Java charset name
- * @param forceQuote column names, or {@code *} for all; likewise {@code forceNotNull} and {@code forceNull}
+ * @param forceQuote column names, or {@code *} for all; likewise {@code forceNotNull} and {@code
+ *     forceNull}
  */
-public record CopyOptions(Format format, Header header, char delimiter, String nullText, char quote, char escape, String encoding,
-    List<String> forceQuote, List<String> forceNotNull, List<String> forceNull, DateOrder dateOrder, EmptyRows emptyRows) {
-  private static final List<String> CSV_OPTIONS = List.of("quote", "escape", "force_quote", "force_not_null", "force_null", "empty_rows");
-  private static final List<String> TEXT_OPTIONS = List.of("header", "delimiter", "null", "encoding", "date_order");
+public record CopyOptions(
+    Format format,
+    Header header,
+    char delimiter,
+    String nullText,
+    char quote,
+    char escape,
+    String encoding,
+    List<String> forceQuote,
+    List<String> forceNotNull,
+    List<String> forceNull,
+    DateOrder dateOrder,
+    EmptyRows emptyRows) {
+  private static final List<String> CSV_OPTIONS =
+      List.of("quote", "escape", "force_quote", "force_not_null", "force_null", "empty_rows");
+  private static final List<String> TEXT_OPTIONS =
+      List.of("header", "delimiter", "null", "encoding", "date_order");
 
   /** The layout of the data. */
-  public enum Format { TEXT, CSV, PARQUET }
+  public enum Format {
+    TEXT,
+    CSV,
+    PARQUET
+  }
 
-  /** Whether the first record names the columns. With MATCH, it must name all of them and no other. */
-  public enum Header { UNSPECIFIED, ABSENT, PRESENT, MATCH }
+  /**
+   * Whether the first record names the columns. With MATCH, it must name all of them and no other.
+   */
+  public enum Header {
+    UNSPECIFIED,
+    ABSENT,
+    PRESENT,
+    MATCH
+  }
 
-  /** What a CSV record of only delimiters means: spreadsheets save an empty row so, and PostgreSQL a row of NULLs. */
-  public enum EmptyRows { UNSPECIFIED, SKIP, KEEP }
+  /**
+   * What a CSV record of only delimiters means: spreadsheets save an empty row so, and PostgreSQL a
+   * row of NULLs.
+   */
+  public enum EmptyRows {
+    UNSPECIFIED,
+    SKIP,
+    KEEP
+  }
 
   /** Validates options by lower-case name. */
   public static CopyOptions parse(Map<String, String> options) {
@@ -36,25 +69,48 @@ public record CopyOptions(Format format, Header header, char delimiter, String n
     char delimiter = parseCharacter(options, "delimiter", isCsv ? ',' : '\t');
     char quote = parseCharacter(options, "quote", '"');
     String nullText = options.getOrDefault("null", isCsv ? "" : "\\N");
-    if (isCsv ? delimiter == quote : "\\.abcdefghijklmnopqrstuvwxyz0123456789".indexOf(delimiter) >= 0) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "COPY delimiter cannot be \"%c\"", delimiter);
+    if (isCsv
+        ? delimiter == quote
+        : "\\.abcdefghijklmnopqrstuvwxyz0123456789".indexOf(delimiter) >= 0) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE, "COPY delimiter cannot be \"%c\"", delimiter);
     }
-    if (nullText.chars().anyMatch(c -> c == delimiter || c == '\n' || c == '\r' || (isCsv && c == quote))) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "COPY null \"%s\" must not contain the delimiter, the quote or a line break", nullText);
+    if (nullText
+        .chars()
+        .anyMatch(c -> c == delimiter || c == '\n' || c == '\r' || (isCsv && c == quote))) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "COPY null \"%s\" must not contain the delimiter, the quote or a line break",
+          nullText);
     }
-    return new CopyOptions(format, options.containsKey("header") ? parseHeader(options.get("header")) : Header.UNSPECIFIED, delimiter, nullText, quote,
-        parseCharacter(options, "escape", quote), parseEncoding(options.getOrDefault("encoding", "UTF8")),
-        parseColumnNames(options, "force_quote"), parseColumnNames(options, "force_not_null"), parseColumnNames(options, "force_null"),
-        parseConstant(options, "date_order", DateOrder.values(), "MDY or DMY"), parseConstant(options, "empty_rows", EmptyRows.values(), "skip or keep"));
+    return new CopyOptions(
+        format,
+        options.containsKey("header") ? parseHeader(options.get("header")) : Header.UNSPECIFIED,
+        delimiter,
+        nullText,
+        quote,
+        parseCharacter(options, "escape", quote),
+        parseEncoding(options.getOrDefault("encoding", "UTF8")),
+        parseColumnNames(options, "force_quote"),
+        parseColumnNames(options, "force_not_null"),
+        parseColumnNames(options, "force_null"),
+        parseConstant(options, "date_order", DateOrder.values(), "MDY or DMY"),
+        parseConstant(options, "empty_rows", EmptyRows.values(), "skip or keep"));
   }
 
-  Charset getCharset() { return Charset.forName(encoding); }
+  Charset getCharset() {
+    return Charset.forName(encoding);
+  }
 
-  /** Returns for each of {@code columnNames} whether the FORCE option's {@code selectedNames} include it. */
+  /**
+   * Returns for each of {@code columnNames} whether the FORCE option's {@code selectedNames}
+   * include it.
+   */
   static boolean[] selectColumns(List<String> selectedNames, List<String> columnNames) {
     for (String name : selectedNames) {
       if (!name.equals("*") && !columnNames.contains(name)) {
-        throw WharfException.format(SqlState.INVALID_COLUMN_REFERENCE, "FORCE column \"%s\" not referenced by COPY", name);
+        throw WharfException.format(
+            SqlState.INVALID_COLUMN_REFERENCE, "FORCE column \"%s\" not referenced by COPY", name);
       }
     }
     boolean[] selected = new boolean[columnNames.size()];
@@ -65,12 +121,18 @@ public record CopyOptions(Format format, Header header, char delimiter, String n
   }
 
   private static void requireApplicable(String name, Format format) {
-    if (name.equals("format")) { return; }
+    if (name.equals("format")) {
+      return;
+    }
     if (!CSV_OPTIONS.contains(name) && !TEXT_OPTIONS.contains(name)) {
       throw WharfException.format(SqlState.SYNTAX_ERROR, "COPY option \"%s\" not recognized", name);
     }
     if (format == Format.PARQUET || (format == Format.TEXT && CSV_OPTIONS.contains(name))) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "COPY option \"%s\" does not apply to FORMAT %s", name, format.name().toLowerCase(Locale.ROOT));
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY option \"%s\" does not apply to FORMAT %s",
+          name,
+          format.name().toLowerCase(Locale.ROOT));
     }
   }
 
@@ -79,7 +141,10 @@ public record CopyOptions(Format format, Header header, char delimiter, String n
       case "text" -> Format.TEXT;
       case "csv" -> Format.CSV;
       case "parquet" -> Format.PARQUET;
-      case "binary" -> throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "COPY format \"binary\" is not supported: use text, csv or parquet");
+      case "binary" ->
+          throw new WharfException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "COPY format \"binary\" is not supported: use text, csv or parquet");
       default -> throw createValueError("format", text, "text, csv or parquet");
     };
   }
@@ -93,13 +158,19 @@ public record CopyOptions(Format format, Header header, char delimiter, String n
     };
   }
 
-  private static <E extends Enum<E>> E parseConstant(Map<String, String> options, String name, E[] constants, String expected) {
+  private static <E extends Enum<E>> E parseConstant(
+      Map<String, String> options, String name, E[] constants, String expected) {
     String text = options.getOrDefault(name, "unspecified");
-    return Arrays.stream(constants).filter(constant -> constant.name().equalsIgnoreCase(text)).findFirst()
+    return Arrays.stream(constants)
+        .filter(constant -> constant.name().equalsIgnoreCase(text))
+        .findFirst()
         .orElseThrow(() -> createValueError(name, text, expected));
   }
 
-  /** Accepts Java's charset names, which include PostgreSQL's but for the spelling of WIN1252 and its siblings. */
+  /**
+   * Accepts Java's charset names, which include PostgreSQL's but for the spelling of WIN1252 and
+   * its siblings.
+   */
   private static String parseEncoding(String text) {
     try {
       return Charset.forName(text.replaceFirst("(?i)^win(?=\\d)", "windows-")).name();
@@ -111,7 +182,8 @@ public record CopyOptions(Format format, Header header, char delimiter, String n
   private static char parseCharacter(Map<String, String> options, String name, char defaultValue) {
     String text = options.getOrDefault(name, String.valueOf(defaultValue));
     if (text.length() != 1 || text.charAt(0) > 127 || text.equals("\n") || text.equals("\r")) {
-      throw createValueError(name, text, "one ASCII character other than a line break, such as ';' or E'\\t'");
+      throw createValueError(
+          name, text, "one ASCII character other than a line break, such as ';' or E'\\t'");
     }
     return text.charAt(0);
   }
@@ -122,6 +194,11 @@ public record CopyOptions(Format format, Header header, char delimiter, String n
   }
 
   private static WharfException createValueError(String name, String value, String expected) {
-    return WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "COPY %s \"%s\" is invalid: expected %s", name, value, expected);
+    return WharfException.format(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "COPY %s \"%s\" is invalid: expected %s",
+        name,
+        value,
+        expected);
   }
 }

@@ -1,58 +1,84 @@
 package io.wharf.exec.copy;
 
-import java.util.ArrayList;
-import io.wharf.vector.BatchSource;
-import java.util.Collections;
-import io.wharf.storage.ExternalFiles;
-import io.wharf.schema.Field;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.exec.scan.ParquetImportSource;
-import io.wharf.storage.RangeReader;
-import io.wharf.error.SqlState;
 import io.wharf.exec.task.TaskContext;
-import java.io.UncheckedIOException;
-import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.storage.RangeReader;
+import io.wharf.vector.BatchSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
 /** Opens the input of COPY FROM. Batches have one column for each field, of its type. */
 public final class CopyReaders {
   private static final String STREAM_NAME = "STDIN";
+
   /** More converting threads than this would wait for the one that splits records. */
   private static final int MAX_MORSELS_PER_INPUT = 8;
+
   private static final long BYTES_PER_MORSEL = 4 << 20;
   private static final int MAX_PARQUET_STREAM_BYTES = 256 << 20;
 
   private CopyReaders() {}
 
-  public static BatchSource openFiles(ExternalFiles externalFiles, List<ExternalFile> files, List<Field> fields, CopyOptions options, TaskContext context) {
+  public static BatchSource openFiles(
+      ExternalFiles externalFiles,
+      List<ExternalFile> files,
+      List<Field> fields,
+      CopyOptions options,
+      TaskContext context) {
     List<RangeReader> readers = files.stream().map(externalFiles::open).toList();
-    if (options.format() == CopyOptions.Format.PARQUET) { return new ParquetImportSource(readers, fields, context); }
+    if (options.format() == CopyOptions.Format.PARQUET) {
+      return new ParquetImportSource(readers, fields, context);
+    }
     List<RecordInput> morselInputs = new ArrayList<>();
     for (RangeReader file : readers) {
-      RecordInput input = new RecordInput(file.getName(), InputStreams.open(file), listNames(fields), options);
-      morselInputs.addAll(Collections.nCopies(Math.clamp(file.getSize() / BYTES_PER_MORSEL, 1, MAX_MORSELS_PER_INPUT), input));
+      RecordInput input =
+          new RecordInput(file.getName(), InputStreams.open(file), listNames(fields), options);
+      morselInputs.addAll(
+          Collections.nCopies(
+              Math.clamp(file.getSize() / BYTES_PER_MORSEL, 1, MAX_MORSELS_PER_INPUT), input));
     }
     return new RecordSource(morselInputs, fields, options, context);
   }
 
-  /** The source reads {@code input} to its end, from one thread at a time, and does not close it. */
-  public static BatchSource openStream(InputStream input, List<Field> fields, CopyOptions options, TaskContext context) {
+  /**
+   * The source reads {@code input} to its end, from one thread at a time, and does not close it.
+   */
+  public static BatchSource openStream(
+      InputStream input, List<Field> fields, CopyOptions options, TaskContext context) {
     if (options.format() == CopyOptions.Format.PARQUET) {
       byte[] content = MorselScheduler.callBlocking(() -> readParquetStream(input, context));
-      return new ParquetImportSource(List.of(RangeReader.of(STREAM_NAME, content)), fields, context);
+      return new ParquetImportSource(
+          List.of(RangeReader.of(STREAM_NAME, content)), fields, context);
     }
-    return new RecordSource(Collections.nCopies(MAX_MORSELS_PER_INPUT, new RecordInput(STREAM_NAME, input, listNames(fields), options)), fields, options, context);
+    return new RecordSource(
+        Collections.nCopies(
+            MAX_MORSELS_PER_INPUT, new RecordInput(STREAM_NAME, input, listNames(fields), options)),
+        fields,
+        options,
+        context);
   }
 
   /** Parquet's footer is last, so the whole stream is needed first. */
   private static byte[] readParquetStream(InputStream input, TaskContext context) {
-    int limit = (int) Math.min(MAX_PARQUET_STREAM_BYTES, context.getMemoryPool().getLimitBytes() / 2);
+    int limit =
+        (int) Math.min(MAX_PARQUET_STREAM_BYTES, context.getMemoryPool().getLimitBytes() / 2);
     try {
       byte[] content = input.readNBytes(limit);
       if (input.read() >= 0) {
-        throw WharfException.format(SqlState.PROGRAM_LIMIT_EXCEEDED, "Parquet from STDIN exceeds the limit of %d bytes: load it from a path or an S3 URI", limit);
+        throw WharfException.format(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "Parquet from STDIN exceeds the limit of %d bytes: load it from a path or an S3 URI",
+            limit);
       }
       return content;
     } catch (IOException e) {
@@ -60,5 +86,7 @@ public final class CopyReaders {
     }
   }
 
-  private static List<String> listNames(List<Field> fields) { return fields.stream().map(Field::name).toList(); }
+  private static List<String> listNames(List<Field> fields) {
+    return fields.stream().map(Field::name).toList();
+  }
 }

@@ -1,47 +1,63 @@
 package io.wharf.exec.copy;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.schema.Field;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.storage.parquet.ParquetWriter;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
-import java.nio.ByteBuffer;
-import io.wharf.schema.Field;
-import java.util.HashSet;
 import java.io.IOException;
-import java.util.List;
-import io.wharf.memory.MemoryReservation;
 import java.io.OutputStream;
-import io.wharf.storage.parquet.ParquetWriter;
-import io.wharf.sql.binder.ResultColumn;
-import java.util.Set;
-import io.wharf.error.SqlState;
 import java.io.UncheckedIOException;
-import io.wharf.error.WharfException;
-import java.time.ZoneId;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Writes the output of COPY TO. */
 public final class CopyWriter {
   private CopyWriter() {}
 
   /**
-   * Returns a sink that writes to {@code output}: text and CSV with one write for each row. The caller
-   * finishes the sink, then closes {@code output}.
+   * Returns a sink that writes to {@code output}: text and CSV with one write for each row. The
+   * caller finishes the sink, then closes {@code output}.
    *
    * @param memory covers a Parquet file, which is buffered until the sink finishes
    */
-  public static BatchSink open(OutputStream output, List<ResultColumn> columns, CopyOptions options, ZoneId timeZone, MemoryReservation memory) {
-    if (options.header() == CopyOptions.Header.MATCH || !options.forceNull().isEmpty() || !options.forceNotNull().isEmpty()) {
-      throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "HEADER match, FORCE_NULL and FORCE_NOT_NULL cannot be used with COPY TO");
+  public static BatchSink open(
+      OutputStream output,
+      List<ResultColumn> columns,
+      CopyOptions options,
+      ZoneId timeZone,
+      MemoryReservation memory) {
+    if (options.header() == CopyOptions.Header.MATCH
+        || !options.forceNull().isEmpty()
+        || !options.forceNotNull().isEmpty()) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "HEADER match, FORCE_NULL and FORCE_NOT_NULL cannot be used with COPY TO");
     }
-    return options.format() == CopyOptions.Format.PARQUET ? openParquet(output, columns, memory) : new RecordWriter(output, columns, options, timeZone);
+    return options.format() == CopyOptions.Format.PARQUET
+        ? openParquet(output, columns, memory)
+        : new RecordWriter(output, columns, options, timeZone);
   }
 
-  private static BatchSink openParquet(OutputStream output, List<ResultColumn> columns, MemoryReservation memory) {
+  private static BatchSink openParquet(
+      OutputStream output, List<ResultColumn> columns, MemoryReservation memory) {
     Set<String> names = new HashSet<>();
     List<Field> fields = new ArrayList<>();
     for (ResultColumn column : columns) {
       if (!names.add(column.name())) {
-        throw WharfException.format(SqlState.DUPLICATE_COLUMN, "column \"%s\" occurs twice, but Parquet needs distinct names", column.name());
+        throw WharfException.format(
+            SqlState.DUPLICATE_COLUMN,
+            "column \"%s\" occurs twice, but Parquet needs distinct names",
+            column.name());
       }
       fields.add(new Field(fields.size() + 1, column.name(), column.type(), true, null));
     }
@@ -58,7 +74,9 @@ public final class CopyWriter {
       public void finish() {
         WritableByteChannel channel = Channels.newChannel(output);
         try {
-          for (ByteBuffer part : writer.finish().parts()) { channel.write(part); }
+          for (ByteBuffer part : writer.finish().parts()) {
+            channel.write(part);
+          }
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

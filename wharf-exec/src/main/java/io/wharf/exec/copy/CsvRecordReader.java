@@ -1,22 +1,24 @@
 package io.wharf.exec.copy;
 
-import java.io.InputStream;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import io.wharf.error.WharfException;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.text.TextBuffer;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Reads CSV. The parser sees each byte as one Latin-1 character: its control characters are ASCII, and
- * malformed UTF-8 is then found where the line and the column are known.
+ * Reads CSV. The parser sees each byte as one Latin-1 character: its control characters are ASCII,
+ * and malformed UTF-8 is then found where the line and the column are known.
  */
 final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements RecordReader {
   private final Iterator<RecordChunk> records;
@@ -24,31 +26,48 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
   private long lineNumber;
 
   CsvRecordReader(InputStream input, CopyOptions options) {
-    records = CsvReader.builder().fieldSeparator(options.delimiter()).quoteCharacter(options.quote())
-        .skipEmptyLines(false).allowUnclosedQuote(false).maxBufferSize(RecordChunk.MAX_RECORD_BYTES)
-        .extraFieldStrategy(FieldMismatchStrategy.IGNORE).missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .build(this, new InputStreamReader(input, ISO_8859_1)).iterator();
+    records =
+        CsvReader.builder()
+            .fieldSeparator(options.delimiter())
+            .quoteCharacter(options.quote())
+            .skipEmptyLines(false)
+            .allowUnclosedQuote(false)
+            .maxBufferSize(RecordChunk.MAX_RECORD_BYTES)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .build(this, new InputStreamReader(input, ISO_8859_1))
+            .iterator();
   }
 
   @Override
   public boolean readRecord(RecordChunk target) {
     chunk = target;
     try {
-      if (!records.hasNext()) { return false; }
+      if (!records.hasNext()) {
+        return false;
+      }
       records.next().finishRecord(lineNumber);
       return true;
     } catch (CsvParseException e) {
       // The parser wraps the failures of the input and of this handler.
-      throw e.getCause() != null ? WharfException.from(e.getCause())
-          : new WharfException(SqlState.BAD_COPY_FILE_FORMAT, e.getMessage() + ": check the quoting, and the DELIMITER and QUOTE options", e);
+      throw e.getCause() != null
+          ? WharfException.from(e.getCause())
+          : new WharfException(
+              SqlState.BAD_COPY_FILE_FORMAT,
+              e.getMessage() + ": check the quoting, and the DELIMITER and QUOTE options",
+              e);
     }
   }
 
   @Override
-  public long getLineNumber() { return lineNumber; }
+  public long getLineNumber() {
+    return lineNumber;
+  }
 
   @Override
-  protected void beginRecord(long startingLineNumber) { lineNumber = startingLineNumber; }
+  protected void beginRecord(long startingLineNumber) {
+    lineNumber = startingLineNumber;
+  }
 
   @Override
   protected void addField(char[] characters, int offset, int length, boolean quoted) {
@@ -56,24 +75,36 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
     TextBuffer buffer = target.getBuffer();
     byte[] bytes = buffer.reserve(length);
     int start = buffer.getLength();
-    for (int i = 0; i < length; i++) { bytes[start + i] = (byte) characters[offset + i]; }
+    for (int i = 0; i < length; i++) {
+      bytes[start + i] = (byte) characters[offset + i];
+    }
     buffer.setLength(start + length);
     target.finishField(quoted);
   }
 
   @Override
-  protected void setEmpty() { buildRecord().finishField(false); }
+  protected void setEmpty() {
+    buildRecord().finishField(false);
+  }
 
   @Override
-  protected void setComment(char[] characters, int offset, int length) { throw new IllegalStateException("comments are disabled"); }
+  protected void setComment(char[] characters, int offset, int length) {
+    throw new IllegalStateException("comments are disabled");
+  }
 
   @Override
-  protected RecordChunk buildRecord() { return requireNonNull(chunk); }
+  protected RecordChunk buildRecord() {
+    return requireNonNull(chunk);
+  }
 
   @Override
-  protected RecordType getRecordType() { return RecordType.DATA; }
+  protected RecordType getRecordType() {
+    return RecordType.DATA;
+  }
 
   /** Unused, because the parser does not compare field counts. */
   @Override
-  protected int getFieldCount() { return 0; }
+  protected int getFieldCount() {
+    return 0;
+  }
 }

@@ -1,19 +1,21 @@
 package io.wharf.exec.copy;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.RangeReader;
 import java.io.IOException;
 import java.io.InputStream;
-import io.wharf.storage.RangeReader;
-import io.wharf.error.SqlState;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.error.WharfException;
 import java.io.InputStreamReader;
 import java.io.PushbackInputStream;
 import java.io.Reader;
+import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
+import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** Opens text inputs as UTF-8. */
 final class InputStreams {
   private static final int BLOCK_BYTES = 4 << 20;
@@ -23,23 +25,31 @@ final class InputStreams {
 
   static InputStream open(RangeReader file) {
     AtomicLong offset = new AtomicLong();
-    return new BlockInputStream(() -> {
-      byte[] block = new byte[(int) Math.min(BLOCK_BYTES, file.getSize() - offset.get())];
-      if (block.length > 0) { file.read(offset.getAndAdd(block.length), block.length, block); }
-      return ByteBuffer.wrap(block);
-    });
+    return new BlockInputStream(
+        () -> {
+          byte[] block = new byte[(int) Math.min(BLOCK_BYTES, file.getSize() - offset.get())];
+          if (block.length > 0) {
+            file.read(offset.getAndAdd(block.length), block.length, block);
+          }
+          return ByteBuffer.wrap(block);
+        });
   }
 
   /** Converts {@code input} to UTF-8 without a byte-order mark. */
   static InputStream convertToUtf8(InputStream input, Charset charset) throws IOException {
-    PushbackInputStream converted = new PushbackInputStream(charset.equals(UTF_8) ? input : transcode(input, charset), 4);
+    PushbackInputStream converted =
+        new PushbackInputStream(charset.equals(UTF_8) ? input : transcode(input, charset), 4);
     byte[] prefix = converted.readNBytes(4);
     String hex = HexFormat.of().formatHex(prefix);
     if (hex.startsWith("fffe") || hex.startsWith("feff")) {
-      throw new WharfException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "the input starts with a UTF-16 byte-order mark: add ENCODING 'UTF-16'");
+      throw new WharfException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "the input starts with a UTF-16 byte-order mark: add ENCODING 'UTF-16'");
     }
     if (hex.startsWith("1f8b") || hex.equals("504b0304")) {
-      throw new WharfException(SqlState.BAD_COPY_FILE_FORMAT, "the input is compressed or a spreadsheet: decompress it, or save it as CSV");
+      throw new WharfException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the input is compressed or a spreadsheet: decompress it, or save it as CSV");
     }
     int markLength = hex.startsWith("efbbbf") ? 3 : 0;
     converted.unread(prefix, markLength, prefix.length - markLength);
@@ -47,9 +57,11 @@ final class InputStreams {
   }
 
   private static InputStream transcode(InputStream input, Charset charset) {
-    // A decoder of our own reports malformed input, and never splits a surrogate pair between reads.
+    // A decoder of our own reports malformed input, and never splits a surrogate pair between
+    // reads.
     Reader reader = new InputStreamReader(input, charset.newDecoder());
     char[] characters = new char[BLOCK_CHARACTERS];
-    return new BlockInputStream(() -> UTF_8.encode(CharBuffer.wrap(characters, 0, Math.max(0, reader.read(characters)))));
+    return new BlockInputStream(
+        () -> UTF_8.encode(CharBuffer.wrap(characters, 0, Math.max(0, reader.read(characters)))));
   }
 }

@@ -1,14 +1,18 @@
 package io.wharf.exec.copy;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.text.TextBuffer;
 import io.wharf.text.Utf8;
-import io.wharf.error.WharfException;
-/** Consecutive records of a text input, split into fields of unescaped UTF-8. Reusable, and not thread-safe. */
+import io.wharf.vector.Batch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Consecutive records of a text input, split into fields of unescaped UTF-8. Reusable, and not
+ * thread-safe.
+ */
 final class RecordChunk {
   static final int MAX_RECORD_BYTES = 64 << 20;
   private static final int MAX_FIELD_COUNT = 10_000;
@@ -29,9 +33,14 @@ final class RecordChunk {
   }
 
   /** Returns the buffer to which the bytes of the next field are appended. */
-  TextBuffer getBuffer() { return data; }
+  TextBuffer getBuffer() {
+    return data;
+  }
 
-  /** Ends a field. A literal one was quoted or escaped, so that it does not match the NULL marker by default. */
+  /**
+   * Ends a field. A literal one was quoted or escaped, so that it does not match the NULL marker by
+   * default.
+   */
   void finishField(boolean literal) {
     if (fieldCount + 1 == fieldOffsets.length) {
       fieldOffsets = Arrays.copyOf(fieldOffsets, 2 * fieldOffsets.length);
@@ -39,13 +48,18 @@ final class RecordChunk {
     }
     literalFlags[fieldCount++] = literal;
     fieldOffsets[fieldCount] = data.getLength();
-    if (fieldCount - firstFields[recordCount] > MAX_FIELD_COUNT || data.getLength() - getStart(recordCount, 0) > MAX_RECORD_BYTES) {
+    if (fieldCount - firstFields[recordCount] > MAX_FIELD_COUNT
+        || data.getLength() - getStart(recordCount, 0) > MAX_RECORD_BYTES) {
       throw createLimitError();
     }
   }
 
   static WharfException createLimitError() {
-    return WharfException.format(SqlState.PROGRAM_LIMIT_EXCEEDED, "record exceeds the limit of %d fields or %d bytes", MAX_FIELD_COUNT, MAX_RECORD_BYTES);
+    return WharfException.format(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "record exceeds the limit of %d fields or %d bytes",
+        MAX_FIELD_COUNT,
+        MAX_RECORD_BYTES);
   }
 
   void finishRecord(long lineNumber) {
@@ -58,30 +72,54 @@ final class RecordChunk {
     data.setLength(fieldOffsets[fieldCount]);
   }
 
-  boolean isFull() { return recordCount == Batch.MAX_ROWS || data.getLength() + 4L * fieldCount >= TARGET_BYTES; }
+  boolean isFull() {
+    return recordCount == Batch.MAX_ROWS || data.getLength() + 4L * fieldCount >= TARGET_BYTES;
+  }
 
-  int getRecordCount() { return recordCount; }
+  int getRecordCount() {
+    return recordCount;
+  }
 
-  long getLineNumber(int record) { return lineNumbers[record]; }
+  long getLineNumber(int record) {
+    return lineNumbers[record];
+  }
 
-  int getFieldCount(int record) { return firstFields[record + 1] - firstFields[record]; }
+  int getFieldCount(int record) {
+    return firstFields[record + 1] - firstFields[record];
+  }
 
-  int getStart(int record, int field) { return fieldOffsets[firstFields[record] + field]; }
+  int getStart(int record, int field) {
+    return fieldOffsets[firstFields[record] + field];
+  }
 
-  int getEnd(int record, int field) { return getStart(record, field + 1); }
+  int getEnd(int record, int field) {
+    return getStart(record, field + 1);
+  }
 
-  boolean isLiteral(int record, int field) { return literalFlags[firstFields[record] + field]; }
+  boolean isLiteral(int record, int field) {
+    return literalFlags[firstFields[record] + field];
+  }
 
   boolean fieldEquals(int record, int field, byte[] expected) {
-    return Arrays.equals(data.getData(), getStart(record, field), getEnd(record, field), expected, 0, expected.length);
+    return Arrays.equals(
+        data.getData(),
+        getStart(record, field),
+        getEnd(record, field),
+        expected,
+        0,
+        expected.length);
   }
 
   /** Returns whether the record consists of nothing but delimiters. */
   boolean isEmpty(int record) {
-    return getStart(record, 0) == getStart(record + 1, 0) && IntStream.range(0, getFieldCount(record)).noneMatch(field -> isLiteral(record, field));
+    return getStart(record, 0) == getStart(record + 1, 0)
+        && IntStream.range(0, getFieldCount(record)).noneMatch(field -> isLiteral(record, field));
   }
 
   List<String> decodeFields(int record) {
-    return IntStream.range(0, getFieldCount(record)).mapToObj(field -> Utf8.decode(data.getData(), getStart(record, field), getEnd(record, field))).toList();
+    return IntStream.range(0, getFieldCount(record))
+        .mapToObj(
+            field -> Utf8.decode(data.getData(), getStart(record, field), getEnd(record, field)))
+        .toList();
   }
 }

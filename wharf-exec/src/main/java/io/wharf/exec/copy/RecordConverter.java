@@ -1,15 +1,17 @@
 package io.wharf.exec.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.text.TextCodec;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
-import io.wharf.schema.Field;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextCodec;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.error.WharfException;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Converts the fields of records to typed columns. Not thread-safe. */
 final class RecordConverter {
   private final List<Field> fields;
@@ -38,31 +40,68 @@ final class RecordConverter {
     for (int record = layout.firstRecord(); record < chunk.getRecordCount(); record++) {
       int field = -1;
       try {
-        if (chunk.isEmpty(record) && shouldSkipEmptyRecord(chunk.getFieldCount(record))) { continue; }
+        if (chunk.isEmpty(record) && shouldSkipEmptyRecord(chunk.getFieldCount(record))) {
+          continue;
+        }
         requireFieldCount(chunk, record, columnIndexes);
-        for (field = 0; field < columnIndexes.length; field++) { convertField(chunk, record, field, columnIndexes[field]); }
+        for (field = 0; field < columnIndexes.length; field++) {
+          convertField(chunk, record, field, columnIndexes[field]);
+        }
         builder.finishRow();
       } catch (WharfException e) {
-        String column = field < 0 ? "" : ", column \"" + fields.get(columnIndexes[field]).name() + "\"";
-        String hint = e.getSqlState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE ? "; set ENCODING if the input is not UTF-8" : "";
-        throw new WharfException(e.getSqlState(), inputName + ", line " + chunk.getLineNumber(record) + column + ": " + e.getMessage() + hint, e);
+        String column =
+            field < 0 ? "" : ", column \"" + fields.get(columnIndexes[field]).name() + "\"";
+        String hint =
+            e.getSqlState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE
+                ? "; set ENCODING if the input is not UTF-8"
+                : "";
+        throw new WharfException(
+            e.getSqlState(),
+            inputName
+                + ", line "
+                + chunk.getLineNumber(record)
+                + column
+                + ": "
+                + e.getMessage()
+                + hint,
+            e);
       }
     }
     return builder.getView();
   }
 
   private boolean shouldSkipEmptyRecord(int fieldCount) {
-    if (options.emptyRows() == CopyOptions.EmptyRows.SKIP || fieldCount != fields.size()) { return true; }
-    if (options.emptyRows() == CopyOptions.EmptyRows.KEEP || options.format() == CopyOptions.Format.TEXT || fieldCount == 1) { return false; }
-    if (nullMarker.length == 0 && IntStream.range(0, fieldCount).anyMatch(i -> !fields.get(i).nullable() && !forceNotNull[i])) { return true; }
-    throw new WharfException(SqlState.BAD_COPY_FILE_FORMAT, "every field is empty: add EMPTY_ROWS skip to ignore such rows, or EMPTY_ROWS keep to load them");
+    if (options.emptyRows() == CopyOptions.EmptyRows.SKIP || fieldCount != fields.size()) {
+      return true;
+    }
+    if (options.emptyRows() == CopyOptions.EmptyRows.KEEP
+        || options.format() == CopyOptions.Format.TEXT
+        || fieldCount == 1) {
+      return false;
+    }
+    if (nullMarker.length == 0
+        && IntStream.range(0, fieldCount)
+            .anyMatch(i -> !fields.get(i).nullable() && !forceNotNull[i])) {
+      return true;
+    }
+    throw new WharfException(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "every field is empty: add EMPTY_ROWS skip to ignore such rows, or EMPTY_ROWS keep to load them");
   }
 
   private void requireFieldCount(RecordChunk chunk, int record, int[] columnIndexes) {
     int fieldCount = chunk.getFieldCount(record);
     if (fieldCount != columnIndexes.length) {
-      String problem = fieldCount < columnIndexes.length ? "missing data for column \"" + fields.get(columnIndexes[fieldCount]).name() + "\"" : "extra data after last expected column";
-      throw WharfException.format(SqlState.BAD_COPY_FILE_FORMAT, "%s (%d fields for %d columns)%s", problem, fieldCount, columnIndexes.length,
+      String problem =
+          fieldCount < columnIndexes.length
+              ? "missing data for column \"" + fields.get(columnIndexes[fieldCount]).name() + "\""
+              : "extra data after last expected column";
+      throw WharfException.format(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "%s (%d fields for %d columns)%s",
+          problem,
+          fieldCount,
+          columnIndexes.length,
           RecordLayout.suggestDelimiter(chunk.decodeFields(record), options));
     }
   }
@@ -71,11 +110,17 @@ final class RecordConverter {
     Field target = fields.get(column);
     boolean mayBeNull = chunk.isLiteral(record, field) ? forceNull[column] : !forceNotNull[column];
     if (!mayBeNull || !chunk.fieldEquals(record, field, nullMarker)) {
-      codec.parse(target.type(), chunk.getBuffer().getData(), chunk.getStart(record, field), chunk.getEnd(record, field), builder.getColumn(column));
+      codec.parse(
+          target.type(),
+          chunk.getBuffer().getData(),
+          chunk.getStart(record, field),
+          chunk.getEnd(record, field),
+          builder.getColumn(column));
     } else if (target.nullable()) {
       builder.getColumn(column).appendNull();
     } else {
-      throw new WharfException(SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
+      throw new WharfException(
+          SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
     }
   }
 }

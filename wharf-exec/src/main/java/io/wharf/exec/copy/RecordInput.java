@@ -1,16 +1,18 @@
 package io.wharf.exec.copy;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One text or CSV input, from which many threads take chunks. Thread-safe.
  *
- * <p>Invariant: after a failure every call fails, so a truncated input is never taken for a complete one.
+ * <p>Invariant: after a failure every call fails, so a truncated input is never taken for a
+ * complete one.
  */
 final class RecordInput {
   static final byte[] END_MARKER = {'\\', '.'};
@@ -30,24 +32,41 @@ final class RecordInput {
     this.options = options;
   }
 
-  String getName() { return name; }
+  String getName() {
+    return name;
+  }
 
-  /** Replaces the content of {@code chunk} and returns its layout, or returns null at the end. It may block. */
+  /**
+   * Replaces the content of {@code chunk} and returns its layout, or returns null at the end. It
+   * may block.
+   */
   synchronized @Nullable RecordLayout readChunk(RecordChunk chunk) {
-    if (failure != null) { throw failure; }
+    if (failure != null) {
+      throw failure;
+    }
     try {
-      if (layout != null) { return fillChunk(chunk) ? layout : null; }
+      if (layout != null) {
+        return fillChunk(chunk) ? layout : null;
+      }
       InputStream utf8 = InputStreams.convertToUtf8(input, options.getCharset());
-      reader = options.format() == CopyOptions.Format.CSV ? new CsvRecordReader(utf8, options) : new TextRecordReader(utf8, options);
+      reader =
+          options.format() == CopyOptions.Format.CSV
+              ? new CsvRecordReader(utf8, options)
+              : new TextRecordReader(utf8, options);
       fillChunk(chunk);
       RecordLayout firstLayout = RecordLayout.detect(chunk, columnNames, options);
       layout = new RecordLayout(0, firstLayout.columnIndexes());
       return firstLayout;
     } catch (IOException | RuntimeException e) {
       WharfException error = WharfException.from(e);
-      failure = error.getCause() instanceof CharacterCodingException
-          ? WharfException.format(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "%s: invalid byte sequence for ENCODING '%s'", name, options.encoding())
-          : new WharfException(error.getSqlState(), name + ": " + error.getMessage(), error);
+      failure =
+          error.getCause() instanceof CharacterCodingException
+              ? WharfException.format(
+                  SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                  "%s: invalid byte sequence for ENCODING '%s'",
+                  name,
+                  options.encoding())
+              : new WharfException(error.getSqlState(), name + ": " + error.getMessage(), error);
       throw failure;
     }
   }
@@ -55,7 +74,9 @@ final class RecordInput {
   private boolean fillChunk(RecordChunk chunk) throws IOException {
     chunk.reset();
     while (reader != null && !chunk.isFull()) {
-      if (!readRecord(reader, chunk)) { reader = null; }
+      if (!readRecord(reader, chunk)) {
+        reader = null;
+      }
     }
     return chunk.getRecordCount() > 0;
   }
@@ -63,15 +84,27 @@ final class RecordInput {
   private static boolean readRecord(RecordReader reader, RecordChunk chunk) throws IOException {
     int record = chunk.getRecordCount();
     try {
-      if (!reader.readRecord(chunk)) { return false; }
+      if (!reader.readRecord(chunk)) {
+        return false;
+      }
     } catch (WharfException e) {
-      throw e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED ? new WharfException(e.getSqlState(), "line " + reader.getLineNumber() + ": " + e.getMessage(), e) : e;
+      throw e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+          ? new WharfException(
+              e.getSqlState(), "line " + reader.getLineNumber() + ": " + e.getMessage(), e)
+          : e;
     }
-    if (chunk.getFieldCount(record) > 1 || chunk.isLiteral(record, 0) || !chunk.fieldEquals(record, 0, END_MARKER)) { return true; }
+    if (chunk.getFieldCount(record) > 1
+        || chunk.isLiteral(record, 0)
+        || !chunk.fieldEquals(record, 0, END_MARKER)) {
+      return true;
+    }
     chunk.removeLastRecord();
     while (reader.readRecord(chunk)) {
       if (!chunk.isEmpty(record)) {
-        throw WharfException.format(SqlState.BAD_COPY_FILE_FORMAT, "line %d follows the end-of-data marker \\.", chunk.getLineNumber(record));
+        throw WharfException.format(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "line %d follows the end-of-data marker \\.",
+            chunk.getLineNumber(record));
       }
       chunk.removeLastRecord();
     }

@@ -1,14 +1,15 @@
 package io.wharf.exec.copy;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
+import java.util.stream.IntStream;
+
 /**
  * Where the data of a text input starts, and which target column each field belongs to.
  *
@@ -22,11 +23,16 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
   /** Derives the layout from the first chunk of an input. */
   static RecordLayout detect(RecordChunk chunk, List<String> columnNames, CopyOptions options) {
     int[] identity = IntStream.range(0, columnNames.size()).toArray();
-    if (options.header() == CopyOptions.Header.ABSENT || chunk.getRecordCount() == 0) { return new RecordLayout(0, identity); }
+    if (options.header() == CopyOptions.Header.ABSENT || chunk.getRecordCount() == 0) {
+      return new RecordLayout(0, identity);
+    }
     int header = findHeader(chunk, columnNames);
     if (options.header() == CopyOptions.Header.UNSPECIFIED) {
       if (header >= 0 && columnNames.size() > 1) {
-        throw WharfException.format(SqlState.BAD_COPY_FILE_FORMAT, "line %d names the columns: add HEADER, or HEADER false to load it as data", chunk.getLineNumber(header));
+        throw WharfException.format(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "line %d names the columns: add HEADER, or HEADER false to load it as data",
+            chunk.getLineNumber(header));
       }
       return new RecordLayout(0, identity);
     }
@@ -34,24 +40,42 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
       requireTitle(chunk, header);
       return new RecordLayout(header + 1, matchNames(chunk.decodeFields(header), columnNames));
     }
-    // The names differ. As in PostgreSQL the fields are taken in order, unless a name contradicts that.
-    int first = IntStream.range(0, chunk.getRecordCount()).filter(record -> !chunk.isEmpty(record)).findFirst().orElse(0);
+    // The names differ. As in PostgreSQL the fields are taken in order, unless a name contradicts
+    // that.
+    int first =
+        IntStream.range(0, chunk.getRecordCount())
+            .filter(record -> !chunk.isEmpty(record))
+            .findFirst()
+            .orElse(0);
     first = columnNames.size() == 1 ? 0 : first;
     List<String> names = chunk.decodeFields(first);
     int[] matches = matchNames(names, columnNames);
-    if (options.header() == CopyOptions.Header.MATCH || names.size() != columnNames.size() || isTitle(names)
+    if (options.header() == CopyOptions.Header.MATCH
+        || names.size() != columnNames.size()
+        || isTitle(names)
         || IntStream.range(0, matches.length).anyMatch(i -> matches[i] >= 0 && matches[i] != i)) {
-      throw WharfException.format(SqlState.BAD_COPY_FILE_FORMAT, "the header on line %d has the names %s, but the columns are %s%s",
-          chunk.getLineNumber(first), abbreviate(names.toString()), abbreviate(columnNames.toString()), suggestDelimiter(names, options));
+      throw WharfException.format(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the header on line %d has the names %s, but the columns are %s%s",
+          chunk.getLineNumber(first),
+          abbreviate(names.toString()),
+          abbreviate(columnNames.toString()),
+          suggestDelimiter(names, options));
     }
     return new RecordLayout(first + 1, identity);
   }
 
   /** Returns the index of the first record that names exactly the columns, or -1. */
   private static int findHeader(RecordChunk chunk, List<String> columnNames) {
-    for (int record = 0; record < Math.min(chunk.getRecordCount(), MAX_TITLE_RECORD_COUNT); record++) {
+    for (int record = 0;
+        record < Math.min(chunk.getRecordCount(), MAX_TITLE_RECORD_COUNT);
+        record++) {
       if (chunk.getFieldCount(record) == columnNames.size()
-          && Arrays.stream(matchNames(chunk.decodeFields(record), columnNames)).filter(index -> index >= 0).distinct().count() == columnNames.size()) {
+          && Arrays.stream(matchNames(chunk.decodeFields(record), columnNames))
+                  .filter(index -> index >= 0)
+                  .distinct()
+                  .count()
+              == columnNames.size()) {
         return record;
       }
     }
@@ -62,16 +86,25 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
   private static void requireTitle(RecordChunk chunk, int header) {
     for (int record = 0; record < header; record++) {
       if (countValues(chunk.decodeFields(record)) > 1) {
-        throw WharfException.format(SqlState.BAD_COPY_FILE_FORMAT, "the header is on line %d, below values on line %d: remove the lines above the header",
-            chunk.getLineNumber(header), chunk.getLineNumber(record));
+        throw WharfException.format(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "the header is on line %d, below values on line %d: remove the lines above the header",
+            chunk.getLineNumber(header),
+            chunk.getLineNumber(record));
       }
     }
   }
 
-  /** Returns whether {@code fields} are a spreadsheet's title row: one cell, padded with delimiters. */
-  private static boolean isTitle(List<String> fields) { return fields.size() > 1 && countValues(fields) == 1 && !fields.getFirst().isBlank(); }
+  /**
+   * Returns whether {@code fields} are a spreadsheet's title row: one cell, padded with delimiters.
+   */
+  private static boolean isTitle(List<String> fields) {
+    return fields.size() > 1 && countValues(fields) == 1 && !fields.getFirst().isBlank();
+  }
 
-  private static long countValues(List<String> fields) { return fields.stream().filter(field -> !field.isBlank()).count(); }
+  private static long countValues(List<String> fields) {
+    return fields.stream().filter(field -> !field.isBlank()).count();
+  }
 
   /** Returns for each name the index of its column, or -1. An exact match takes precedence. */
   private static int[] matchNames(List<String> names, List<String> columnNames) {
@@ -81,21 +114,36 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
       exactIndexes.put(columnNames.get(i), i);
       normalizedIndexes.merge(normalizeName(columnNames.get(i)), i, (_, _) -> -1);
     }
-    return names.stream().mapToInt(name -> exactIndexes.getOrDefault(name, normalizedIndexes.getOrDefault(normalizeName(name), -1))).toArray();
+    return names.stream()
+        .mapToInt(
+            name ->
+                exactIndexes.getOrDefault(
+                    name, normalizedIndexes.getOrDefault(normalizeName(name), -1)))
+        .toArray();
   }
 
-  private static String normalizeName(String name) { return WORD_SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT); }
+  private static String normalizeName(String name) {
+    return WORD_SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
 
-  /** Returns the end of an error message about a record that was split into the wrong number of fields. */
+  /**
+   * Returns the end of an error message about a record that was split into the wrong number of
+   * fields.
+   */
   static String suggestDelimiter(List<String> fields, CopyOptions options) {
     String text = String.join("", fields);
     for (char delimiter : new char[] {'\t', ';', '|', ','}) {
       if (delimiter != options.delimiter() && text.indexOf(delimiter) >= 0) {
-        return "; if that is the separator, add " + (options.format() == CopyOptions.Format.TEXT ? "FORMAT csv, " : "") + "DELIMITER " + (delimiter == '\t' ? "E'\\t'" : "'" + delimiter + "'");
+        return "; if that is the separator, add "
+            + (options.format() == CopyOptions.Format.TEXT ? "FORMAT csv, " : "")
+            + "DELIMITER "
+            + (delimiter == '\t' ? "E'\\t'" : "'" + delimiter + "'");
       }
     }
     return "";
   }
 
-  private static String abbreviate(String text) { return text.length() > 500 ? text.substring(0, 500) + "..." : text; }
+  private static String abbreviate(String text) {
+    return text.length() > 500 ? text.substring(0, 500) + "..." : text;
+  }
 }

@@ -1,17 +1,18 @@
 package io.wharf.exec.copy;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.schema.Field;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;
-import io.wharf.schema.Field;
 import java.util.List;
-import io.wharf.exec.pipeline.MorselScheduler;
 import java.util.Optional;
-import io.wharf.error.SqlState;
-import io.wharf.exec.task.TaskContext;
-import io.wharf.error.WharfException;
+
 /**
- * The rows of text or CSV inputs. A morsel takes chunks from its input until that ends, so an input that
- * has several morsels is split by one thread at a time and converted by all of them.
+ * The rows of text or CSV inputs. A morsel takes chunks from its input until that ends, so an input
+ * that has several morsels is split by one thread at a time and converted by all of them.
  */
 final class RecordSource implements BatchSource {
   private final List<RecordInput> morselInputs;
@@ -19,12 +20,19 @@ final class RecordSource implements BatchSource {
   private final CopyOptions options;
   private final TaskContext context;
 
-  RecordSource(List<RecordInput> morselInputs, List<Field> fields, CopyOptions options, TaskContext context) {
+  RecordSource(
+      List<RecordInput> morselInputs,
+      List<Field> fields,
+      CopyOptions options,
+      TaskContext context) {
     if (options.escape() != options.quote()) {
-      throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "COPY FROM does not support an ESCAPE that differs from QUOTE");
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY FROM does not support an ESCAPE that differs from QUOTE");
     }
     if (!options.forceQuote().isEmpty()) {
-      throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "COPY FORCE_QUOTE cannot be used with COPY FROM");
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "COPY FORCE_QUOTE cannot be used with COPY FROM");
     }
     this.morselInputs = morselInputs;
     this.fields = fields;
@@ -33,20 +41,28 @@ final class RecordSource implements BatchSource {
   }
 
   @Override
-  public int getMorselCount() { return morselInputs.size(); }
+  public int getMorselCount() {
+    return morselInputs.size();
+  }
 
   @Override
   public Reader openReader() {
     RecordChunk chunk = new RecordChunk();
-    RecordConverter converter = new RecordConverter(fields, options, context.getEvaluationContext().timeZone());
+    RecordConverter converter =
+        new RecordConverter(fields, options, context.getEvaluationContext().timeZone());
     return (morselIndex, sink) -> {
       RecordInput input = morselInputs.get(morselIndex);
       while (true) {
         context.checkCanceled();
-        Optional<RecordLayout> layout = MorselScheduler.callBlocking(() -> Optional.ofNullable(input.readChunk(chunk)));
-        if (layout.isEmpty()) { return true; }
+        Optional<RecordLayout> layout =
+            MorselScheduler.callBlocking(() -> Optional.ofNullable(input.readChunk(chunk)));
+        if (layout.isEmpty()) {
+          return true;
+        }
         Batch batch = converter.convertChunk(input.getName(), chunk, layout.get());
-        if (batch.rowCount() > 0 && !sink.accept(batch)) { return false; }
+        if (batch.rowCount() > 0 && !sink.accept(batch)) {
+          return false;
+        }
       }
     };
   }

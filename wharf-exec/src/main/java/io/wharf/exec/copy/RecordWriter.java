@@ -1,24 +1,29 @@
 package io.wharf.exec.copy;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.text.TextBuffer;
+import io.wharf.text.TextCodec;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.io.OutputStream;
-import io.wharf.sql.binder.ResultColumn;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import io.wharf.text.TextCodec;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.UncheckedIOException;
-import io.wharf.error.WharfException;
-import java.time.ZoneId;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
-/** Writes rows as text or CSV, with PostgreSQL's quoting, so that reading them gives the same values. */
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows as text or CSV, with PostgreSQL's quoting, so that reading them gives the same
+ * values.
+ */
 final class RecordWriter implements BatchSink {
   private final OutputStream output;
   private final @Nullable Writer transcoder; // Null for UTF-8.
@@ -30,17 +35,26 @@ final class RecordWriter implements BatchSink {
   private final TextBuffer value = new TextBuffer();
   private final TextBuffer line = new TextBuffer();
 
-  RecordWriter(OutputStream output, List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
+  RecordWriter(
+      OutputStream output, List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
     if (!options.getCharset().canEncode()) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "COPY TO does not support ENCODING '%s'", options.encoding());
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY TO does not support ENCODING '%s'",
+          options.encoding());
     }
     this.output = output;
     this.columns = columns;
     this.options = options;
-    transcoder = options.getCharset().equals(UTF_8) ? null : new OutputStreamWriter(output, options.getCharset().newEncoder());
+    transcoder =
+        options.getCharset().equals(UTF_8)
+            ? null
+            : new OutputStreamWriter(output, options.getCharset().newEncoder());
     codec = new TextCodec(timeZone);
     nullMarker = options.nullText().getBytes(UTF_8);
-    forceQuote = CopyOptions.selectColumns(options.forceQuote(), columns.stream().map(ResultColumn::name).toList());
+    forceQuote =
+        CopyOptions.selectColumns(
+            options.forceQuote(), columns.stream().map(ResultColumn::name).toList());
     if (options.header() == CopyOptions.Header.PRESENT) {
       for (int i = 0; i < columns.size(); i++) {
         beginField(i);
@@ -70,7 +84,9 @@ final class RecordWriter implements BatchSink {
 
   private void beginField(int index) {
     value.reset();
-    if (index > 0) { line.appendByte(options.delimiter()); }
+    if (index > 0) {
+      line.appendByte(options.delimiter());
+    }
   }
 
   private void appendValue(boolean forcesQuotes) {
@@ -87,26 +103,38 @@ final class RecordWriter implements BatchSink {
     for (int i = 0; i < value.getLength(); i++) {
       byte character = value.getData()[i];
       boolean isControl = character >= '\b' && character <= '\r';
-      if (isControl || character == '\\' || character == options.delimiter()) { line.appendByte('\\'); }
-      line.appendByte(isControl ? TextRecordReader.ESCAPE_LETTERS.charAt(character - '\b') : character);
+      if (isControl || character == '\\' || character == options.delimiter()) {
+        line.appendByte('\\');
+      }
+      line.appendByte(
+          isControl ? TextRecordReader.ESCAPE_LETTERS.charAt(character - '\b') : character);
     }
   }
 
   private boolean needsQuotes() {
     for (int i = 0; i < value.getLength(); i++) {
       byte character = value.getData()[i];
-      if (character == options.delimiter() || character == options.quote() || character == '\n' || character == '\r') { return true; }
+      if (character == options.delimiter()
+          || character == options.quote()
+          || character == '\n'
+          || character == '\r') {
+        return true;
+      }
     }
     return valueEquals(nullMarker) || (columns.size() == 1 && valueEquals(RecordInput.END_MARKER));
   }
 
-  private boolean valueEquals(byte[] marker) { return Arrays.equals(value.getData(), 0, value.getLength(), marker, 0, marker.length); }
+  private boolean valueEquals(byte[] marker) {
+    return Arrays.equals(value.getData(), 0, value.getLength(), marker, 0, marker.length);
+  }
 
   private void appendQuoted() {
     line.appendByte(options.quote());
     for (int i = 0; i < value.getLength(); i++) {
       byte character = value.getData()[i];
-      if (character == options.quote() || character == options.escape()) { line.appendByte(options.escape()); }
+      if (character == options.quote() || character == options.escape()) {
+        line.appendByte(options.escape());
+      }
       line.appendByte(character);
     }
     line.appendByte(options.quote());
@@ -122,7 +150,10 @@ final class RecordWriter implements BatchSink {
         transcoder.flush();
       }
     } catch (CharacterCodingException e) {
-      throw new WharfException(SqlState.UNTRANSLATABLE_CHARACTER, "a character has no equivalent in ENCODING '" + options.encoding() + "'", e);
+      throw new WharfException(
+          SqlState.UNTRANSLATABLE_CHARACTER,
+          "a character has no equivalent in ENCODING '" + options.encoding() + "'",
+          e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,13 +1,18 @@
 package io.wharf.exec.copy;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.text.TextBuffer;
 import java.io.IOException;
 import java.io.InputStream;
-import io.wharf.text.TextBuffer;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
+
 /** Reads PostgreSQL's text format: one record on each line, with backslash escapes. */
 final class TextRecordReader implements RecordReader {
-  /** The letters that follow a backslash for the control characters from backspace (8) to carriage return (13). */
+  /**
+   * The letters that follow a backslash for the control characters from backspace (8) to carriage
+   * return (13).
+   */
   static final String ESCAPE_LETTERS = "btnvfr";
 
   private final InputStream input;
@@ -25,17 +30,23 @@ final class TextRecordReader implements RecordReader {
   }
 
   @Override
-  public long getLineNumber() { return lineNumber; }
+  public long getLineNumber() {
+    return lineNumber;
+  }
 
   @Override
   public boolean readRecord(RecordChunk chunk) throws IOException {
-    if (peekByte() < 0) { return false; }
+    if (peekByte() < 0) {
+      return false;
+    }
     lineNumber++;
     int terminator;
     do {
       terminator = readField(chunk);
     } while (terminator == delimiter);
-    if (terminator == '\r' && peekByte() == '\n') { position++; }
+    if (terminator == '\r' && peekByte() == '\n') {
+      position++;
+    }
     chunk.finishRecord(lineNumber);
     return true;
   }
@@ -52,11 +63,18 @@ final class TextRecordReader implements RecordReader {
         hasEscapes = true;
         output.appendByte(readByte());
       }
-      if (output.getLength() - start > RecordChunk.MAX_RECORD_BYTES) { throw RecordChunk.createLimitError(); }
+      if (output.getLength() - start > RecordChunk.MAX_RECORD_BYTES) {
+        throw RecordChunk.createLimitError();
+      }
     }
     // The markers of NULL and of the end of the data are matched before escapes are replaced.
-    boolean literal = hasEscapes && !endsWith(output, start, nullMarker) && !endsWith(output, start, RecordInput.END_MARKER);
-    if (literal) { output.setLength(replaceEscapes(output.getData(), start, output.getLength())); }
+    boolean literal =
+        hasEscapes
+            && !endsWith(output, start, nullMarker)
+            && !endsWith(output, start, RecordInput.END_MARKER);
+    if (literal) {
+      output.setLength(replaceEscapes(output.getData(), start, output.getLength()));
+    }
     chunk.finishField(literal);
     return value;
   }
@@ -72,12 +90,15 @@ final class TextRecordReader implements RecordReader {
     while (source < end) {
       int value = data[source++];
       if (value == '\\' && source < end) {
-        boolean isHexadecimal = data[source] == 'x' && source + 1 < end && Character.digit(data[source + 1], 16) >= 0;
+        boolean isHexadecimal =
+            data[source] == 'x' && source + 1 < end && Character.digit(data[source + 1], 16) >= 0;
         if (isHexadecimal || Character.digit(data[source], 8) >= 0) {
           int radix = isHexadecimal ? 16 : 8;
           int digitLimit = Math.min(end, source + 3);
           value = 0;
-          for (source += isHexadecimal ? 1 : 0; source < digitLimit && Character.digit(data[source], radix) >= 0; source++) {
+          for (source += isHexadecimal ? 1 : 0;
+              source < digitLimit && Character.digit(data[source], radix) >= 0;
+              source++) {
             value = value * radix + Character.digit(data[source], radix);
           }
         } else {

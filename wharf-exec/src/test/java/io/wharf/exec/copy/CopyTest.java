@@ -1,75 +1,113 @@
 package io.wharf.exec.copy;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.memory.MemoryPool;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.schema.Field;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.S3Options;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.util.stream.Collectors;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.storage.ExternalFiles;
-import io.wharf.schema.Field;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.wharf.memory.MemoryPool;
-import io.wharf.memory.MemoryReservation;
-import java.nio.file.Path;
-import io.wharf.sql.plan.PlanNode;
-import java.util.Random;
-import io.wharf.sql.binder.ResultColumn;
-import io.wharf.storage.S3Options;
-import io.wharf.error.SqlState;
-import io.wharf.exec.task.TaskContext;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.wharf.type.Type;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_16;
 import java.io.SequenceInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+
 class CopyTest {
   private static final Field ID = new Field(1, "id", Type.BIGINT, true, null);
   private static final Field NAME = new Field(2, "full_name", Type.TEXT, true, null);
   private static final List<Field> FIELDS = List.of(ID, NAME);
   private static final MemoryPool POOL = new MemoryPool("test", 1L << 30);
-  private static final List<List<Value>> EXPECTED = List.of(List.of(Value.of(1), Value.of("Zoë")), List.of(Value.of(2), Value.of("b")));
+  private static final List<List<Value>> EXPECTED =
+      List.of(List.of(Value.of(1), Value.of("Zoë")), List.of(Value.of(2), Value.of("b")));
 
   private static final class Context implements TaskContext {
-    @Override public EvaluationContext getEvaluationContext() { return new EvaluationContext(ZoneOffset.UTC, 0); }
-    @Override public BatchSource openSource(PlanNode leaf) { throw new UnsupportedOperationException(); }
-    @Override public int getTaskIndex() { return 0; }
-    @Override public int getTaskCount() { return 1; }
-    @Override public MemoryPool getMemoryPool() { return POOL; }
-    @Override public Path getSpillDirectory() { throw new UnsupportedOperationException(); }
-    @Override public void checkCanceled() {}
+    @Override
+    public EvaluationContext getEvaluationContext() {
+      return new EvaluationContext(ZoneOffset.UTC, 0);
+    }
+
+    @Override
+    public BatchSource openSource(PlanNode leaf) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public int getTaskIndex() {
+      return 0;
+    }
+
+    @Override
+    public int getTaskCount() {
+      return 1;
+    }
+
+    @Override
+    public MemoryPool getMemoryPool() {
+      return POOL;
+    }
+
+    @Override
+    public Path getSpillDirectory() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void checkCanceled() {}
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-      "id,full_name\n1,Zoë\n2,b\n", "\uFEFFid,full_name\r\n1,Zoë\r\n2,b", "\uFEFF\"id\",\"full_name\"\r\"1\",Zoë\r2,b\r",
-      "Full Name, ID\nZoë,1\nb,2\n", "\nid,full_name\n\n1,Zoë\n\n2,b\n\n", "Quarterly report\n\nFULL_NAME,id\nZoë,1\nb,2\n",
-      "Report,\n,\nid,full_name\n1,Zoë\n2,b\n", "number,label\n1,Zoë\n2,b\n\\.\n"})
+  @ValueSource(
+      strings = {
+        "id,full_name\n1,Zoë\n2,b\n", "\uFEFFid,full_name\r\n1,Zoë\r\n2,b",
+            "\uFEFF\"id\",\"full_name\"\r\"1\",Zoë\r2,b\r",
+        "Full Name, ID\nZoë,1\nb,2\n", "\nid,full_name\n\n1,Zoë\n\n2,b\n\n",
+            "Quarterly report\n\nFULL_NAME,id\nZoë,1\nb,2\n",
+        "Report,\n,\nid,full_name\n1,Zoë\n2,b\n", "number,label\n1,Zoë\n2,b\n\\.\n"
+      })
   void loadsCsvAsPeopleSaveIt(String text) {
     assertThat(read(text, "format=csv header=true")).isEqualTo(EXPECTED);
   }
 
   @Test
   void loadsOtherEncodingsAndDelimiters() {
-    assertThat(read("1;Zoë\n2;b".getBytes(ISO_8859_1), FIELDS, "format=csv delimiter=; encoding=WIN1252")).isEqualTo(EXPECTED);
-    assertThat(read("1\tZoë\n2\tb".getBytes(UTF_16), FIELDS, "encoding=UTF-16")).isEqualTo(EXPECTED);
+    assertThat(
+            read(
+                "1;Zoë\n2;b".getBytes(ISO_8859_1),
+                FIELDS,
+                "format=csv delimiter=; encoding=WIN1252"))
+        .isEqualTo(EXPECTED);
+    assertThat(read("1\tZoë\n2\tb".getBytes(UTF_16), FIELDS, "encoding=UTF-16"))
+        .isEqualTo(EXPECTED);
     assertThat(read("1\tZo\\303\\xAB\r\n2\t\\142\n\\.\n", "format=text")).isEqualTo(EXPECTED);
   }
 
@@ -82,7 +120,8 @@ class CopyTest {
     assertFails("label,id\na,1\n", "format=csv header=true", "22P04", "[label, id]");
     assertFails("id,label\n1,a\n", "format=csv header=match", "22P04", "[id, label]");
     assertFails("Report,\nnumber,label\n1,a\n", "format=csv header=true", "22P04", "[Report, ]");
-    assertFails("1,a\nid,full_name\n", "format=csv header=true", "22P04", "the header is on line 2");
+    assertFails(
+        "1,a\nid,full_name\n", "format=csv header=true", "22P04", "the header is on line 2");
     assertFails("1,a\n,\n", "format=csv", "22P04", "EMPTY_ROWS");
     assertFails("1,a\n2,\"b\n3,c\n", "format=csv", "22P04", "Unclosed quoted field");
     assertFails("1,a\n\\.\n2,b\n", "format=csv", "22P04", "line 3 follows");
@@ -90,48 +129,96 @@ class CopyTest {
     assertFails("1,\"a\nb\"\nx,c\n", "format=csv", "22P02", "STDIN, line 3, column \"id\"");
     assertFails("", "format=csv colour=red", "42601", "colour");
     assertFails("", "format=parquet header=true", "0A000", "header");
-    assertThatThrownBy(() -> read("1,Zoë".getBytes(ISO_8859_1), FIELDS, "format=csv")).hasMessageContainingAll("line 1", "full_name", "ENCODING");
-    assertThatThrownBy(() -> read("1,a".getBytes(UTF_16), FIELDS, "format=csv")).hasMessageContaining("ENCODING 'UTF-16'");
-    assertThatThrownBy(() -> read("1,Zoë,".getBytes(ISO_8859_1), FIELDS, "format=csv encoding=ASCII")).hasMessageContaining("invalid byte sequence");
+    assertThatThrownBy(() -> read("1,Zoë".getBytes(ISO_8859_1), FIELDS, "format=csv"))
+        .hasMessageContainingAll("line 1", "full_name", "ENCODING");
+    assertThatThrownBy(() -> read("1,a".getBytes(UTF_16), FIELDS, "format=csv"))
+        .hasMessageContaining("ENCODING 'UTF-16'");
+    assertThatThrownBy(
+            () -> read("1,Zoë,".getBytes(ISO_8859_1), FIELDS, "format=csv encoding=ASCII"))
+        .hasMessageContaining("invalid byte sequence");
   }
 
   @Test
   void distinguishesNullFromTheEmptyString() {
     String text = "1,\n2,\"\"\n";
-    assertThat(read(text, "format=csv")).extracting(List::getLast).containsExactly(Value.NULL, Value.of(""));
-    assertThat(read(text, "format=csv force_null=full_name")).extracting(List::getLast).containsExactly(Value.NULL, Value.NULL);
-    assertThat(read(text, "format=csv force_not_null=*")).extracting(List::getLast).containsExactly(Value.of(""), Value.of(""));
+    assertThat(read(text, "format=csv"))
+        .extracting(List::getLast)
+        .containsExactly(Value.NULL, Value.of(""));
+    assertThat(read(text, "format=csv force_null=full_name"))
+        .extracting(List::getLast)
+        .containsExactly(Value.NULL, Value.NULL);
+    assertThat(read(text, "format=csv force_not_null=*"))
+        .extracting(List::getLast)
+        .containsExactly(Value.of(""), Value.of(""));
   }
 
   @Test
   void skipsEmptyRowsThatCannotBeData() {
     List<Field> fields = List.of(new Field(1, "id", Type.BIGINT, false, null), NAME);
-    assertThat(read("1,Zoë\n,\n2,b\n,\n".getBytes(UTF_8), fields, "format=csv")).isEqualTo(EXPECTED);
+    assertThat(read("1,Zoë\n,\n2,b\n,\n".getBytes(UTF_8), fields, "format=csv"))
+        .isEqualTo(EXPECTED);
     assertThat(read("1,Zoë\n,\n2,b\n", "format=csv empty_rows=skip")).isEqualTo(EXPECTED);
   }
 
   @Test
   void preservesTheSqlStateOfAnAbortedStream() {
-    InputStream failing = new BlockInputStream(() -> { throw new WharfException(SqlState.QUERY_CANCELED, "aborted"); });
-    InputStream input = new SequenceInputStream(new ByteArrayInputStream("1,abcdef\n".getBytes(UTF_8)), failing);
-    assertThatThrownBy(() -> readAll(CopyReaders.openStream(input, FIELDS, parseOptions("format=csv"), new Context())))
-        .isInstanceOfSatisfying(WharfException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.QUERY_CANCELED));
+    InputStream failing =
+        new BlockInputStream(
+            () -> {
+              throw new WharfException(SqlState.QUERY_CANCELED, "aborted");
+            });
+    InputStream input =
+        new SequenceInputStream(new ByteArrayInputStream("1,abcdef\n".getBytes(UTF_8)), failing);
+    assertThatThrownBy(
+            () ->
+                readAll(
+                    CopyReaders.openStream(
+                        input, FIELDS, parseOptions("format=csv"), new Context())))
+        .isInstanceOfSatisfying(
+            WharfException.class,
+            e -> assertThat(e.getSqlState()).isEqualTo(SqlState.QUERY_CANCELED));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format=text", "format=text delimiter=, header=true", "format=csv header=true empty_rows=keep",
-      "format=csv null=N quote=' empty_rows=keep encoding=UTF-16", "format=parquet"})
+  @ValueSource(
+      strings = {
+        "format=text",
+        "format=text delimiter=, header=true",
+        "format=csv header=true empty_rows=keep",
+        "format=csv null=N quote=' empty_rows=keep encoding=UTF-16",
+        "format=parquet"
+      })
   void readsWhatItWrites(String options) {
-    String[] fragments = {"", "\\", "\\N", "N", "\\.", ",", "\"", "'", "\n", "\r", "\t", "\b", " ", "é", "😀", "x"};
+    String[] fragments = {
+      "", "\\", "\\N", "N", "\\.", ",", "\"", "'", "\n", "\r", "\t", "\b", " ", "é", "😀", "x"
+    };
     Random random = new Random(1);
     for (List<Field> fields : List.of(FIELDS, List.of(NAME))) {
       List<List<Value>> rows = new ArrayList<>();
       ByteArrayOutputStream output = new ByteArrayOutputStream();
       try (MemoryReservation memory = POOL.createReservation()) {
-        BatchSink sink = CopyWriter.open(output, fields.stream().map(field -> new ResultColumn(field.name(), field.type())).toList(), parseOptions(options), ZoneOffset.UTC, memory);
+        BatchSink sink =
+            CopyWriter.open(
+                output,
+                fields.stream().map(field -> new ResultColumn(field.name(), field.type())).toList(),
+                parseOptions(options),
+                ZoneOffset.UTC,
+                memory);
         for (int i = 0; i < 5000; i++) {
-          Value text = Value.of(random.ints(random.nextInt(4), 0, fragments.length).mapToObj(index -> fragments[index]).collect(Collectors.joining()));
-          List<Value> row = fields.stream().map(field -> random.nextInt(5) == 0 ? Value.NULL : field.equals(ID) ? Value.of(random.nextLong()) : text).toList();
+          Value text =
+              Value.of(
+                  random
+                      .ints(random.nextInt(4), 0, fragments.length)
+                      .mapToObj(index -> fragments[index])
+                      .collect(Collectors.joining()));
+          List<Value> row =
+              fields.stream()
+                  .map(
+                      field ->
+                          random.nextInt(5) == 0
+                              ? Value.NULL
+                              : field.equals(ID) ? Value.of(random.nextLong()) : text)
+                  .toList();
           BatchBuilder builder = new BatchBuilder(fields.stream().map(Field::type).toList());
           builder.appendValues(row);
           sink.accept(builder.getView());
@@ -146,41 +233,79 @@ class CopyTest {
   @Test
   void concurrentReadersSeeEachRowOfAFileOnce(@TempDir Path directory) throws IOException {
     int rowCount = 400_000;
-    Files.write(directory.resolve("a.csv"), IntStream.range(0, rowCount).mapToObj(i -> i + ",\"a name that spans\ntwo lines\"").toList());
+    Files.write(
+        directory.resolve("a.csv"),
+        IntStream.range(0, rowCount)
+            .mapToObj(i -> i + ",\"a name that spans\ntwo lines\"")
+            .toList());
     try (ExternalFiles files = new ExternalFiles(S3Options.DEFAULT)) {
-      BatchSource source = CopyReaders.openFiles(files, files.expand(directory + "/*.csv"), FIELDS, parseOptions("format=csv"), new Context());
+      BatchSource source =
+          CopyReaders.openFiles(
+              files,
+              files.expand(directory + "/*.csv"),
+              FIELDS,
+              parseOptions("format=csv"),
+              new Context());
       assertThat(source.getMorselCount()).isGreaterThan(1);
-      long[] ids = IntStream.range(0, source.getMorselCount()).parallel().boxed().flatMap(morsel -> readMorsel(source, morsel).stream())
-          .mapToLong(row -> ((Value.LongValue) row.getFirst()).value()).sorted().toArray();
+      long[] ids =
+          IntStream.range(0, source.getMorselCount())
+              .parallel()
+              .boxed()
+              .flatMap(morsel -> readMorsel(source, morsel).stream())
+              .mapToLong(row -> ((Value.LongValue) row.getFirst()).value())
+              .sorted()
+              .toArray();
       assertThat(ids).isEqualTo(LongStream.range(0, rowCount).toArray());
     }
   }
 
   private static void assertFails(String text, String options, String sqlState, String message) {
-    assertThatThrownBy(() -> read(text, options)).hasMessageContaining(message)
-        .isInstanceOfSatisfying(WharfException.class, e -> assertThat(e.getSqlState().getCode()).isEqualTo(sqlState));
+    assertThatThrownBy(() -> read(text, options))
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(
+            WharfException.class, e -> assertThat(e.getSqlState().getCode()).isEqualTo(sqlState));
   }
 
   private static CopyOptions parseOptions(String options) {
-    return CopyOptions.parse(Arrays.stream(options.split(" ", -1)).map(option -> option.split("=", 2)).collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
+    return CopyOptions.parse(
+        Arrays.stream(options.split(" ", -1))
+            .map(option -> option.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
   }
 
-  private static List<List<Value>> read(String text, String options) { return read(text.getBytes(UTF_8), FIELDS, options); }
+  private static List<List<Value>> read(String text, String options) {
+    return read(text.getBytes(UTF_8), FIELDS, options);
+  }
 
   private static List<List<Value>> read(byte[] bytes, List<Field> fields, String options) {
-    return readAll(CopyReaders.openStream(new ByteArrayInputStream(bytes), fields, parseOptions(options), new Context()));
+    return readAll(
+        CopyReaders.openStream(
+            new ByteArrayInputStream(bytes), fields, parseOptions(options), new Context()));
   }
 
   private static List<List<Value>> readAll(BatchSource source) {
-    return IntStream.range(0, source.getMorselCount()).boxed().flatMap(morsel -> readMorsel(source, morsel).stream()).toList();
+    return IntStream.range(0, source.getMorselCount())
+        .boxed()
+        .flatMap(morsel -> readMorsel(source, morsel).stream())
+        .toList();
   }
 
   private static List<List<Value>> readMorsel(BatchSource source, int morsel) {
     List<List<Value>> rows = new ArrayList<>();
-    source.openReader().read(morsel, batch -> {
-      IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(Arrays.stream(batch.columns()).map(column -> column.getValue(row)).toList()));
-      return true;
-    });
+    source
+        .openReader()
+        .read(
+            morsel,
+            batch -> {
+              IntStream.range(0, batch.rowCount())
+                  .forEach(
+                      row ->
+                          rows.add(
+                              Arrays.stream(batch.columns())
+                                  .map(column -> column.getValue(row))
+                                  .toList()));
+              return true;
+            });
     return rows;
   }
 }

@@ -1,15 +1,16 @@
 package io.wharf.server.cli;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** The processes of a cluster on this machine. */
 final class LocalCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -32,31 +33,51 @@ final class LocalCluster {
   void start() throws IOException, InterruptedException {
     ReadinessProbe probe = createProbe();
     Map<LocalNode, Process> startedProcesses = new HashMap<>();
-    // Every poll looks for nodes that are down, because one that was just killed may still have appeared to run.
-    boolean ready = waitUntil(START_TIMEOUT, () -> {
-      startMissingNodes(startedProcesses);
-      return probe.findProblem().isEmpty();
-    });
+    // Every poll looks for nodes that are down, because one that was just killed may still have
+    // appeared to run.
+    boolean ready =
+        waitUntil(
+            START_TIMEOUT,
+            () -> {
+              startMissingNodes(startedProcesses);
+              return probe.findProblem().isEmpty();
+            });
     if (!ready) {
-      throw WharfException.format(SqlState.CANNOT_CONNECT_NOW, "the cluster is not ready after %d s: %s", START_TIMEOUT.toSeconds(), probe.findProblem().orElse("it was slow"));
+      throw WharfException.format(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the cluster is not ready after %d s: %s",
+          START_TIMEOUT.toSeconds(),
+          probe.findProblem().orElse("it was slow"));
     }
   }
 
-  private void startMissingNodes(Map<LocalNode, Process> startedProcesses) throws IOException, InterruptedException {
+  private void startMissingNodes(Map<LocalNode, Process> startedProcesses)
+      throws IOException, InterruptedException {
     List<LocalNode> missingNodes = new ArrayList<>();
     for (LocalNode node : nodes) {
       Process process = startedProcesses.get(node);
       if (process != null && !process.isAlive()) {
-        throw WharfException.format(SqlState.CANNOT_CONNECT_NOW, "%s exited with code %d; %s", node.getName(), process.exitValue(), node.readLogTail());
+        throw WharfException.format(
+            SqlState.CANNOT_CONNECT_NOW,
+            "%s exited with code %d; %s",
+            node.getName(),
+            process.exitValue(),
+            node.readLogTail());
       }
       if (process == null && node.findProcess().isEmpty()) {
         if (!waitUntilUnbound(node)) {
-          throw WharfException.format(SqlState.CONFIG_FILE_ERROR, "%s cannot listen on %s, which is in use or not local: choose another --port", node.getName(), node.findBoundAddress().orElse(node.peerAddress()));
+          throw WharfException.format(
+              SqlState.CONFIG_FILE_ERROR,
+              "%s cannot listen on %s, which is in use or not local: choose another --port",
+              node.getName(),
+              node.findBoundAddress().orElse(node.peerAddress()));
         }
         missingNodes.add(node);
       }
     }
-    for (LocalNode node : missingNodes) { startedProcesses.put(node, node.start()); }
+    for (LocalNode node : missingNodes) {
+      startedProcesses.put(node, node.start());
+    }
   }
 
   /** Sends SIGTERM to every node, and SIGKILL to those that remain after a timeout. */
@@ -66,29 +87,43 @@ final class LocalCluster {
     if (!waitUntil(EXIT_TIMEOUT, () -> !isRunning())) {
       findProcesses().values().forEach(ProcessHandle::destroyForcibly);
       if (!waitUntil(EXIT_TIMEOUT, () -> !isRunning())) {
-        throw WharfException.format(SqlState.IO_ERROR, "processes %s did not exit after SIGKILL", findProcesses().values());
+        throw WharfException.format(
+            SqlState.IO_ERROR, "processes %s did not exit after SIGKILL", findProcesses().values());
       }
     }
     for (LocalNode node : nodes) {
-      if (processes.containsKey(node)) { waitUntilUnbound(node); }
+      if (processes.containsKey(node)) {
+        waitUntilUnbound(node);
+      }
       node.deletePidFile();
     }
   }
 
-  boolean isRunning() throws IOException { return !findProcesses().isEmpty(); }
+  boolean isRunning() throws IOException {
+    return !findProcesses().isEmpty();
+  }
 
   void printNodes(PrintWriter output) throws IOException {
     for (LocalNode node : nodes) {
-      output.printf("%-16s %-20s %s%n", node.getName(), node.findProcess().map(process -> "up, pid " + process.pid()).orElse("down"),
-          node.clientAddress().map(address -> "postgresql://wharf@" + address + "/wharf").orElse(""));
+      output.printf(
+          "%-16s %-20s %s%n",
+          node.getName(),
+          node.findProcess().map(process -> "up, pid " + process.pid()).orElse("down"),
+          node.clientAddress()
+              .map(address -> "postgresql://wharf@" + address + "/wharf")
+              .orElse(""));
     }
   }
 
-  ReadinessProbe createProbe() throws IOException { return new ReadinessProbe(nodes, options.clientOptions.readPassword()); }
+  ReadinessProbe createProbe() throws IOException {
+    return new ReadinessProbe(nodes, options.clientOptions.readPassword());
+  }
 
   private Map<LocalNode, ProcessHandle> findProcesses() throws IOException {
     Map<LocalNode, ProcessHandle> processes = new HashMap<>();
-    for (LocalNode node : nodes) { node.findProcess().ifPresent(process -> processes.put(node, process)); }
+    for (LocalNode node : nodes) {
+      node.findProcess().ifPresent(process -> processes.put(node, process));
+    }
     return processes;
   }
 
@@ -97,10 +132,13 @@ final class LocalCluster {
     return waitUntil(EXIT_TIMEOUT, () -> node.findBoundAddress().isEmpty());
   }
 
-  private static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
+  private static boolean waitUntil(Duration timeout, Condition condition)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (!condition.isMet()) {
-      if (System.nanoTime() - startNanos > timeout.toNanos()) { return false; }
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        return false;
+      }
       Thread.sleep(POLL_INTERVAL);
     }
     return true;

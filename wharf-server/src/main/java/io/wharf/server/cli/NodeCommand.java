@@ -1,65 +1,108 @@
 package io.wharf.server.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.worker.NodeConfiguration;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.wharf.error.SqlState;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
-import io.wharf.error.WharfException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+
 /** Runs one node until the process is told to exit. */
 abstract class NodeCommand implements Callable<Integer> {
   private static final int MAX_MANAGED_HEAP_PERCENT = 90;
 
-  @Option(names = "--address", required = true, paramLabel = "HOST:PORT", description = "Where other nodes reach this node.")
+  @Option(
+      names = "--address",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Where other nodes reach this node.")
   NodeAddress address = new NodeAddress("localhost", 1);
 
-  @Option(names = "--bind", paramLabel = "HOST", description = "Accepts other nodes on this interface. Default: the host of --address.")
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "Accepts other nodes on this interface. Default: the host of --address.")
   Optional<String> bindHost = Optional.empty();
 
-  @Option(names = "--coordinators", required = true, split = ",", paramLabel = "HOST:PORT", description = "The --address of every coordinator.")
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The --address of every coordinator.")
   List<NodeAddress> coordinators = new ArrayList<>();
 
-  @Option(names = "--store", required = true, paramLabel = "URI", description = "s3://bucket/prefix, or a directory that all nodes share.")
+  @Option(
+      names = "--store",
+      required = true,
+      paramLabel = "URI",
+      description = "s3://bucket/prefix, or a directory that all nodes share.")
   URI storeUri = URI.create("");
 
-  @Option(names = "--local-directory", required = true, paramLabel = "DIR", description = "For caches and spill files. Its content may be lost.")
+  @Option(
+      names = "--local-directory",
+      required = true,
+      paramLabel = "DIR",
+      description = "For caches and spill files. Its content may be lost.")
   Path localDirectory = Path.of("");
 
   @Mixin NodeOptions options = new NodeOptions();
 
   NodeConfiguration createConfiguration(int defaultCachePercent) throws IOException {
     int cachePercent = options.cachePercent.orElse(defaultCachePercent);
-    if (options.threadCount < 1 || cachePercent < 0 || options.queryMemoryPercent < 1 || cachePercent + options.queryMemoryPercent > MAX_MANAGED_HEAP_PERCENT) {
-      throw WharfException.format(SqlState.CONFIG_FILE_ERROR, "--threads (%d) and --query-memory-percent (%d) must be positive, and the latter plus --cache-percent (%d) at most %d",
-          options.threadCount, options.queryMemoryPercent, cachePercent, MAX_MANAGED_HEAP_PERCENT);
+    if (options.threadCount < 1
+        || cachePercent < 0
+        || options.queryMemoryPercent < 1
+        || cachePercent + options.queryMemoryPercent > MAX_MANAGED_HEAP_PERCENT) {
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "--threads (%d) and --query-memory-percent (%d) must be positive, and the latter plus --cache-percent (%d) at most %d",
+          options.threadCount,
+          options.queryMemoryPercent,
+          cachePercent,
+          MAX_MANAGED_HEAP_PERCENT);
     }
-    InetSocketAddress bindAddress = new InetSocketAddress(bindHost.orElse(address.host()), address.port());
+    InetSocketAddress bindAddress =
+        new InetSocketAddress(bindHost.orElse(address.host()), address.port());
     if (bindAddress.isUnresolved()) {
-      throw WharfException.format(SqlState.CONFIG_FILE_ERROR, "cannot resolve host \"%s\"", bindAddress.getHostString());
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR, "cannot resolve host \"%s\"", bindAddress.getHostString());
     }
     long heapBytes = Runtime.getRuntime().maxMemory();
-    return new NodeConfiguration(address, bindAddress, Secrets.read(options.secretFile, "WHARF_NODE_SECRET").orElse(""), List.copyOf(coordinators), storeUri,
-        options.getS3Options(), Files.createDirectories(localDirectory), options.threadCount, heapBytes / 100 * cachePercent,
-        heapBytes / 100 * options.queryMemoryPercent, options.diskCacheSize.bytes());
+    return new NodeConfiguration(
+        address,
+        bindAddress,
+        Secrets.read(options.secretFile, "WHARF_NODE_SECRET").orElse(""),
+        List.copyOf(coordinators),
+        storeUri,
+        options.getS3Options(),
+        Files.createDirectories(localDirectory),
+        options.threadCount,
+        heapBytes / 100 * cachePercent,
+        heapBytes / 100 * options.queryMemoryPercent,
+        options.diskCacheSize.bytes());
   }
 
   /** Blocks until the process exits, and runs {@code shutdownAction} at SIGTERM or SIGINT. */
   static int awaitShutdown(Runnable shutdownAction) throws InterruptedException {
     CountDownLatch stopped = new CountDownLatch(1);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-      shutdownAction.run();
-      stopped.countDown();
-    }));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  shutdownAction.run();
+                  stopped.countDown();
+                }));
     stopped.await();
     return 0;
   }

@@ -1,19 +1,20 @@
 package io.wharf.server.cli;
 
-import java.util.HashSet;
+import io.wharf.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.List;
-import io.wharf.rpc.NodeAddress;
-import java.util.Optional;
-import java.util.Properties;
-import java.util.Set;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+
 /** Checks, as a client, that every coordinator accepts SQL and reaches every worker. */
 final class ReadinessProbe {
   private static final int TIMEOUT_SECONDS = 10;
@@ -32,13 +33,21 @@ final class ReadinessProbe {
   /** Returns why the cluster is not ready, or nothing if it is. */
   Optional<String> findProblem() {
     // A coordinator may still list a restarted worker as reachable, so its port is checked too.
-    return nodes.stream().flatMap(node -> checkPeerPort(node).stream()).findFirst()
-        .or(() -> nodes.stream().flatMap(node -> node.clientAddress().flatMap(this::checkCoordinator).stream()).findFirst());
+    return nodes.stream()
+        .flatMap(node -> checkPeerPort(node).stream())
+        .findFirst()
+        .or(
+            () ->
+                nodes.stream()
+                    .flatMap(node -> node.clientAddress().flatMap(this::checkCoordinator).stream())
+                    .findFirst());
   }
 
   private static Optional<String> checkPeerPort(LocalNode node) {
     try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(node.peerAddress().host(), node.peerAddress().port()), TIMEOUT_SECONDS * 1000);
+      socket.connect(
+          new InetSocketAddress(node.peerAddress().host(), node.peerAddress().port()),
+          TIMEOUT_SECONDS * 1000);
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of(node.getName() + " does not listen on " + node.peerAddress());
@@ -47,16 +56,25 @@ final class ReadinessProbe {
 
   private Optional<String> checkCoordinator(NodeAddress address) {
     Set<String> reachableAddresses = new HashSet<>();
-    try (Connection connection = DriverManager.getConnection("jdbc:postgresql://" + address + "/wharf", properties);
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:postgresql://" + address + "/wharf", properties);
         Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery("SELECT * FROM system.nodes")) {
       while (rows.next()) {
-        if (rows.getBoolean("reachable")) { reachableAddresses.add(rows.getString("address")); }
+        if (rows.getBoolean("reachable")) {
+          reachableAddresses.add(rows.getString("address"));
+        }
       }
     } catch (SQLException e) {
-      return Optional.of("the coordinator on " + address + " does not accept SQL: " + e.getMessage());
+      return Optional.of(
+          "the coordinator on " + address + " does not accept SQL: " + e.getMessage());
     }
-    return nodes.stream().filter(node -> node.clientAddress().isEmpty() && !reachableAddresses.contains(node.peerAddress().toString())).findFirst()
+    return nodes.stream()
+        .filter(
+            node ->
+                node.clientAddress().isEmpty()
+                    && !reachableAddresses.contains(node.peerAddress().toString()))
+        .findFirst()
         .map(worker -> "the coordinator on " + address + " does not reach " + worker.getName());
   }
 }

@@ -1,20 +1,32 @@
 package io.wharf.server.cli;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-/** Reads secrets from files and the environment, because every user of a machine can see arguments. */
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * Reads secrets from files and the environment, because every user of a machine can see arguments.
+ */
 final class Secrets {
   private Secrets() {}
 
-  /** Returns the first line of {@code file} if it is given, else the environment variable if it is set. */
+  /**
+   * Returns the first line of {@code file} if it is given, else the environment variable if it is
+   * set.
+   */
   static Optional<String> read(Optional<Path> file, String variableName) throws IOException {
-    Optional<String> secret = file.isPresent() ? Optional.of(Files.readString(file.get()).lines().findFirst().orElse("")) : Optional.ofNullable(System.getenv(variableName));
+    Optional<String> secret =
+        file.isPresent()
+            ? Optional.of(Files.readString(file.get()).lines().findFirst().orElse(""))
+            : Optional.ofNullable(System.getenv(variableName));
     if (secret.isPresent() && secret.get().isEmpty()) {
-      throw WharfException.format(SqlState.CONFIG_FILE_ERROR, "the secret in %s is empty", file.map(Path::toString).orElse(variableName));
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "the secret in %s is empty",
+          file.map(Path::toString).orElse(variableName));
     }
     return secret;
   }

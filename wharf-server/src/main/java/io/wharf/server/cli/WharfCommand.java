@@ -1,43 +1,68 @@
 package io.wharf.server.cli;
 
-import io.wharf.rpc.NodeAddress;
-import java.nio.file.Path;
 import io.wharf.error.SqlState;
-import java.net.URI;
 import io.wharf.error.WharfException;
+import io.wharf.rpc.NodeAddress;
+import java.net.URI;
+import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
+
 /** The entry point of {@code bin/wharf}. */
-@Command(name = "wharf", description = "A massively parallel SQL engine with row-level DELETE, UPDATE and MERGE.",
+@Command(
+    name = "wharf",
+    description = "A massively parallel SQL engine with row-level DELETE, UPDATE and MERGE.",
     subcommands = {ClusterCommand.class, CoordinatorCommand.class, WorkerCommand.class},
-    footer = {"  demo         Starts a local cluster, loads data and runs the main job.", "  bench        Runs a benchmark scenario against a JDBC URL."})
+    footer = {
+      "  demo         Starts a local cluster, loads data and runs the main job.",
+      "  bench        Runs a benchmark scenario against a JDBC URL."
+    })
 public final class WharfCommand {
-  @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Shows this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
   boolean showsHelp;
 
   private WharfCommand() {}
 
-  public static void main(String[] arguments) { System.exit(createCommandLine().execute(arguments)); }
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
 
   public static CommandLine createCommandLine() {
-    return registerConverters(new CommandLine(new WharfCommand())).setUsageHelpAutoWidth(true)
-        .setExecutionExceptionHandler((exception, commandLine, _) -> {
-          WharfException error = WharfException.from(exception);
-          if (error.getSqlState() == SqlState.INTERNAL_ERROR) { throw exception; }
-          commandLine.getErr().println("wharf: " + error.getMessage());
-          return 1;
-        });
+    return registerConverters(new CommandLine(new WharfCommand()))
+        .setUsageHelpAutoWidth(true)
+        .setExecutionExceptionHandler(
+            (exception, commandLine, _) -> {
+              WharfException error = WharfException.from(exception);
+              if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+                throw exception;
+              }
+              commandLine.getErr().println("wharf: " + error.getMessage());
+              return 1;
+            });
   }
 
   /** Makes paths absolute, so that saved options do not depend on the working directory. */
   static CommandLine registerConverters(CommandLine commandLine) {
-    return commandLine.registerConverter(NodeAddress.class, NodeAddress::parse)
+    return commandLine
+        .registerConverter(NodeAddress.class, NodeAddress::parse)
         .registerConverter(ByteSize.class, ByteSize::parse)
         .registerConverter(Path.class, WharfCommand::parsePath)
-        .registerConverter(URI.class, text -> text.contains("://") ? URI.create(text) : URI.create(parsePath(text).toUri().toString().replaceFirst("(?<=[^/])/$", "")));
+        .registerConverter(
+            URI.class,
+            text ->
+                text.contains("://")
+                    ? URI.create(text)
+                    : URI.create(
+                        parsePath(text).toUri().toString().replaceFirst("(?<=[^/])/$", "")));
   }
 
-  private static Path parsePath(String text) { return Path.of(text).toAbsolutePath().normalize(); }
+  private static Path parsePath(String text) {
+    return Path.of(text).toAbsolutePath().normalize();
+  }
 }

@@ -1,10 +1,11 @@
 package io.wharf.server.cli;
 
+import io.wharf.worker.Worker;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.wharf.worker.Worker;
 import picocli.CommandLine.Command;
+
 /** {@code wharf worker}. */
 @Command(name = "worker", description = "Runs one worker.")
 final class WorkerCommand extends NodeCommand {

@@ -1,22 +1,26 @@
 package io.wharf.server.protocol;
 
-import java.nio.ByteBuffer;
-import io.wharf.vector.BytesColumn;
-import io.wharf.vector.ColumnVector;
-import io.wharf.type.DateTimes;
-import io.wharf.vector.DoubleColumn;
-import io.wharf.vector.Int128Column;
-import io.wharf.type.Intervals;
-import java.time.LocalDate;
-import io.wharf.vector.LongColumn;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.text.TextBuffer;
+import io.wharf.type.DateTimes;
+import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import java.util.UUID;
 import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-/** PostgreSQL's binary format of every type: its {@code send} and {@code recv} functions. Not thread-safe. */
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.UUID;
+
+/**
+ * PostgreSQL's binary format of every type: its {@code send} and {@code recv} functions. Not
+ * thread-safe.
+ */
 final class BinaryCodec {
   private static final long EPOCH_DAYS = LocalDate.of(2000, 1, 1).toEpochDay();
   private static final long EPOCH_MICROSECONDS = EPOCH_DAYS * DateTimes.MICROSECONDS_PER_DAY;
@@ -70,7 +74,12 @@ final class BinaryCodec {
   static Value decode(TypeKind kind, ByteBuffer input) {
     int size = TypeOids.getSize(kind);
     if (size >= 0 && input.remaining() != size) {
-      throw WharfException.format(SqlState.INVALID_BINARY_REPRESENTATION, "a binary %s has %d bytes, not %d", kind.getSqlName(), size, input.remaining());
+      throw WharfException.format(
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "a binary %s has %d bytes, not %d",
+          kind.getSqlName(),
+          size,
+          input.remaining());
     }
     return switch (kind) {
       case BOOLEAN -> Value.of(input.get() != 0);
@@ -82,11 +91,14 @@ final class BinaryCodec {
       case DATE -> Value.of(DateTimes.requireDate(input.getInt() + EPOCH_DAYS));
       case TIME -> {
         long time = input.getLong();
-        if (time < 0 || time > DateTimes.MICROSECONDS_PER_DAY) { throw DateTimes.createRangeError("time"); }
+        if (time < 0 || time > DateTimes.MICROSECONDS_PER_DAY) {
+          throw DateTimes.createRangeError("time");
+        }
         yield Value.of(time);
       }
       // A sum that overflows is near Long.MIN_VALUE, and so out of range too.
-      case TIMESTAMP, TIMESTAMPTZ -> Value.of(DateTimes.requireTimestamp(input.getLong() + EPOCH_MICROSECONDS));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          Value.of(DateTimes.requireTimestamp(input.getLong() + EPOCH_MICROSECONDS));
       case INTERVAL -> {
         long microseconds = input.getLong();
         int days = input.getInt();
@@ -98,7 +110,8 @@ final class BinaryCodec {
         input.get(bytes);
         yield new Value.BytesValue(bytes);
       }
-      case UNKNOWN, VARCHAR, TEXT, DECIMAL -> throw new IllegalArgumentException("kind " + kind + " is decoded by the caller");
+      case UNKNOWN, VARCHAR, TEXT, DECIMAL ->
+          throw new IllegalArgumentException("kind " + kind + " is decoded by the caller");
     };
   }
 }

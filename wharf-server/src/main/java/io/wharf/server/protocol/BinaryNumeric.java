@@ -1,17 +1,19 @@
 package io.wharf.server.protocol;
 
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.text.TextBuffer;
 import io.wharf.type.Decimals;
 import io.wharf.type.Int128;
-import java.math.RoundingMode;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
 import io.wharf.type.Type;
-import io.wharf.error.WharfException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+
 /**
- * The binary format of {@code numeric}: the digit count, the weight of the first digit, the sign and the display scale,
- * then base-10000 digits that are aligned to the decimal point. All are 16 bits wide. Not thread-safe.
+ * The binary format of {@code numeric}: the digit count, the weight of the first digit, the sign
+ * and the display scale, then base-10000 digits that are aligned to the decimal point. All are 16
+ * bits wide. Not thread-safe.
  */
 final class BinaryNumeric {
   private static final int BASE = 10_000;
@@ -28,19 +30,28 @@ final class BinaryNumeric {
     long padding = Decimals.getPowerOfTen(fractionDigitCount * BASE_EXPONENT - scale);
     int end = 0;
     for (magnitude.set(high, low).abs(); magnitude.getSign() != 0; end++) {
-      digits[end] = (int) (end == 0 ? magnitude.divideMagnitude(BASE / padding) * padding : magnitude.divideMagnitude(BASE));
+      digits[end] =
+          (int)
+              (end == 0
+                  ? magnitude.divideMagnitude(BASE / padding) * padding
+                  : magnitude.divideMagnitude(BASE));
     }
     int start = 0;
-    while (start < end && digits[start] == 0) { start++; }
+    while (start < end && digits[start] == 0) {
+      start++;
+    }
     NetworkOrder.appendShort(output, end - start);
     NetworkOrder.appendShort(output, end == 0 ? 0 : end - fractionDigitCount - 1);
     NetworkOrder.appendShort(output, high < 0 ? NEGATIVE : 0);
     NetworkOrder.appendShort(output, scale);
-    for (int i = end - 1; i >= start; i--) { NetworkOrder.appendShort(output, digits[i]); }
+    for (int i = end - 1; i >= start; i--) {
+      NetworkOrder.appendShort(output, digits[i]);
+    }
   }
 
   static BigDecimal decode(ByteBuffer input) {
-    if (input.remaining() < HEADER_BYTES || input.remaining() != HEADER_BYTES + 2 * input.getChar(input.position())) {
+    if (input.remaining() < HEADER_BYTES
+        || input.remaining() != HEADER_BYTES + 2 * input.getChar(input.position())) {
       throw createFormatError("length", input.remaining());
     }
     int digitCount = input.getChar();
@@ -48,21 +59,33 @@ final class BinaryNumeric {
     int sign = input.getChar();
     int scale = input.getChar();
     if (sign != 0 && sign != NEGATIVE) {
-      throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "numeric NaN and infinity are not supported");
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "numeric NaN and infinity are not supported");
     }
-    if (digitCount > MAX_DIGIT_COUNT || Math.abs(weight) > MAX_DIGIT_COUNT || scale > MAX_DIGIT_COUNT * BASE_EXPONENT) {
-      throw WharfException.format(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric value has more than %d digits", Type.MAX_DECIMAL_PRECISION);
+    if (digitCount > MAX_DIGIT_COUNT
+        || Math.abs(weight) > MAX_DIGIT_COUNT
+        || scale > MAX_DIGIT_COUNT * BASE_EXPONENT) {
+      throw WharfException.format(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "numeric value has more than %d digits",
+          Type.MAX_DECIMAL_PRECISION);
     }
     BigDecimal value = BigDecimal.ZERO;
     for (int i = 0; i < digitCount; i++) {
       int digit = input.getChar();
-      if (digit >= BASE) { throw createFormatError("digit", digit); }
+      if (digit >= BASE) {
+        throw createFormatError("digit", digit);
+      }
       value = value.add(BigDecimal.valueOf(digit, (i - weight) * BASE_EXPONENT));
     }
     return (sign == NEGATIVE ? value.negate() : value).setScale(scale, RoundingMode.DOWN);
   }
 
   private static WharfException createFormatError(String fieldName, int value) {
-    return WharfException.format(SqlState.INVALID_BINARY_REPRESENTATION, "invalid %s %d in a binary numeric", fieldName, value);
+    return WharfException.format(
+        SqlState.INVALID_BINARY_REPRESENTATION,
+        "invalid %s %d in a binary numeric",
+        fieldName,
+        value);
   }
 }

@@ -1,20 +1,21 @@
 package io.wharf.server.protocol;
 
-import java.util.ArrayList;
+import io.netty.channel.Channel;
 import io.wharf.coordinator.session.ClientSession;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.server.protocol.SessionRegistry.CancelKey;
 import java.time.Duration;
-import java.util.concurrent.Future;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.error.SqlState;
-import java.util.concurrent.TimeUnit;
-import io.wharf.error.WharfException;
-import io.netty.channel.Channel;
-import io.wharf.server.protocol.SessionRegistry.CancelKey;
+
 /** The life cycle of one connection: start-up, authentication, a session, and its end. */
 final class ClientConnection {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
@@ -30,7 +31,13 @@ final class ClientConnection {
   private final SessionFactory sessionFactory;
   private final Future<?> startupTimeout;
 
-  ClientConnection(Channel channel, FrameDecoder decoder, InboundQueue queue, @Nullable ScramAuthenticator authenticator, SessionRegistry registry, SessionFactory sessionFactory) {
+  ClientConnection(
+      Channel channel,
+      FrameDecoder decoder,
+      InboundQueue queue,
+      @Nullable ScramAuthenticator authenticator,
+      SessionRegistry registry,
+      SessionFactory sessionFactory) {
     this.channel = channel;
     this.decoder = decoder;
     this.queue = queue;
@@ -38,7 +45,10 @@ final class ClientConnection {
     this.registry = registry;
     this.sessionFactory = sessionFactory;
     writer = new MessageWriter(channel);
-    startupTimeout = channel.eventLoop().schedule(() -> channel.close(), STARTUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    startupTimeout =
+        channel
+            .eventLoop()
+            .schedule(() -> channel.close(), STARTUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Serves the client until the connection ends. */
@@ -61,7 +71,11 @@ final class ClientConnection {
 
   private Map<String, String> readStartupParameters(int version, FrontendMessage message) {
     if (version >>> 16 != PROTOCOL_VERSION >>> 16) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "unsupported frontend protocol %d.%d: the server supports 3.0", version >>> 16, version & 0xFFFF);
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "unsupported frontend protocol %d.%d: the server supports 3.0",
+          version >>> 16,
+          version & 0xFFFF);
     }
     Map<String, String> parameters = new LinkedHashMap<>();
     List<String> extensionNames = new ArrayList<>();
@@ -75,11 +89,13 @@ final class ClientConnection {
     }
     message.requireEnd();
     if (version != PROTOCOL_VERSION || !extensionNames.isEmpty()) {
-      writer.write('v', body -> {
-        NetworkOrder.appendInt(body, PROTOCOL_VERSION);
-        NetworkOrder.appendInt(body, extensionNames.size());
-        extensionNames.forEach(name -> MessageWriter.appendString(body, name));
-      });
+      writer.write(
+          'v',
+          body -> {
+            NetworkOrder.appendInt(body, PROTOCOL_VERSION);
+            NetworkOrder.appendInt(body, extensionNames.size());
+            extensionNames.forEach(name -> MessageWriter.appendString(body, name));
+          });
     }
     return parameters;
   }
@@ -87,7 +103,8 @@ final class ClientConnection {
   private void admitClient(Map<String, String> parameters) {
     String user = parameters.getOrDefault("user", "");
     if (user.isEmpty()) {
-      throw new WharfException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
+      throw new WharfException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
     }
     if (authenticator != null) {
       authenticator.authenticate(user, queue::take, writer);
@@ -107,18 +124,26 @@ final class ClientConnection {
     SessionChannel sessionChannel = new SessionChannel(queue, writer);
     try (ClientSession session = sessionFactory.openSession(user, parameters, sessionChannel);
         QueryProcessor processor = new QueryProcessor(session, sessionChannel, writer)) {
-      CancelKey key = registry.register(session.getProcessId(), () -> {
-        session.cancel();
-        sessionChannel.abortCopyIn();
-      });
-      Thread watcher = Thread.ofVirtual().name("disconnect-watcher").start(() -> cancelAfterDisconnect(key));
+      CancelKey key =
+          registry.register(
+              session.getProcessId(),
+              () -> {
+                session.cancel();
+                sessionChannel.abortCopyIn();
+              });
+      Thread watcher =
+          Thread.ofVirtual().name("disconnect-watcher").start(() -> cancelAfterDisconnect(key));
       try {
-        writer.write('K', body -> {
-          NetworkOrder.appendInt(body, key.processId());
-          NetworkOrder.appendInt(body, key.secret());
-        });
+        writer.write(
+            'K',
+            body -> {
+              NetworkOrder.appendInt(body, key.processId());
+              NetworkOrder.appendInt(body, key.secret());
+            });
         processor.sendReadyForQuery();
-        for (FrontendMessage message = queue.take(); message.getType() != 'X' && channel.isOpen(); message = queue.take()) {
+        for (FrontendMessage message = queue.take();
+            message.getType() != 'X' && channel.isOpen();
+            message = queue.take()) {
           processor.process(message);
         }
       } finally {
@@ -128,7 +153,9 @@ final class ClientConnection {
     }
   }
 
-  /** Cancels repeatedly, because one cancellation is lost if it precedes the start of the statement. */
+  /**
+   * Cancels repeatedly, because one cancellation is lost if it precedes the start of the statement.
+   */
   private void cancelAfterDisconnect(CancelKey key) {
     try {
       channel.closeFuture().await();

@@ -1,17 +1,23 @@
 package io.wharf.server.protocol;
 
-import java.nio.ByteBuffer;
-import java.io.InputStream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-/** The concatenated CopyData messages of one COPY FROM STDIN. It ends only at CopyDone. One thread reads at a time. */
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+
+/**
+ * The concatenated CopyData messages of one COPY FROM STDIN. It ends only at CopyDone. One thread
+ * reads at a time.
+ */
 final class CopyInStream extends InputStream {
   private final InboundQueue queue;
   private ByteBuffer data = ByteBuffer.allocate(0);
   private boolean done;
   private volatile boolean aborted;
 
-  CopyInStream(InboundQueue queue) { this.queue = queue; }
+  CopyInStream(InboundQueue queue) {
+    this.queue = queue;
+  }
 
   /** Makes current and later reads fail with 57014. Called from any thread. */
   void abort() {
@@ -26,8 +32,12 @@ final class CopyInStream extends InputStream {
 
   @Override
   public int read(byte[] target, int offset, int length) {
-    if (length == 0) { return 0; }
-    if (!fillData()) { return -1; }
+    if (length == 0) {
+      return 0;
+    }
+    if (!fillData()) {
+      return -1;
+    }
     int byteCount = Math.min(length, data.remaining());
     data.get(target, offset, byteCount);
     return byteCount;
@@ -42,11 +52,15 @@ final class CopyInStream extends InputStream {
         case 'H', 'S' -> {} // The protocol ignores Flush and Sync during a copy.
         case 'f' -> {
           aborted = true;
-          throw new WharfException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
+          throw new WharfException(
+              SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
         }
         default -> {
           aborted = true;
-          throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "unexpected message type \"%c\" during COPY from stdin", message.getType());
+          throw WharfException.format(
+              SqlState.PROTOCOL_VIOLATION,
+              "unexpected message type \"%c\" during COPY from stdin",
+              message.getType());
         }
       }
     }
@@ -54,6 +68,8 @@ final class CopyInStream extends InputStream {
   }
 
   private void checkAborted() {
-    if (aborted) { throw new WharfException(SqlState.QUERY_CANCELED, "COPY from stdin was canceled"); }
+    if (aborted) {
+      throw new WharfException(SqlState.QUERY_CANCELED, "COPY from stdin was canceled");
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.wharf.server.protocol;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+
 /** The format codes of a Bind message: none for text, one for all values, or one for each. */
 record Formats(boolean[] binaryFlags) {
   static final Formats TEXT = new Formats(new boolean[0]);
@@ -10,7 +11,10 @@ record Formats(boolean[] binaryFlags) {
     boolean[] binaryFlags = new boolean[message.readUnsignedShort()];
     for (int i = 0; i < binaryFlags.length; i++) {
       int code = message.readUnsignedShort();
-      if (code > 1) { throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: %d", code); }
+      if (code > 1) {
+        throw WharfException.format(
+            SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: %d", code);
+      }
       binaryFlags[i] = code == 1;
     }
     return new Formats(binaryFlags);
@@ -18,9 +22,16 @@ record Formats(boolean[] binaryFlags) {
 
   void requireCount(int valueCount, String valueName) {
     if (binaryFlags.length > 1 && binaryFlags.length != valueCount) {
-      throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "bind message has %d formats but %d %s", binaryFlags.length, valueCount, valueName);
+      throw WharfException.format(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has %d formats but %d %s",
+          binaryFlags.length,
+          valueCount,
+          valueName);
     }
   }
 
-  boolean isBinary(int index) { return binaryFlags.length > 0 && binaryFlags[binaryFlags.length == 1 ? 0 : index]; }
+  boolean isBinary(int index) {
+    return binaryFlags.length > 0 && binaryFlags[binaryFlags.length == 1 ? 0 : index];
+  }
 }

@@ -1,23 +1,25 @@
 package io.wharf.server.protocol;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Splits a client's bytes into messages, and answers its requests for encryption. Runs on the event loop.
+ * Splits a client's bytes into messages, and answers its requests for encryption. Runs on the event
+ * loop.
  *
  * <p>Invariant: memory grows with the bytes received, never with a length that the client declares.
  */
@@ -46,7 +48,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
     this.authenticated = authenticated;
   }
 
-  void markAuthenticated() { authenticated = true; }
+  void markAuthenticated() {
+    authenticated = true;
+  }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
@@ -70,16 +74,22 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (startupReceived) {
       type = (char) input.readUnsignedByte();
       if (MESSAGE_TYPES.indexOf(type) < 0) {
-        throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type %d", (int) type);
+        throw WharfException.format(
+            SqlState.PROTOCOL_VIOLATION, "invalid frontend message type %d", (int) type);
       }
     }
     int length = input.readInt();
     if (length < (startupReceived ? 4 : 8)) {
       throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "invalid message length %d", length);
     }
-    int limit = startupReceived && authenticated ? MAX_MESSAGE_BYTES : MAX_UNAUTHENTICATED_MESSAGE_BYTES;
+    int limit =
+        startupReceived && authenticated ? MAX_MESSAGE_BYTES : MAX_UNAUTHENTICATED_MESSAGE_BYTES;
     if (length > limit) {
-      throw WharfException.format(SqlState.PROGRAM_LIMIT_EXCEEDED, "message of %d bytes exceeds the limit of %d", length, limit);
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "message of %d bytes exceeds the limit of %d",
+          length,
+          limit);
     }
     bodyLength = length - 4;
     receivedLength = 0;
@@ -87,12 +97,17 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   private void readBody(ChannelHandlerContext context, ByteBuf input, byte[] received) {
     int byteCount = Math.min(input.readableBytes(), bodyLength - receivedLength);
-    byte[] bytes = receivedLength + byteCount <= received.length ? received
-        : Arrays.copyOf(received, Math.clamp(2L * received.length, receivedLength + byteCount, bodyLength));
+    byte[] bytes =
+        receivedLength + byteCount <= received.length
+            ? received
+            : Arrays.copyOf(
+                received, Math.clamp(2L * received.length, receivedLength + byteCount, bodyLength));
     input.readBytes(bytes, receivedLength, byteCount);
     receivedLength += byteCount;
     body = receivedLength < bodyLength ? bytes : null;
-    if (body == null && (startupReceived || !negotiateEncryption(context, input, ByteBuffer.wrap(bytes).getInt()))) {
+    if (body == null
+        && (startupReceived
+            || !negotiateEncryption(context, input, ByteBuffer.wrap(bytes).getInt()))) {
       startupReceived = true;
       queue.add(new FrontendMessage(type, bytes));
     }
@@ -101,19 +116,27 @@ final class FrameDecoder extends ByteToMessageDecoder {
   /** Returns false if {@code code} starts a message for the session. */
   private boolean negotiateEncryption(ChannelHandlerContext context, ByteBuf input, int code) {
     if (code != SSL_REQUEST_CODE && code != GSS_REQUEST_CODE) {
-      if (tlsContext != null && code != CANCEL_REQUEST_CODE && !answeredRequestCodes.contains(SSL_REQUEST_CODE)) {
-        throw new WharfException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS: connect with sslmode=require or stricter");
+      if (tlsContext != null
+          && code != CANCEL_REQUEST_CODE
+          && !answeredRequestCodes.contains(SSL_REQUEST_CODE)) {
+        throw new WharfException(
+            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+            "this server requires TLS: connect with sslmode=require or stricter");
       }
       return false;
     }
     // Bytes that precede the handshake must never be taken for encrypted ones.
     if (input.isReadable() || !answeredRequestCodes.add(code)) {
-      throw new WharfException(SqlState.PROTOCOL_VIOLATION, "an encryption request was repeated, or followed by data before its response");
+      throw new WharfException(
+          SqlState.PROTOCOL_VIOLATION,
+          "an encryption request was repeated, or followed by data before its response");
     }
     byte response = 'N';
     if (code == SSL_REQUEST_CODE && tlsContext != null) {
       response = 'S';
-      context.pipeline().addFirst(new SslHandler(tlsContext.newEngine(context.alloc()), /* startTls= */ true));
+      context
+          .pipeline()
+          .addFirst(new SslHandler(tlsContext.newEngine(context.alloc()), /* startTls= */ true));
     }
     context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {response}), context.voidPromise());
     return true;

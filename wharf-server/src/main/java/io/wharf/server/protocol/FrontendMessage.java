@@ -1,9 +1,10 @@
 package io.wharf.server.protocol;
 
-import java.nio.ByteBuffer;
 import io.wharf.error.SqlState;
-import io.wharf.text.Utf8;
 import io.wharf.error.WharfException;
+import io.wharf.text.Utf8;
+import java.nio.ByteBuffer;
+
 /** One message from a client, read from front to back. A malformed body fails with 08P01. */
 final class FrontendMessage {
   /** The type of the first message, which has no type byte. */
@@ -17,21 +18,33 @@ final class FrontendMessage {
     this.body = ByteBuffer.wrap(body);
   }
 
-  char getType() { return type; }
+  char getType() {
+    return type;
+  }
 
-  byte[] getBody() { return body.array(); }
+  byte[] getBody() {
+    return body.array();
+  }
 
-  char readByte() { return (char) (body.get(skipBytes(1)) & 0xFF); }
+  char readByte() {
+    return (char) (body.get(skipBytes(1)) & 0xFF);
+  }
 
-  int readUnsignedShort() { return body.getShort(skipBytes(2)) & 0xFFFF; }
+  int readUnsignedShort() {
+    return body.getShort(skipBytes(2)) & 0xFFFF;
+  }
 
-  int readInt() { return body.getInt(skipBytes(4)); }
+  int readInt() {
+    return body.getInt(skipBytes(4));
+  }
 
   /** Reads a zero-terminated UTF-8 string. */
   String readString() {
     byte[] bytes = body.array();
     int end = body.position();
-    while (end < bytes.length && bytes[end] != 0) { end++; }
+    while (end < bytes.length && bytes[end] != 0) {
+      end++;
+    }
     int start = skipBytes(end + 1 - body.position());
     Utf8.validate(bytes, start, end);
     return Utf8.decode(bytes, start, end);
@@ -40,7 +53,11 @@ final class FrontendMessage {
   /** Returns the index in {@link #getBody} of the first skipped byte. */
   int skipBytes(int byteCount) {
     if (byteCount < 0 || byteCount > body.remaining()) {
-      throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "invalid message format: a field of %d bytes does not fit the remaining %d", byteCount, body.remaining());
+      throw WharfException.format(
+          SqlState.PROTOCOL_VIOLATION,
+          "invalid message format: a field of %d bytes does not fit the remaining %d",
+          byteCount,
+          body.remaining());
     }
     int start = body.position();
     body.position(start + byteCount);
@@ -49,7 +66,10 @@ final class FrontendMessage {
 
   void requireEnd() {
     if (body.hasRemaining()) {
-      throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "invalid message format: %d bytes follow the last field", body.remaining());
+      throw WharfException.format(
+          SqlState.PROTOCOL_VIOLATION,
+          "invalid message format: %d bytes follow the last field",
+          body.remaining());
     }
   }
 }

@@ -1,13 +1,17 @@
 package io.wharf.server.protocol;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Queue;
-import java.util.concurrent.locks.ReentrantLock;
-import io.wharf.error.WharfException;
 import io.netty.channel.ChannelConfig;
+import io.wharf.error.WharfException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
-/** Passes messages from the event loop to a session. The socket is not read while the queue is full. Thread-safe. */
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Passes messages from the event loop to a session. The socket is not read while the queue is full.
+ * Thread-safe.
+ */
 final class InboundQueue {
   private static final int MAX_QUEUED_BYTES = 1 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 100;
@@ -19,14 +23,18 @@ final class InboundQueue {
   private final CompletableFuture<WharfException> closeCause = new CompletableFuture<>();
   private long queuedBytes;
 
-  InboundQueue(ChannelConfig channelConfig) { this.channelConfig = channelConfig; }
+  InboundQueue(ChannelConfig channelConfig) {
+    this.channelConfig = channelConfig;
+  }
 
   void add(FrontendMessage message) {
     lock.lock();
     try {
       messages.add(message);
       queuedBytes += message.getBody().length + MESSAGE_OVERHEAD_BYTES;
-      if (queuedBytes > MAX_QUEUED_BYTES) { channelConfig.setAutoRead(false); }
+      if (queuedBytes > MAX_QUEUED_BYTES) {
+        channelConfig.setAutoRead(false);
+      }
       changed.signalAll();
     } finally {
       lock.unlock();
@@ -34,21 +42,30 @@ final class InboundQueue {
   }
 
   /** Returns the next message. Once the queue is closed and empty, throws the cause. */
-  FrontendMessage take() { return take(() -> {}); }
+  FrontendMessage take() {
+    return take(() -> {});
+  }
 
-  /** Like {@link #take()}, but runs {@code abortCheck}, which may throw, first and after {@link #wakeReaders}. */
+  /**
+   * Like {@link #take()}, but runs {@code abortCheck}, which may throw, first and after {@link
+   * #wakeReaders}.
+   */
   FrontendMessage take(Runnable abortCheck) {
     lock.lock();
     try {
       abortCheck.run();
       while (messages.isEmpty()) {
-        if (isClosed()) { throw closeCause.join(); }
+        if (isClosed()) {
+          throw closeCause.join();
+        }
         changed.awaitUninterruptibly();
         abortCheck.run();
       }
       FrontendMessage message = messages.remove();
       queuedBytes -= message.getBody().length + MESSAGE_OVERHEAD_BYTES;
-      if (queuedBytes < MAX_QUEUED_BYTES / 2 && !channelConfig.isAutoRead()) { channelConfig.setAutoRead(true); }
+      if (queuedBytes < MAX_QUEUED_BYTES / 2 && !channelConfig.isAutoRead()) {
+        channelConfig.setAutoRead(true);
+      }
       return message;
     } finally {
       lock.unlock();
@@ -70,5 +87,7 @@ final class InboundQueue {
     wakeReaders();
   }
 
-  boolean isClosed() { return closeCause.isDone(); }
+  boolean isClosed() {
+    return closeCause.isDone();
+  }
 }

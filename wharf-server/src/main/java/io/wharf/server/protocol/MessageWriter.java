@@ -1,14 +1,15 @@
 package io.wharf.server.protocol;
 
-import java.util.Arrays;
-import java.util.function.Consumer;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import java.util.concurrent.TimeUnit;
-import io.wharf.error.WharfException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.text.TextBuffer;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
 /**
  * Buffers the messages to one client. Thread-safe, but never called from an event loop.
  *
@@ -26,7 +27,9 @@ final class MessageWriter {
     previousWrite = channel.newSucceededFuture();
   }
 
-  void write(char type) { write(type, _ -> {}); }
+  void write(char type) {
+    write(type, _ -> {});
+  }
 
   synchronized void write(char type, Consumer<TextBuffer> bodyWriter) {
     int start = buffer.getLength();
@@ -39,56 +42,89 @@ final class MessageWriter {
       throw e;
     }
     NetworkOrder.setInt(buffer, start + 1, buffer.getLength() - start - 1);
-    if (buffer.getLength() >= FLUSH_BYTES) { flush(); }
+    if (buffer.getLength() >= FLUSH_BYTES) {
+      flush();
+    }
   }
 
   void writeAuthentication(int code, String data) {
-    write('R', body -> {
-      NetworkOrder.appendInt(body, code);
-      body.append(data);
-    });
+    write(
+        'R',
+        body -> {
+          NetworkOrder.appendInt(body, code);
+          body.append(data);
+        });
   }
 
   void writeError(String severity, WharfException error) {
-    writeDiagnostic('E', severity, error.getSqlState().getCode(), String.valueOf(error.getMessage()), error.getPosition());
+    writeDiagnostic(
+        'E',
+        severity,
+        error.getSqlState().getCode(),
+        String.valueOf(error.getMessage()),
+        error.getPosition());
   }
 
-  void writeNotice(String message) { writeDiagnostic('N', "NOTICE", "00000", message, 0); }
-
-  private void writeDiagnostic(char type, String severity, String code, String message, int position) {
-    write(type, body -> {
-      appendString(body, "S" + severity);
-      appendString(body, "V" + severity);
-      appendString(body, "C" + code);
-      appendString(body, "M" + message);
-      if (position > 0) { appendString(body, "P" + position); }
-      body.appendByte(0);
-    });
+  void writeNotice(String message) {
+    writeDiagnostic('N', "NOTICE", "00000", message, 0);
   }
 
-  /** Writes CopyInResponse or CopyOutResponse, for data that is not in PostgreSQL's binary format. */
+  private void writeDiagnostic(
+      char type, String severity, String code, String message, int position) {
+    write(
+        type,
+        body -> {
+          appendString(body, "S" + severity);
+          appendString(body, "V" + severity);
+          appendString(body, "C" + code);
+          appendString(body, "M" + message);
+          if (position > 0) {
+            appendString(body, "P" + position);
+          }
+          body.appendByte(0);
+        });
+  }
+
+  /**
+   * Writes CopyInResponse or CopyOutResponse, for data that is not in PostgreSQL's binary format.
+   */
   void writeCopyResponse(char type, int columnCount) {
-    write(type, body -> {
-      body.appendByte(0);
-      NetworkOrder.appendShort(body, columnCount);
-      for (int i = 0; i < columnCount; i++) { NetworkOrder.appendShort(body, 0); }
-    });
+    write(
+        type,
+        body -> {
+          body.appendByte(0);
+          NetworkOrder.appendShort(body, columnCount);
+          for (int i = 0; i < columnCount; i++) {
+            NetworkOrder.appendShort(body, 0);
+          }
+        });
   }
 
-  /** Appends a zero-terminated string. A zero character in {@code text} would end it early, and is replaced. */
+  /**
+   * Appends a zero-terminated string. A zero character in {@code text} would end it early, and is
+   * replaced.
+   */
   static void appendString(TextBuffer body, String text) {
     body.append(text.replace('\0', '?'));
     body.appendByte(0);
   }
 
-  /** Starts to send the buffer, after the previous one is sent. Throws 08006 if the connection is closed. */
+  /**
+   * Starts to send the buffer, after the previous one is sent. Throws 08006 if the connection is
+   * closed.
+   */
   synchronized void flush() {
-    if (buffer.getLength() == 0) { return; }
+    if (buffer.getLength() == 0) {
+      return;
+    }
     byte[] bytes = Arrays.copyOf(buffer.getData(), buffer.getLength());
     buffer.reset();
-    if (bytes.length > 2 * FLUSH_BYTES) { buffer = new TextBuffer(); }
+    if (bytes.length > 2 * FLUSH_BYTES) {
+      buffer = new TextBuffer();
+    }
     if (!previousWrite.awaitUninterruptibly().isSuccess() || !channel.isOpen()) {
-      throw new WharfException(SqlState.CONNECTION_FAILURE, "the client disconnected", previousWrite.cause());
+      throw new WharfException(
+          SqlState.CONNECTION_FAILURE, "the client disconnected", previousWrite.cause());
     }
     previousWrite = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
   }
@@ -96,6 +132,8 @@ final class MessageWriter {
   /** Closes the connection once the flushed messages are sent, or after 5 s. */
   synchronized void close() {
     previousWrite.awaitUninterruptibly(5, TimeUnit.SECONDS);
-    if (channel.isOpen()) { channel.close().awaitUninterruptibly(); }
+    if (channel.isOpen()) {
+      channel.close().awaitUninterruptibly();
+    }
   }
 }

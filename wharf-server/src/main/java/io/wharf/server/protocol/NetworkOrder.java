@@ -1,12 +1,14 @@
 package io.wharf.server.protocol;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
 import io.wharf.text.TextBuffer;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** Writes big-endian integers. */
 final class NetworkOrder {
-  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private NetworkOrder() {}
 
@@ -25,5 +27,7 @@ final class NetworkOrder {
     appendInt(buffer, (int) value);
   }
 
-  static void setInt(TextBuffer buffer, int index, int value) { INTS.set(buffer.getData(), index, value); }
+  static void setInt(TextBuffer buffer, int index, int value) {
+    INTS.set(buffer.getData(), index, value);
+  }
 }

@@ -1,10 +1,11 @@
 package io.wharf.server.protocol;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.wharf.coordinator.session.ClientSession.Prepared;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.type.Type;
-import io.wharf.coordinator.session.ClientSession.Prepared;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The outcome of a Parse message.
  *
@@ -12,8 +13,12 @@ import io.wharf.coordinator.session.ClientSession.Prepared;
  * @param parameterOids as the client declared them, or else as inferred
  */
 record ParsedStatement(@Nullable Prepared prepared, int[] parameterOids) {
-  List<Type> getParameterTypes() { return prepared == null ? List.of() : prepared.parameterTypes(); }
+  List<Type> getParameterTypes() {
+    return prepared == null ? List.of() : prepared.parameterTypes();
+  }
 
   /** Returns null if the statement returns no rows. */
-  @Nullable List<ResultColumn> getResultColumns() { return prepared == null ? null : prepared.resultColumns(); }
+  @Nullable List<ResultColumn> getResultColumns() {
+    return prepared == null ? null : prepared.resultColumns();
+  }
 }

@@ -1,12 +1,13 @@
 package io.wharf.server.protocol;
 
 import io.wharf.coordinator.session.ClientSession;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.wharf.coordinator.session.ClientSession.Prepared;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.coordinator.session.ClientSession.Prepared;
 import io.wharf.sql.expression.Expression.Constant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A statement with its parameters. It runs at most once, from its first Execute message. */
 final class Portal implements AutoCloseable {
   private final ParsedStatement statement;
@@ -22,9 +23,13 @@ final class Portal implements AutoCloseable {
     this.resultFormats = resultFormats;
   }
 
-  ParsedStatement getStatement() { return statement; }
+  ParsedStatement getStatement() {
+    return statement;
+  }
 
-  Formats getResultFormats() { return resultFormats; }
+  Formats getResultFormats() {
+    return resultFormats;
+  }
 
   /** Sends up to {@code rowLimit} rows, then the message that ends an Execute. */
   void execute(ClientSession session, long rowLimit, RowCodec codec, MessageWriter writer) {
@@ -37,13 +42,19 @@ final class Portal implements AutoCloseable {
       started = true;
       cursor = new ResultCursor(session.execute(prepared, parameters), resultFormats);
     } else if (session.getTransactionStatus() == ClientSession.TransactionStatus.FAILED) {
-      throw new WharfException(SqlState.IN_FAILED_SQL_TRANSACTION, "current transaction is aborted, commands ignored until end of transaction block");
+      throw new WharfException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
     }
     boolean returnsRows = prepared.resultColumns() != null;
     if (cursor == null && !(completed && returnsRows)) {
-      throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
+      throw new WharfException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
     }
-    String commandTag = cursor == null ? "SELECT 0" : cursor.sendRows(returnsRows ? rowLimit : Long.MAX_VALUE, codec, writer);
+    String commandTag =
+        cursor == null
+            ? "SELECT 0"
+            : cursor.sendRows(returnsRows ? rowLimit : Long.MAX_VALUE, codec, writer);
     if (commandTag == null) {
       writer.write('s');
       return;
@@ -57,6 +68,8 @@ final class Portal implements AutoCloseable {
   public void close() {
     ResultCursor openCursor = cursor;
     cursor = null;
-    if (openCursor != null) { openCursor.close(); }
+    if (openCursor != null) {
+      openCursor.close();
+    }
   }
 }

@@ -1,29 +1,32 @@
 package io.wharf.server.protocol;
 
-import java.util.Arrays;
-import io.wharf.coordinator.session.ClientSession;
-import java.util.HashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.parser.Parser;
-import io.wharf.sql.binder.ResultColumn;
-import io.wharf.error.SqlState;
-import io.wharf.coordinator.session.StatementResult;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
 import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.session.ClientSession;
 import io.wharf.coordinator.session.ClientSession.Prepared;
 import io.wharf.coordinator.session.ClientSession.TransactionStatus;
+import io.wharf.coordinator.session.StatementResult;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Statement;
+import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.parser.Parser;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The simple and extended query protocols of one session.
  *
- * <p>Invariant: each Query and each Sync gets exactly one ReadyForQuery, after its implicit transaction has committed or failed.
+ * <p>Invariant: each Query and each Sync gets exactly one ReadyForQuery, after its implicit
+ * transaction has committed or failed.
  */
 final class QueryProcessor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
@@ -49,7 +52,9 @@ final class QueryProcessor implements AutoCloseable {
   /** Handles any message but Terminate. Throws only if the connection cannot continue. */
   void process(FrontendMessage message) {
     char type = message.getType();
-    if (skippingUntilSync && type != 'S') { return; }
+    if (skippingUntilSync && type != 'S') {
+      return;
+    }
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
     try {
       dispatch(message);
@@ -76,8 +81,12 @@ final class QueryProcessor implements AutoCloseable {
       case 'H' -> writer.flush();
       case 'S' -> commitImplicitTransaction();
       case 'd', 'c', 'f' -> {} // The remainder of a COPY that has failed.
-      case 'F' -> throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "the function call protocol is not supported");
-      default -> throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "unexpected message type \"%c\"", message.getType());
+      case 'F' ->
+          throw new WharfException(
+              SqlState.FEATURE_NOT_SUPPORTED, "the function call protocol is not supported");
+      default ->
+          throw WharfException.format(
+              SqlState.PROTOCOL_VIOLATION, "unexpected message type \"%c\"", message.getType());
     }
   }
 
@@ -95,7 +104,9 @@ final class QueryProcessor implements AutoCloseable {
       TransactionStatus previousStatus = session.getTransactionStatus();
       String commandTag = runStatement(parsed.get(i), text);
       closePortalsIfTransactionEnded(previousStatus);
-      if (i == parsed.size() - 1) { commitImplicitTransaction(); }
+      if (i == parsed.size() - 1) {
+        commitImplicitTransaction();
+      }
       writer.write('C', body -> MessageWriter.appendString(body, commandTag));
     }
   }
@@ -104,7 +115,9 @@ final class QueryProcessor implements AutoCloseable {
     StatementResult result = session.execute(statement, text);
     try (ResultCursor cursor = new ResultCursor(result, Formats.TEXT)) {
       List<ResultColumn> columns = result.getColumns();
-      if (columns != null) { describeRows(columns, Formats.TEXT); }
+      if (columns != null) {
+        describeRows(columns, Formats.TEXT);
+      }
       return requireNonNull(cursor.sendRows(Long.MAX_VALUE, getCodec(), writer));
     }
   }
@@ -118,13 +131,19 @@ final class QueryProcessor implements AutoCloseable {
     if (name.equals(UNNAMED)) {
       statements.remove(UNNAMED);
     } else if (statements.containsKey(name)) {
-      throw WharfException.format(SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists", name);
+      throw WharfException.format(
+          SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists", name);
     }
     List<Statement> parsed = Parser.parse(text);
     if (parsed.size() > 1) {
-      throw new WharfException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+      throw new WharfException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
-    statements.put(name, parsed.isEmpty() ? new ParsedStatement(null, new int[0]) : prepareStatement(parsed.getFirst(), text, declaredOids));
+    statements.put(
+        name,
+        parsed.isEmpty()
+            ? new ParsedStatement(null, new int[0])
+            : prepareStatement(parsed.getFirst(), text, declaredOids));
     writer.write('1');
   }
 
@@ -132,8 +151,12 @@ final class QueryProcessor implements AutoCloseable {
     List<Type> declaredTypes = Arrays.stream(declaredOids).mapToObj(TypeOids::getType).toList();
     Prepared prepared = session.prepare(statement, text, declaredTypes);
     int[] oids = new int[prepared.parameterTypes().size()];
-    Arrays.setAll(oids, i -> i < declaredOids.length && declaredTypes.get(i).kind() != TypeKind.UNKNOWN
-        ? declaredOids[i] : TypeOids.getOid(prepared.parameterTypes().get(i).kind()));
+    Arrays.setAll(
+        oids,
+        i ->
+            i < declaredOids.length && declaredTypes.get(i).kind() != TypeKind.UNKNOWN
+                ? declaredOids[i]
+                : TypeOids.getOid(prepared.parameterTypes().get(i).kind()));
     return new ParsedStatement(prepared, oids);
   }
 
@@ -144,7 +167,9 @@ final class QueryProcessor implements AutoCloseable {
     Formats resultFormats = Formats.read(message);
     message.requireEnd();
     List<ResultColumn> columns = statement.getResultColumns();
-    if (columns != null) { resultFormats.requireCount(columns.size(), "result columns"); }
+    if (columns != null) {
+      resultFormats.requireCount(columns.size(), "result columns");
+    }
     if (name.equals(UNNAMED)) {
       closePortal(UNNAMED);
     } else if (portals.containsKey(name)) {
@@ -157,10 +182,14 @@ final class QueryProcessor implements AutoCloseable {
   private void describeTarget(FrontendMessage message) {
     if (readIsStatement(message)) {
       ParsedStatement statement = getStatement(message.readString());
-      writer.write('t', body -> {
-        NetworkOrder.appendShort(body, statement.parameterOids().length);
-        for (int oid : statement.parameterOids()) { NetworkOrder.appendInt(body, oid); }
-      });
+      writer.write(
+          't',
+          body -> {
+            NetworkOrder.appendShort(body, statement.parameterOids().length);
+            for (int oid : statement.parameterOids()) {
+              NetworkOrder.appendInt(body, oid);
+            }
+          });
       describeRows(statement.getResultColumns(), Formats.TEXT);
     } else {
       Portal portal = getPortal(message.readString());
@@ -204,14 +233,20 @@ final class QueryProcessor implements AutoCloseable {
   private static boolean readIsStatement(FrontendMessage message) {
     char kind = message.readByte();
     if (kind != 'S' && kind != 'P') {
-      throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "invalid subtype %d of message \"%c\"", (int) kind, message.getType());
+      throw WharfException.format(
+          SqlState.PROTOCOL_VIOLATION,
+          "invalid subtype %d of message \"%c\"",
+          (int) kind,
+          message.getType());
     }
     return kind == 'S';
   }
 
   /** Does nothing after an error, which has rolled the implicit transaction back. */
   private void commitImplicitTransaction() {
-    if (session.getTransactionStatus() == TransactionStatus.IDLE) { closePortals(); }
+    if (session.getTransactionStatus() == TransactionStatus.IDLE) {
+      closePortals();
+    }
     session.commitImplicitTransaction();
   }
 
@@ -220,7 +255,9 @@ final class QueryProcessor implements AutoCloseable {
       LOG.error("statement of session {} failed", session.getProcessId(), error);
     }
     channel.abortCopyIn();
-    if (session.getTransactionStatus() == TransactionStatus.IDLE) { closePortals(); }
+    if (session.getTransactionStatus() == TransactionStatus.IDLE) {
+      closePortals();
+    }
     session.abortStatement();
     writer.writeError("ERROR", error);
   }
@@ -228,51 +265,66 @@ final class QueryProcessor implements AutoCloseable {
   void sendReadyForQuery() {
     Map<String, String> settings = session.getReportedSettings();
     if (!settings.equals(reportedSettings)) {
-      settings.forEach((name, value) -> {
-        if (!value.equals(reportedSettings.get(name))) {
-          writer.write('S', body -> {
-            MessageWriter.appendString(body, name);
-            MessageWriter.appendString(body, value);
+      settings.forEach(
+          (name, value) -> {
+            if (!value.equals(reportedSettings.get(name))) {
+              writer.write(
+                  'S',
+                  body -> {
+                    MessageWriter.appendString(body, name);
+                    MessageWriter.appendString(body, value);
+                  });
+            }
           });
-        }
-      });
     }
     reportedSettings = settings;
-    char status = switch (session.getTransactionStatus()) {
-      case IDLE -> 'I';
-      case IN_TRANSACTION -> 'T';
-      case FAILED -> 'E';
-    };
+    char status =
+        switch (session.getTransactionStatus()) {
+          case IDLE -> 'I';
+          case IN_TRANSACTION -> 'T';
+          case FAILED -> 'E';
+        };
     writer.write('Z', body -> body.appendByte(status));
     writer.flush();
   }
 
   private RowCodec getCodec() {
-    if (!codec.getTimeZone().equals(session.getTimeZone())) { codec = new RowCodec(session.getTimeZone()); }
+    if (!codec.getTimeZone().equals(session.getTimeZone())) {
+      codec = new RowCodec(session.getTimeZone());
+    }
     return codec;
   }
 
   private ParsedStatement getStatement(String name) {
     ParsedStatement statement = statements.get(name);
     if (statement == null) {
-      throw WharfException.format(SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist", name);
+      throw WharfException.format(
+          SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist", name);
     }
     return statement;
   }
 
   private Portal getPortal(String name) {
     Portal portal = portals.get(name);
-    if (portal == null) { throw WharfException.format(SqlState.INVALID_CURSOR_NAME, "portal \"%s\" does not exist", name); }
+    if (portal == null) {
+      throw WharfException.format(
+          SqlState.INVALID_CURSOR_NAME, "portal \"%s\" does not exist", name);
+    }
     return portal;
   }
 
   private void closePortal(String name) {
     Portal portal = portals.remove(name);
-    if (portal != null) { portal.close(); }
+    if (portal != null) {
+      portal.close();
+    }
   }
 
   private void closePortalsIfTransactionEnded(TransactionStatus previousStatus) {
-    if (previousStatus != TransactionStatus.IDLE && session.getTransactionStatus() == TransactionStatus.IDLE) { closePortals(); }
+    if (previousStatus != TransactionStatus.IDLE
+        && session.getTransactionStatus() == TransactionStatus.IDLE) {
+      closePortals();
+    }
   }
 
   private void closePortals() {

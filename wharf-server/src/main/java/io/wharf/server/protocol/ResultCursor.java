@@ -1,13 +1,14 @@
 package io.wharf.server.protocol;
 
-import io.wharf.vector.Batch;
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.wharf.sql.binder.ResultColumn;
 import io.wharf.coordinator.session.StatementResult;
+import io.wharf.sql.binder.ResultColumn;
 import io.wharf.text.TextBuffer;
+import io.wharf.vector.Batch;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A position in a statement's result, which successive Execute messages advance. */
 final class ResultCursor implements AutoCloseable {
   private static final Batch NO_ROWS = new Batch(0);
@@ -22,14 +23,19 @@ final class ResultCursor implements AutoCloseable {
     this.formats = formats;
   }
 
-  /** Sends up to {@code rowLimit} rows. Returns the command tag, or null if the limit was reached. */
+  /**
+   * Sends up to {@code rowLimit} rows. Returns the command tag, or null if the limit was reached.
+   */
   @Nullable String sendRows(long rowLimit, RowCodec codec, MessageWriter writer) {
     List<ResultColumn> columns = Objects.requireNonNullElse(result.getColumns(), List.of());
-    Consumer<TextBuffer> rowWriter = body -> codec.encodeRow(columns, formats, batch, nextRow++, body);
+    Consumer<TextBuffer> rowWriter =
+        body -> codec.encodeRow(columns, formats, batch, nextRow++, body);
     for (long sentCount = 0; sentCount < rowLimit; sentCount++) {
       while (nextRow == batch.rowCount()) {
         Batch nextBatch = result.nextBatch();
-        if (nextBatch == null) { return result.getCommandTag(); }
+        if (nextBatch == null) {
+          return result.getCommandTag();
+        }
         batch = nextBatch;
         nextRow = 0;
       }
@@ -39,5 +45,7 @@ final class ResultCursor implements AutoCloseable {
   }
 
   @Override
-  public void close() { result.close(); }
+  public void close() {
+    result.close();
+  }
 }

@@ -1,27 +1,28 @@
 package io.wharf.server.protocol;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.text.TextBuffer;
+import io.wharf.text.TextCodec;
+import io.wharf.text.Utf8;
+import io.wharf.type.Decimals;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import io.wharf.type.Decimals;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.type.PhysicalType;
-import io.wharf.sql.binder.ResultColumn;
-import io.wharf.error.SqlState;
-import io.wharf.text.TextBuffer;
-import io.wharf.text.TextCodec;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.text.Utf8;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
-import java.time.ZoneId;
-import io.wharf.sql.expression.Expression.Constant;
+
 /** Converts one session's parameters and rows, in text or binary format. Not thread-safe. */
 final class RowCodec {
   private final TextCodec textCodec;
@@ -33,7 +34,9 @@ final class RowCodec {
     textCodec = new TextCodec(timeZone);
   }
 
-  ZoneId getTimeZone() { return timeZone; }
+  ZoneId getTimeZone() {
+    return timeZone;
+  }
 
   /** Reads the parameter formats and values of a Bind message. */
   List<Constant> readParameters(FrontendMessage message, List<Type> types) {
@@ -41,7 +44,11 @@ final class RowCodec {
     int parameterCount = message.readUnsignedShort();
     formats.requireCount(parameterCount, "parameters");
     if (parameterCount != types.size()) {
-      throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "bind message supplies %d parameters, but the prepared statement requires %d", parameterCount, types.size());
+      throw WharfException.format(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but the prepared statement requires %d",
+          parameterCount,
+          types.size());
     }
     List<Constant> parameters = new ArrayList<>(parameterCount);
     Map<PhysicalType, ColumnBuilder> builders = new EnumMap<>(PhysicalType.class);
@@ -53,24 +60,43 @@ final class RowCodec {
       }
       int start = message.skipBytes(length);
       try {
-        parameters.add(decodeParameter(type, formats.isBinary(parameters.size()), message.getBody(), start, length, builders));
+        parameters.add(
+            decodeParameter(
+                type,
+                formats.isBinary(parameters.size()),
+                message.getBody(),
+                start,
+                length,
+                builders));
       } catch (WharfException e) {
-        throw new WharfException(e.getSqlState(), e.getMessage() + " (parameter $" + (parameters.size() + 1) + ")", e);
+        throw new WharfException(
+            e.getSqlState(), e.getMessage() + " (parameter $" + (parameters.size() + 1) + ")", e);
       }
     }
     return parameters;
   }
 
-  private Constant decodeParameter(Type type, boolean binary, byte[] data, int start, int length, Map<PhysicalType, ColumnBuilder> builders) {
+  private Constant decodeParameter(
+      Type type,
+      boolean binary,
+      byte[] data,
+      int start,
+      int length,
+      Map<PhysicalType, ColumnBuilder> builders) {
     if (type.kind() == TypeKind.DECIMAL) {
-      BigDecimal number = binary ? BinaryNumeric.decode(ByteBuffer.wrap(data, start, length)) : TextCodec.parseNumeric(Utf8.decode(data, start, start + length));
+      BigDecimal number =
+          binary
+              ? BinaryNumeric.decode(ByteBuffer.wrap(data, start, length))
+              : TextCodec.parseNumeric(Utf8.decode(data, start, start + length));
       Type exactType = Decimals.inferType(number);
       return new Constant(exactType, Decimals.toValue(exactType, number));
     }
     if (binary && !type.isString() && type.kind() != TypeKind.UNKNOWN) {
-      return new Constant(type, BinaryCodec.decode(type.kind(), ByteBuffer.wrap(data, start, length)));
+      return new Constant(
+          type, BinaryCodec.decode(type.kind(), ByteBuffer.wrap(data, start, length)));
     }
-    ColumnBuilder builder = builders.computeIfAbsent(type.getPhysicalType(), _ -> new ColumnBuilder(type));
+    ColumnBuilder builder =
+        builders.computeIfAbsent(type.getPhysicalType(), _ -> new ColumnBuilder(type));
     builder.reset();
     textCodec.parse(type, data, start, start + length, builder);
     return new Constant(type, builder.getView().getValue(0));
@@ -92,12 +118,15 @@ final class RowCodec {
   }
 
   /** Appends the body of a DataRow message. */
-  void encodeRow(List<ResultColumn> columns, Formats formats, Batch batch, int row, TextBuffer body) {
+  void encodeRow(
+      List<ResultColumn> columns, Formats formats, Batch batch, int row, TextBuffer body) {
     NetworkOrder.appendShort(body, columns.size());
     for (int i = 0; i < columns.size(); i++) {
       ColumnVector column = batch.getColumn(i);
       NetworkOrder.appendInt(body, -1);
-      if (column.isNull(row)) { continue; }
+      if (column.isNull(row)) {
+        continue;
+      }
       int start = body.getLength();
       if (formats.isBinary(i)) {
         binaryCodec.encode(columns.get(i).type(), column, row, body);

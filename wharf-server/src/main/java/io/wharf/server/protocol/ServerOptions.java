@@ -1,28 +1,38 @@
 package io.wharf.server.protocol;
 
-import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
+import io.netty.handler.ssl.SslContext;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How clients reach a coordinator.
  *
  * @param password null to trust every client, which is allowed only on loopback
  * @param tlsContext null to refuse TLS; otherwise every session must use it
  */
-public record ServerOptions(InetSocketAddress bindAddress, @Nullable String password, @Nullable SslContext tlsContext, int maxConnections) {
+public record ServerOptions(
+    InetSocketAddress bindAddress,
+    @Nullable String password,
+    @Nullable SslContext tlsContext,
+    int maxConnections) {
   public ServerOptions {
     if (bindAddress.isUnresolved()) {
-      throw WharfException.format(SqlState.CONFIG_FILE_ERROR, "cannot resolve host \"%s\"", bindAddress.getHostString());
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR, "cannot resolve host \"%s\"", bindAddress.getHostString());
     }
     if (password == null && !bindAddress.getAddress().isLoopbackAddress()) {
-      throw WharfException.format(SqlState.CONFIG_FILE_ERROR,
-          "a password (--password-file or WHARF_PASSWORD) is required to accept clients on %s, which is not a loopback address", bindAddress.getHostString());
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "a password (--password-file or WHARF_PASSWORD) is required to accept clients on %s, which is not a loopback address",
+          bindAddress.getHostString());
     }
   }
 
   /** Omits the password. */
   @Override
-  public String toString() { return bindAddress.toString(); }
+  public String toString() {
+    return bindAddress.toString();
+  }
 }

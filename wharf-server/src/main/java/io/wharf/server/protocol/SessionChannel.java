@@ -1,12 +1,16 @@
 package io.wharf.server.protocol;
 
 import io.wharf.coordinator.session.ClientChannel;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.InputStream;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.io.OutputStream;
-/** A connection as its session sees it: notices, the COPY sub-protocols and the named prepared statements. */
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection as its session sees it: notices, the COPY sub-protocols and the named prepared
+ * statements.
+ */
 final class SessionChannel implements ClientChannel {
   private final InboundQueue queue;
   private final MessageWriter writer;
@@ -19,7 +23,9 @@ final class SessionChannel implements ClientChannel {
   }
 
   /** Returns the prepared statements by name. The unnamed one has the empty name. */
-  Map<String, ParsedStatement> getStatements() { return statements; }
+  Map<String, ParsedStatement> getStatements() {
+    return statements;
+  }
 
   @Override
   public void sendNotice(String message) {
@@ -52,7 +58,9 @@ final class SessionChannel implements ClientChannel {
       private boolean closed;
 
       @Override
-      public void write(int value) { write(new byte[] {(byte) value}, 0, 1); }
+      public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
 
       @Override
       public void write(byte[] bytes, int offset, int length) {
@@ -71,6 +79,8 @@ final class SessionChannel implements ClientChannel {
 
   @Override
   public boolean deallocate(@Nullable String name) {
-    return name == null ? statements.keySet().removeIf(key -> !key.isEmpty()) : statements.remove(name) != null;
+    return name == null
+        ? statements.keySet().removeIf(key -> !key.isEmpty())
+        : statements.remove(name) != null;
   }
 }

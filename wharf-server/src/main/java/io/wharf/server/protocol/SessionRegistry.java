@@ -1,11 +1,12 @@
 package io.wharf.server.protocol;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.concurrent.Semaphore;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
 /** Limits the number of sessions, and finds the target of a CancelRequest. Thread-safe. */
 final class SessionRegistry {
   private final int maxSessionCount;
@@ -22,11 +23,16 @@ final class SessionRegistry {
 
   void acquirePermit() {
     if (!permits.tryAcquire()) {
-      throw WharfException.format(SqlState.TOO_MANY_CONNECTIONS, "too many connections: the limit (--max-connections) is %d", maxSessionCount);
+      throw WharfException.format(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many connections: the limit (--max-connections) is %d",
+          maxSessionCount);
     }
   }
 
-  void releasePermit() { permits.release(); }
+  void releasePermit() {
+    permits.release();
+  }
 
   CancelKey register(int processId, Runnable cancelAction) {
     CancelKey key = new CancelKey(processId, random.nextInt());
@@ -34,11 +40,15 @@ final class SessionRegistry {
     return key;
   }
 
-  void unregister(CancelKey key) { cancelActions.remove(key); }
+  void unregister(CancelKey key) {
+    cancelActions.remove(key);
+  }
 
   /** Does nothing if {@code key} is unknown. */
   void cancel(CancelKey key) {
     Runnable action = cancelActions.get(key);
-    if (action != null) { action.run(); }
+    if (action != null) {
+      action.run();
+    }
   }
 }

@@ -1,11 +1,12 @@
 package io.wharf.server.protocol;
 
-import io.wharf.type.Decimals;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.UUID;
-import io.wharf.error.WharfException;
+
 /** PostgreSQL's identifiers, sizes and modifiers of types. */
 final class TypeOids {
   private static final int CHAR = 18;
@@ -37,14 +38,25 @@ final class TypeOids {
     };
   }
 
-  /** Returns the type of a parameter that was declared with {@code oid}, where 0 means undeclared. */
+  /**
+   * Returns the type of a parameter that was declared with {@code oid}, where 0 means undeclared.
+   */
   static Type getType(int oid) {
-    if (oid == 0) { return Type.UNKNOWN; }
-    if (oid == CHAR || oid == NAME || oid == BPCHAR) { return Type.TEXT; }
-    for (TypeKind kind : TypeKind.values()) {
-      if (getOid(kind) == oid) { return kind == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : Type.of(kind); }
+    if (oid == 0) {
+      return Type.UNKNOWN;
     }
-    throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "parameters of the type with OID %d are not supported", oid);
+    if (oid == CHAR || oid == NAME || oid == BPCHAR) {
+      return Type.TEXT;
+    }
+    for (TypeKind kind : TypeKind.values()) {
+      if (getOid(kind) == oid) {
+        return kind == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : Type.of(kind);
+      }
+    }
+    throw WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "parameters of the type with OID %d are not supported",
+        oid);
   }
 
   /** Returns the length of a binary value, or -1 if it varies. */
@@ -60,7 +72,12 @@ final class TypeOids {
   }
 
   static int getModifier(Type type) {
-    if (type.precision() == 0) { return -1; }
-    return MODIFIER_OFFSET + (type.kind() == TypeKind.DECIMAL ? (type.precision() << 16) | type.scale() : type.precision());
+    if (type.precision() == 0) {
+      return -1;
+    }
+    return MODIFIER_OFFSET
+        + (type.kind() == TypeKind.DECIMAL
+            ? (type.precision() << 16) | type.scale()
+            : type.precision());
   }
 }

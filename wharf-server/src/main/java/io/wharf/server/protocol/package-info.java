@@ -7,8 +7,9 @@
  *                  rows -> RowCodec -> MessageWriter -> socket
  * </pre>
  *
- * <p>Both directions are bounded: the socket is not read while the queue is full, and the writer blocks
- * while its previous buffer is unsent. Output is flushed at Sync, at Flush and when a buffer is full.
+ * <p>Both directions are bounded: the socket is not read while the queue is full, and the writer
+ * blocks while its previous buffer is unsent. Output is flushed at Sync, at Flush and when a buffer
+ * is full.
  */
 @NullMarked
 package io.wharf.server.protocol;

@@ -1,38 +1,26 @@
 package io.wharf.server.protocol;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.util.concurrent.BlockingQueue;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import io.wharf.vector.ColumnBuilder;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import io.wharf.type.Intervals;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Random;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.wharf.text.TextBuffer;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import java.util.UUID;
-import io.wharf.type.Value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.wharf.text.TextBuffer;
+import io.wharf.type.Intervals;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import io.wharf.vector.ColumnBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -41,11 +29,24 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.KeyManagerFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
@@ -53,6 +54,7 @@ import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PGInterval;
 import org.postgresql.util.PSQLException;
+
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PostgresServerTest {
   private static final String TEXT = "binaryTransfer=false";
@@ -63,26 +65,64 @@ class PostgresServerTest {
   private PostgresServer server = startServer(null, null, 100);
 
   @AfterEach
-  void stopServer() { server.close(); }
+  void stopServer() {
+    server.close();
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {TEXT, BINARY})
   void returnsEveryTypeAsItWasSent(String options) throws SQLException {
-    Map<Object, TypeKind> values = new HashMap<>(Map.of(true, TypeKind.BOOLEAN, Short.MIN_VALUE, TypeKind.SMALLINT, -7, TypeKind.INTEGER, Long.MIN_VALUE, TypeKind.BIGINT,
-        0.1f, TypeKind.REAL, -1e-300, TypeKind.DOUBLE, "Zoë 😀", TypeKind.TEXT, new UUID(-1, 2), TypeKind.UUID));
-    values.putAll(Map.of(LocalDate.of(1969, 12, 31), TypeKind.DATE, LocalTime.of(23, 59, 1, 1000), TypeKind.TIME, LocalDateTime.of(1999, 1, 2, 3, 4, 5, 6000), TypeKind.TIMESTAMP,
-        OffsetDateTime.parse("2026-03-04T05:06:07.000008Z"), TypeKind.TIMESTAMPTZ, new PGInterval(1, 2, -3, 4, 5, 6.5), TypeKind.INTERVAL, new byte[] {0, -1, '\\'}, TypeKind.BYTEA));
+    Map<Object, TypeKind> values =
+        new HashMap<>(
+            Map.of(
+                true,
+                TypeKind.BOOLEAN,
+                Short.MIN_VALUE,
+                TypeKind.SMALLINT,
+                -7,
+                TypeKind.INTEGER,
+                Long.MIN_VALUE,
+                TypeKind.BIGINT,
+                0.1f,
+                TypeKind.REAL,
+                -1e-300,
+                TypeKind.DOUBLE,
+                "Zoë 😀",
+                TypeKind.TEXT,
+                new UUID(-1, 2),
+                TypeKind.UUID));
+    values.putAll(
+        Map.of(
+            LocalDate.of(1969, 12, 31),
+            TypeKind.DATE,
+            LocalTime.of(23, 59, 1, 1000),
+            TypeKind.TIME,
+            LocalDateTime.of(1999, 1, 2, 3, 4, 5, 6000),
+            TypeKind.TIMESTAMP,
+            OffsetDateTime.parse("2026-03-04T05:06:07.000008Z"),
+            TypeKind.TIMESTAMPTZ,
+            new PGInterval(1, 2, -3, 4, 5, 6.5),
+            TypeKind.INTERVAL,
+            new byte[] {0, -1, '\\'},
+            TypeKind.BYTEA));
     try (Connection connection = connect(options)) {
       for (Map.Entry<Object, TypeKind> entry : values.entrySet()) {
-        try (PreparedStatement statement = connection.prepareStatement("SELECT ?, ? AS " + entry.getValue())) {
+        try (PreparedStatement statement =
+            connection.prepareStatement("SELECT ?, ? AS " + entry.getValue())) {
           if (entry.getValue() == TypeKind.REAL || entry.getValue() == TypeKind.INTERVAL) {
-            statement.setObject(1, entry.getKey().toString(), Types.OTHER); // The driver would widen or look up these types.
+            statement.setObject(
+                1,
+                entry.getKey().toString(),
+                Types.OTHER); // The driver would widen or look up these types.
           } else {
             statement.setObject(1, entry.getKey());
           }
           statement.setObject(2, null);
           ResultSet rows = queryRow(statement);
-          Object actual = entry.getKey() instanceof byte[] ? rows.getBytes(1) : rows.getObject(1, entry.getKey().getClass());
+          Object actual =
+              entry.getKey() instanceof byte[]
+                  ? rows.getBytes(1)
+                  : rows.getObject(1, entry.getKey().getClass());
           assertThat(actual).isEqualTo(entry.getKey());
           assertThat(rows.getObject(2)).isNull();
         }
@@ -96,9 +136,13 @@ class PostgresServerTest {
     Random random = new Random(1);
     try (Connection connection = connect(options)) {
       for (int i = 0; i < 400; i++) {
-        BigInteger unscaled = new BigInteger(random.nextInt(100), random).multiply(BigInteger.TEN.pow(random.nextInt(8)));
-        BigDecimal value = new BigDecimal(random.nextBoolean() ? unscaled : unscaled.negate(), random.nextInt(39));
-        try (PreparedStatement statement = connection.prepareStatement("SELECT ? scaled" + value.scale())) {
+        BigInteger unscaled =
+            new BigInteger(random.nextInt(100), random)
+                .multiply(BigInteger.TEN.pow(random.nextInt(8)));
+        BigDecimal value =
+            new BigDecimal(random.nextBoolean() ? unscaled : unscaled.negate(), random.nextInt(39));
+        try (PreparedStatement statement =
+            connection.prepareStatement("SELECT ? scaled" + value.scale())) {
           statement.setBigDecimal(1, value);
           assertThat(queryRow(statement).getBigDecimal(1)).isEqualTo(value);
         }
@@ -108,20 +152,38 @@ class PostgresServerTest {
 
   @Test
   void decodesTheBinaryDatesAndIntervalsThatItEncodes() {
-    Map<Type, Value> values = Map.of(Type.DATE, Value.of(-5), Type.TIME, Value.of(7), Type.TIMESTAMPTZ, Value.of(-9), Type.INTERVAL, new Value.Int128Value(Intervals.packHigh(-1, 2), 3));
-    values.forEach((type, value) -> {
-      ColumnBuilder column = new ColumnBuilder(type);
-      column.appendValue(value);
-      TextBuffer buffer = new TextBuffer();
-      new BinaryCodec().encode(type, column.getView(), 0, buffer);
-      assertThat(BinaryCodec.decode(type.kind(), ByteBuffer.wrap(buffer.getData(), 0, buffer.getLength()))).isEqualTo(value);
-    });
-    assertThatThrownBy(() -> BinaryCodec.decode(TypeKind.TIMESTAMP, ByteBuffer.allocate(8).putLong(0, Long.MAX_VALUE))).hasMessageContaining("out of range");
+    Map<Type, Value> values =
+        Map.of(
+            Type.DATE,
+            Value.of(-5),
+            Type.TIME,
+            Value.of(7),
+            Type.TIMESTAMPTZ,
+            Value.of(-9),
+            Type.INTERVAL,
+            new Value.Int128Value(Intervals.packHigh(-1, 2), 3));
+    values.forEach(
+        (type, value) -> {
+          ColumnBuilder column = new ColumnBuilder(type);
+          column.appendValue(value);
+          TextBuffer buffer = new TextBuffer();
+          new BinaryCodec().encode(type, column.getView(), 0, buffer);
+          assertThat(
+                  BinaryCodec.decode(
+                      type.kind(), ByteBuffer.wrap(buffer.getData(), 0, buffer.getLength())))
+              .isEqualTo(value);
+        });
+    assertThatThrownBy(
+            () ->
+                BinaryCodec.decode(
+                    TypeKind.TIMESTAMP, ByteBuffer.allocate(8).putLong(0, Long.MAX_VALUE)))
+        .hasMessageContaining("out of range");
   }
 
   @Test
   void commitsABatchAtomicallyAndReportsAFailedCommit() throws Exception {
-    try (Connection connection = connect(""); PreparedStatement statement = connection.prepareStatement("INSERT INTO t VALUES (?)")) {
+    try (Connection connection = connect("");
+        PreparedStatement statement = connection.prepareStatement("INSERT INTO t VALUES (?)")) {
       assertSqlState(() -> executeBatch(statement, 1, -1, 2), "23502");
       assertSqlState(() -> executeBatch(statement, 3, -2), "40001");
       assertThat(executeBatch(statement, 4, 5)).containsExactly(1, 1);
@@ -131,8 +193,12 @@ class PostgresServerTest {
 
   @Test
   void acceptsTheLargestParameterCount() throws Exception {
-    try (Connection connection = connect(""); PreparedStatement statement = connection.prepareStatement("INSERT INTO t VALUES (?)" + ",(?)".repeat(65_534))) {
-      for (int i = 1; i <= 65_535; i++) { statement.setLong(i, i); }
+    try (Connection connection = connect("");
+        PreparedStatement statement =
+            connection.prepareStatement("INSERT INTO t VALUES (?)" + ",(?)".repeat(65_534))) {
+      for (int i = 1; i <= 65_535; i++) {
+        statement.setLong(i, i);
+      }
       statement.execute();
       assertThat(sessions.take().committedValues).hasSize(65_535).endsWith(Value.of(65_535));
     }
@@ -140,7 +206,8 @@ class PostgresServerTest {
 
   @Test
   void fetchesOnlyTheRequestedRows() throws Exception {
-    try (Connection connection = connect(""); Statement statement = connection.createStatement()) {
+    try (Connection connection = connect("");
+        Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.setFetchSize(300);
       ResultSet rows = statement.executeQuery("SELECT series5");
@@ -157,7 +224,9 @@ class PostgresServerTest {
   void streamsAnEndlessResultUntilTheClientDisconnects() throws Exception {
     try (RawClient client = RawClient.connect(server.getPort())) {
       client.send('Q', "SELECT series1000000000000");
-      for (int i = 0; i < 50_000; i++) { assertThat(client.readUntil("D")).endsWith("D"); }
+      for (int i = 0; i < 50_000; i++) {
+        assertThat(client.readUntil("D")).endsWith("D");
+      }
     }
     FakeSession session = sessions.take();
     session.closed.await();
@@ -167,20 +236,27 @@ class PostgresServerTest {
   @ParameterizedTest
   @ValueSource(strings = {"preferQueryMode=simple", "preferQueryMode=extended"})
   void reportsPositionsNoticesAndSettings(String options) throws SQLException {
-    try (Connection connection = connect(options); Statement statement = connection.createStatement()) {
-      assertThatThrownBy(() -> statement.execute("SELECT 1 FROM FROM")).isInstanceOfSatisfying(PSQLException.class,
-          e -> assertThat(e.getServerErrorMessage().getPosition()).isEqualTo(15));
+    try (Connection connection = connect(options);
+        Statement statement = connection.createStatement()) {
+      assertThatThrownBy(() -> statement.execute("SELECT 1 FROM FROM"))
+          .isInstanceOfSatisfying(
+              PSQLException.class,
+              e -> assertThat(e.getServerErrorMessage().getPosition()).isEqualTo(15));
       statement.execute("SET application_name = 'test'");
       assertThat(statement.getWarnings().getMessage()).isEqualTo("a notice");
-      assertThat(connection.unwrap(PGConnection.class).getParameterStatus("application_name")).isEqualTo("test");
+      assertThat(connection.unwrap(PGConnection.class).getParameterStatus("application_name"))
+          .isEqualTo("test");
       assertThat(connection.isValid(0)).isTrue();
     }
   }
 
   @Test
   void cancelsOnRequestAndOnDisconnect() throws Exception {
-    try (Connection connection = connect(""); Statement statement = connection.createStatement()) {
-      CompletableFuture<Void> blocked = CompletableFuture.runAsync(() -> assertSqlState(() -> statement.execute("SELECT blocked"), "57014"));
+    try (Connection connection = connect("");
+        Statement statement = connection.createStatement()) {
+      CompletableFuture<Void> blocked =
+          CompletableFuture.runAsync(
+              () -> assertSqlState(() -> statement.execute("SELECT blocked"), "57014"));
       sessions.take().blockedStatements.acquire();
       statement.cancel();
       blocked.join();
@@ -200,8 +276,11 @@ class PostgresServerTest {
     new Random(1).nextBytes(bytes);
     try (Connection connection = connect("")) {
       CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-      assertThat(copies.copyIn("COPY t FROM STDIN", new ByteArrayInputStream(bytes))).isEqualTo(bytes.length);
-      assertSqlState(() -> copies.copyIn("COPY refusing FROM STDIN", new ByteArrayInputStream(bytes)), "22P04");
+      assertThat(copies.copyIn("COPY t FROM STDIN", new ByteArrayInputStream(bytes)))
+          .isEqualTo(bytes.length);
+      assertSqlState(
+          () -> copies.copyIn("COPY refusing FROM STDIN", new ByteArrayInputStream(bytes)),
+          "22P04");
       CopyIn copy = copies.copyIn("COPY t FROM STDIN");
       copy.writeToCopy(bytes, 0, 10);
       copy.cancelCopy();
@@ -236,7 +315,10 @@ class PostgresServerTest {
       assertThat(client.socket.getInputStream().read()).isEqualTo('N');
       client.send('\0', (3 << 16) + 2, "user", "wharf", "_pq_.x", "1", "");
       assertThat(client.readUntil("Z")).startsWith("vRK");
-      client.socket.getOutputStream().write(ByteBuffer.allocate(5).put((byte) 'Q').putInt(Integer.MAX_VALUE).array());
+      client
+          .socket
+          .getOutputStream()
+          .write(ByteBuffer.allocate(5).put((byte) 'Q').putInt(Integer.MAX_VALUE).array());
       assertThat(client.readUntil("")).isEqualTo("E[54000]");
     }
   }
@@ -256,21 +338,37 @@ class PostgresServerTest {
       assertSqlState(() -> connect("password=pässword"), "53300");
       assertThat(connection.isValid(0)).isTrue();
     }
-    assertThatThrownBy(() -> new ServerOptions(new InetSocketAddress(0), null, null, 1)).hasMessageContaining("password");
+    assertThatThrownBy(() -> new ServerOptions(new InetSocketAddress(0), null, null, 1))
+        .hasMessageContaining("password");
   }
 
   @Test
   void requiresTlsOnceItIsConfigured(@TempDir Path directory) throws Exception {
     assertSqlState(() -> connect("sslmode=require"), "08004");
     Path keyFile = directory.resolve("key.p12");
-    assertThat(new ProcessBuilder(System.getProperty("java.home") + "/bin/keytool", "-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost",
-        "-keystore", keyFile.toString(), "-storepass", "unused").start().waitFor()).isZero();
+    assertThat(
+            new ProcessBuilder(
+                    System.getProperty("java.home") + "/bin/keytool",
+                    "-genkeypair",
+                    "-keyalg",
+                    "EC",
+                    "-dname",
+                    "CN=localhost",
+                    "-keystore",
+                    keyFile.toString(),
+                    "-storepass",
+                    "unused")
+                .start()
+                .waitFor())
+        .isZero();
     KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-    keys.init(KeyStore.getInstance(keyFile.toFile(), "unused".toCharArray()), "unused".toCharArray());
+    keys.init(
+        KeyStore.getInstance(keyFile.toFile(), "unused".toCharArray()), "unused".toCharArray());
     server.close();
     server = startServer("secret", SslContextBuilder.forServer(keys).build(), 10);
     assertSqlState(() -> connect("sslmode=disable&password=secret"), "28000");
-    try (Connection connection = connect("sslmode=require&password=secret"); PreparedStatement statement = connection.prepareStatement("SELECT series100")) {
+    try (Connection connection = connect("sslmode=require&password=secret");
+        PreparedStatement statement = connection.prepareStatement("SELECT series100")) {
       assertThat(queryRow(statement).getLong(1)).isZero();
     }
   }
@@ -282,9 +380,21 @@ class PostgresServerTest {
     try (RawClient client = RawClient.connect(server.getPort())) {
       for (int i = 0; i < 1500; i++) {
         byte[] value = new byte[2 * random.nextInt(9)];
-        for (int j = 0; j < value.length; j++) { value[j] = (byte) (random.nextBoolean() ? random.nextInt(2) : random.nextInt()); }
+        for (int j = 0; j < value.length; j++) {
+          value[j] = (byte) (random.nextBoolean() ? random.nextInt(2) : random.nextInt());
+        }
         client.send('P', "", "SELECT $1", (short) 1, oids[random.nextInt(oids.length)]);
-        client.send('B', "", "", (short) 1, (short) random.nextInt(2), (short) 1, value.length, value, (short) 1, (short) random.nextInt(2));
+        client.send(
+            'B',
+            "",
+            "",
+            (short) 1,
+            (short) random.nextInt(2),
+            (short) 1,
+            value.length,
+            value,
+            (short) 1,
+            (short) random.nextInt(2));
         client.send('E', "", 0);
         client.send("BCDEHPdcfp".charAt(random.nextInt(10)), (Object) value);
         client.send('S');
@@ -292,29 +402,42 @@ class PostgresServerTest {
       }
     }
     for (int i = 0; i < 200; i++) {
-      try (RawClient client = i % 2 == 0 ? new RawClient(server.getPort()) : RawClient.connect(server.getPort())) {
+      try (RawClient client =
+          i % 2 == 0 ? new RawClient(server.getPort()) : RawClient.connect(server.getPort())) {
         byte[] bytes = new byte[random.nextInt(64)];
         random.nextBytes(bytes);
-        client.socket.getOutputStream().write(i % 4 < 2 ? bytes : RawClient.encode(i % 2 == 0 ? '\0' : 'Q', (Object) bytes));
+        client
+            .socket
+            .getOutputStream()
+            .write(i % 4 < 2 ? bytes : RawClient.encode(i % 2 == 0 ? '\0' : 'Q', (Object) bytes));
         client.socket.shutdownOutput();
         assertThat(client.readUntil("")).doesNotContain("XX000");
       } catch (SocketException e) {
         assertThat(e).hasMessageContaining("reset");
       }
     }
-    try (Connection connection = connect("")) { assertThat(connection.isValid(0)).isTrue(); }
+    try (Connection connection = connect("")) {
+      assertThat(connection.isValid(0)).isTrue();
+    }
   }
 
   private PostgresServer startServer(String password, SslContext tlsContext, int maxConnections) {
-    return new PostgresServer(new ServerOptions(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), password, tlsContext, maxConnections), (_, _, channel) -> {
-      FakeSession session = new FakeSession(channel);
-      sessions.add(session);
-      return session;
-    });
+    return new PostgresServer(
+        new ServerOptions(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            password,
+            tlsContext,
+            maxConnections),
+        (_, _, channel) -> {
+          FakeSession session = new FakeSession(channel);
+          sessions.add(session);
+          return session;
+        });
   }
 
   private Connection connect(String options) throws SQLException {
-    return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + server.getPort() + "/wharf?user=wharf&" + options);
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + server.getPort() + "/wharf?user=wharf&" + options);
   }
 
   private static ResultSet queryRow(PreparedStatement statement) throws SQLException {
@@ -323,7 +446,8 @@ class PostgresServerTest {
     return rows;
   }
 
-  private static int[] executeBatch(PreparedStatement statement, long... values) throws SQLException {
+  private static int[] executeBatch(PreparedStatement statement, long... values)
+      throws SQLException {
     for (long value : values) {
       statement.setLong(1, value);
       statement.addBatch();
@@ -332,6 +456,9 @@ class PostgresServerTest {
   }
 
   private static void assertSqlState(ThrowingCallable action, String sqlState) {
-    assertThatThrownBy(action).isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).as(e.toString()).isEqualTo(sqlState));
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            e -> assertThat(e.getSQLState()).as(e.toString()).isEqualTo(sqlState));
   }
 }

@@ -1,15 +1,17 @@
 package io.wharf.server.protocol;
 
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
 /** A client for message sequences that drivers do not send. */
 final class RawClient implements AutoCloseable {
   final Socket socket;
@@ -41,24 +43,43 @@ final class RawClient implements AutoCloseable {
         default -> output.write((byte[]) field);
       }
     }
-    byte[] message = ByteBuffer.allocate(body.size() + 5).put((byte) type).putInt(body.size() + 4).put(body.toByteArray()).array();
+    byte[] message =
+        ByteBuffer.allocate(body.size() + 5)
+            .put((byte) type)
+            .putInt(body.size() + 4)
+            .put(body.toByteArray())
+            .array();
     return Arrays.copyOfRange(message, type == 0 ? 1 : 0, message.length);
   }
 
-  void send(char type, Object... fields) throws IOException { socket.getOutputStream().write(encode(type, fields)); }
+  void send(char type, Object... fields) throws IOException {
+    socket.getOutputStream().write(encode(type, fields));
+  }
 
-  /** Returns the types of the messages up to one of {@code lastTypes} or the end, with each error's SQLSTATE in brackets. */
+  /**
+   * Returns the types of the messages up to one of {@code lastTypes} or the end, with each error's
+   * SQLSTATE in brackets.
+   */
   String readUntil(String lastTypes) throws IOException {
     StringBuilder types = new StringBuilder();
     for (int type = input.read(); type >= 0; type = input.read()) {
       String body = new String(input.readNBytes(input.readInt() - 4), UTF_8);
       types.append((char) type);
-      if (type == 'E') { types.append('[').append(body, body.indexOf("\0C") + 2, body.indexOf("\0C") + 7).append(']'); }
-      if (lastTypes.indexOf(type) >= 0) { break; }
+      if (type == 'E') {
+        types
+            .append('[')
+            .append(body, body.indexOf("\0C") + 2, body.indexOf("\0C") + 7)
+            .append(']');
+      }
+      if (lastTypes.indexOf(type) >= 0) {
+        break;
+      }
     }
     return types.toString();
   }
 
   @Override
-  public void close() throws IOException { socket.close(); }
+  public void close() throws IOException {
+    socket.close();
+  }
 }

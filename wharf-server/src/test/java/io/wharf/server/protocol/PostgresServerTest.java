@@ -52,7 +52,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
-import org.postgresql.util.PGInterval;
 import org.postgresql.util.PSQLException;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -101,7 +100,7 @@ class PostgresServerTest {
             TypeKind.TIMESTAMP,
             OffsetDateTime.parse("2026-03-04T05:06:07.000008Z"),
             TypeKind.TIMESTAMPTZ,
-            new PGInterval(1, 2, -3, 4, 5, 6.5),
+            "1 year 2 mons -3 days +04:05:06.5",
             TypeKind.INTERVAL,
             new byte[] {0, -1, '\\'},
             TypeKind.BYTEA));
@@ -119,12 +118,9 @@ class PostgresServerTest {
           }
           statement.setObject(2, null);
           ResultSet rows = queryRow(statement);
-          Object actual =
-              entry.getKey() instanceof byte[]
-                  ? rows.getBytes(1)
-                  : rows.getObject(1, entry.getKey().getClass());
+          Object actual = switch (entry.getKey()) { case byte[] _ -> rows.getBytes(1); case String _ -> rows.getString(1); default -> rows.getObject(1, entry.getKey().getClass()); };
           assertThat(actual).isEqualTo(entry.getKey());
-          assertThat(rows.getObject(2)).isNull();
+          assertThat(rows.getString(2)).isNull();
         }
       }
     }

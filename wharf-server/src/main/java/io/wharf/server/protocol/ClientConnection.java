@@ -48,7 +48,14 @@ final class ClientConnection {
     startupTimeout =
         channel
             .eventLoop()
-            .schedule(() -> channel.close(), STARTUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            .schedule(
+                () ->
+                    queue.close(
+                        new WharfException(
+                            SqlState.CONNECTION_FAILURE,
+                            "start-up did not complete within " + STARTUP_TIMEOUT_SECONDS + " s")),
+                STARTUP_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
   }
 
   /** Serves the client until the connection ends. */

@@ -2,6 +2,7 @@ package io.wharf.server.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
@@ -138,7 +139,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
           .pipeline()
           .addFirst(new SslHandler(tlsContext.newEngine(context.alloc()), /* startTls= */ true));
     }
-    context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {response}), context.voidPromise());
+    context
+        .writeAndFlush(Unpooled.wrappedBuffer(new byte[] {response}))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     return true;
   }
 
@@ -151,6 +154,6 @@ final class FrameDecoder extends ByteToMessageDecoder {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("closing the connection of {}", context.channel().remoteAddress(), cause);
-    context.close(context.voidPromise());
+    var _ = context.close();
   }
 }

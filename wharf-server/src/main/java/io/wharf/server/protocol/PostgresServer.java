@@ -76,7 +76,7 @@ public final class PostgresServer implements AutoCloseable {
 
   private void acceptClient(Channel channel) {
     if (!socketPermits.tryAcquire()) {
-      channel.close(channel.voidPromise());
+      var _ = channel.close();
       return;
     }
     InboundQueue queue = new InboundQueue(channel.config());

@@ -118,7 +118,12 @@ class PostgresServerTest {
           }
           statement.setObject(2, null);
           ResultSet rows = queryRow(statement);
-          Object actual = switch (entry.getKey()) { case byte[] _ -> rows.getBytes(1); case String _ -> rows.getString(1); default -> rows.getObject(1, entry.getKey().getClass()); };
+          Object actual =
+              switch (entry.getKey()) {
+                case byte[] _ -> rows.getBytes(1);
+                case String _ -> rows.getString(1);
+                default -> rows.getObject(1, entry.getKey().getClass());
+              };
           assertThat(actual).isEqualTo(entry.getKey());
           assertThat(rows.getString(2)).isNull();
         }

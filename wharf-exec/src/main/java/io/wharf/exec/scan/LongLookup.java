@@ -5,7 +5,7 @@ import java.util.Arrays;
 /** Tests membership in a fixed set of longs, a batch at a time. Immutable and thread-safe. */
 sealed interface LongLookup {
   /** A range this small always gets a bitmap, which then fits the L1 cache. */
-  long SMALL_RANGE = 1 << 16;
+  long SMALL_RANGE = 1L << 16;
 
   long MAX_BITMAP_BITS_PER_KEY = 512;
   long MAX_BITMAP_BITS = 1L << 30;
@@ -48,7 +48,7 @@ sealed interface LongLookup {
     @Override
     public int selectContained(long[] values, int count, int[] selectedRows) {
       int selectedCount = 0;
-      long lastWord = words.length - 1;
+      long lastWord = words.length - 1L;
       for (int row = 0; row < count; row++) {
         long offset = values[row] - minimum;
         selectedRows[selectedCount] = row;

@@ -62,7 +62,7 @@ public final class ScanService {
         keySets,
         context,
         true,
-        field -> hotFields.get(new HotField(scan.tableId(), field), _ -> true));
+        field -> hotFields.put(new HotField(scan.tableId(), field), true));
   }
 
   /**

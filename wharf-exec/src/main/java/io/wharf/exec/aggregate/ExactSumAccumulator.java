@@ -54,10 +54,7 @@ final class ExactSumAccumulator implements Accumulator {
         add(group, sums[group], counts[group]);
       }
     } else {
-      int[] ids = groups.getIds();
-      for (int row = 0; row < rowCount; row++) {
-        add(ids[row], values[row], 1);
-      }
+      addValues(groups.getIds(), values, rowCount);
     }
   }
 
@@ -135,6 +132,31 @@ final class ExactSumAccumulator implements Accumulator {
       total += values[row];
     }
     return total;
+  }
+
+  /** The loop of {@link #add} without calls, which runs until a low word would overflow. */
+  private void addValues(int[] ids, long[] values, int rowCount) {
+    long[] state = words;
+    for (int row = 0; row < rowCount; row++) {
+      row = addUntilOverflow(state, ids, values, row, rowCount);
+      if (row < rowCount) {
+        add(ids[row], values[row], 1);
+      }
+    }
+  }
+
+  private static int addUntilOverflow(long[] state, int[] ids, long[] values, int start, int end) {
+    for (int row = start; row < end; row++) {
+      int offset = WIDTH * ids[row];
+      long previous = state[offset + LOW];
+      long sum = previous + values[row];
+      if (((previous ^ sum) & (values[row] ^ sum)) < 0) {
+        return row;
+      }
+      state[offset + LOW] = sum;
+      state[offset + COUNT]++;
+    }
+    return end;
   }
 
   private void addWideValues(GroupIds groups, Int128Column column) {

@@ -6,8 +6,7 @@ import io.wharf.exec.pipeline.Buffers;
  * The group of each row of one batch, with the row counts and sums by group that accumulators use
  * when groups are few. Reused between batches, and not thread-safe.
  *
- * <p>Consecutive rows add to different stripes, so a dominant group does not make each addition
- * wait for the previous store.
+ * <p>Totals are kept in SIMD registers or, for more groups, in stripes that consecutive rows alternate between, so a dominant group does not make each addition wait for the previous store.
  */
 public final class GroupIds {
   private static final int STRIPE_COUNT = 4;
@@ -21,6 +20,8 @@ public final class GroupIds {
   private int constantGroup = NOT_CONSTANT;
   private boolean idsFilled;
   private boolean countsComputed;
+  private boolean wideIdsComputed;
+  private long[] wideIds = {};
   private long[] stripes = {};
   private long[] counts = {};
   private long[] sums = {};
@@ -33,6 +34,7 @@ public final class GroupIds {
     constantGroup = NOT_CONSTANT;
     idsFilled = true;
     countsComputed = false;
+    wideIdsComputed = false;
     return this;
   }
 
@@ -75,27 +77,51 @@ public final class GroupIds {
 
   /** Returns the number of rows in each group. It is computed once for all accumulators. */
   long[] countRows() {
-    if (!countsComputed) {
-      int[] groups = getIds();
+    if (countsComputed) {
+      return counts;
+    }
+    int[] groups = getIds();
+    counts = Buffers.reserve(counts, MAX_FEW_GROUPS);
+    if (groupCount <= MaskedSums.MAX_GROUP_COUNT) {
+      MaskedSums.countRows(groups, rowCount, groupCount, counts);
+    } else {
       long[] totals = clearStripes();
       for (int row = 0; row < rowCount; row++) {
         totals[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))]++;
       }
-      counts = foldStripes(counts);
-      countsComputed = true;
+      foldStripes(counts);
     }
+    countsComputed = true;
     return counts;
   }
 
   /** Returns the sum of {@code values} in each group. The caller rules out overflow. */
   long[] sumValues(long[] values) {
-    int[] groups = getIds();
-    long[] totals = clearStripes();
-    for (int row = 0; row < rowCount; row++) {
-      totals[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))] += values[row];
+    sums = Buffers.reserve(sums, MAX_FEW_GROUPS);
+    if (groupCount <= MaskedSums.MAX_GROUP_COUNT) {
+      MaskedSums.sumValues(getWideIds(), values, rowCount, groupCount, sums);
+    } else {
+      int[] groups = getIds();
+      long[] totals = clearStripes();
+      for (int row = 0; row < rowCount; row++) {
+        totals[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))] += values[row];
+      }
+      foldStripes(sums);
     }
-    sums = foldStripes(sums);
     return sums;
+  }
+
+  private long[] getWideIds() {
+    if (!wideIdsComputed) {
+      wideIds = Buffers.reserve(wideIds, rowCount);
+      int[] narrow = getIds();
+      long[] wide = wideIds;
+      for (int row = 0; row < rowCount; row++) {
+        wide[row] = narrow[row];
+      }
+      wideIdsComputed = true;
+    }
+    return wideIds;
   }
 
   private long[] clearStripes() {
@@ -106,8 +132,7 @@ public final class GroupIds {
     return stripes;
   }
 
-  private long[] foldStripes(long[] buffer) {
-    long[] result = Buffers.reserve(buffer, groupCount);
+  private void foldStripes(long[] result) {
     for (int group = 0; group < groupCount; group++) {
       long total = 0;
       for (int stripe = 0; stripe < STRIPE_COUNT; stripe++) {
@@ -115,6 +140,5 @@ public final class GroupIds {
       }
       result[group] = total;
     }
-    return result;
   }
 }

@@ -15,10 +15,14 @@ import io.wharf.exec.pipeline.StreamingSink;
 import java.util.function.Supplier;
 import io.wharf.exec.pipeline.TaskRuntime;
 /**
- * Executes a Join node. The build rows of one key, or all of them for a join without keys, must fit
- * in the statement's memory.
+ * Executes a Join node.
+ *
+ * <p>Partitioning cannot divide the build rows of one key, or those of a join without keys. If they exceed memory, they are joined in slices, each with all of the probe rows. A kind that depends on whether a probe row has any match cannot be sliced, and fails with 53200 instead.
  */
 public final class HashJoin implements Producer {
+  /** A generous estimate of the memory that one spilled batch takes in a table. */
+  private static final long BYTES_PER_SPILLED_BATCH = 1 << 20;
+
   private final TaskRuntime runtime;
   private final JoinLayout layout;
   private final Producer left;
@@ -34,7 +38,7 @@ public final class HashJoin implements Producer {
   @Override
   public CompletableFuture<Void> produce(Supplier<BatchSink> sinks) {
     Producer build = buildSinks -> right.produce(() -> selectBuildColumns(buildSinks.get()));
-    return join(left, build, 0, !layout.keyTypes.isEmpty(), sinks);
+    return join(left, build, 0, !layout.keyTypes.isEmpty() || !layout.tracksProbeMatches(), sinks);
   }
 
   private BatchSink selectBuildColumns(BatchSink sink) {
@@ -104,14 +108,11 @@ public final class HashJoin implements Producer {
     List<Producer> joins = new ArrayList<>();
     for (int i = 0; i < Partitioning.PARTITION_COUNT; i++) {
       int partition = i;
-      joins.add(
-          outputs ->
-              join(
-                  probeSinks -> runtime.run(probePartitions.openPartition(partition), probeSinks),
-                  buildSinks -> runtime.run(buildPartitions.openPartition(partition), buildSinks),
-                  level + 1,
-                  divisible,
-                  outputs));
+      Producer probeRows = probeSinks -> runtime.run(probePartitions.openPartition(partition), probeSinks);
+      BatchSource buildRows = buildPartitions.openPartition(partition);
+      for (BatchSource slice : divisible || layout.tracksProbeMatches() ? List.of(buildRows) : sliceBuildRows(buildRows)) {
+        joins.add(outputs -> join(probeRows, buildSinks -> runtime.run(slice, buildSinks), level + 1, divisible, outputs));
+      }
     }
     return probe
         .produce(
@@ -120,5 +121,21 @@ public final class HashJoin implements Producer {
                     layout, layout.probeColumns, layout.probeKeyIndexes, level, probePartitions))
         .thenCompose(_ -> Producer.concatenate(joins).produce(sinks))
         .thenRun(probePartitions::close);
+  }
+
+  private List<BatchSource> sliceBuildRows(BatchSource rows) {
+    long limitBytes = runtime.getContext().getMemoryPool().getLimitBytes();
+    int sliceLength = Math.clamp(limitBytes / BYTES_PER_SPILLED_BATCH, 1, 1 << 16);
+    List<BatchSource> slices = new ArrayList<>();
+    for (int start = 0; start < rows.getMorselCount(); start += sliceLength) {
+      int firstMorsel = start;
+      Supplier<BatchSource.Reader> readers =
+          () -> {
+            BatchSource.Reader reader = rows.openReader();
+            return (morsel, sink) -> reader.read(firstMorsel + morsel, sink);
+          };
+      slices.add(new MorselSource(Math.min(sliceLength, rows.getMorselCount() - start), readers));
+    }
+    return slices;
   }
 }

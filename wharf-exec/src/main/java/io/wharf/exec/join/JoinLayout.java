@@ -88,6 +88,11 @@ final class JoinLayout {
     };
   }
 
+  /** Returns whether probe rows are emitted depending on whether they have any match. */
+  boolean tracksProbeMatches() {
+    return emitsUnmatchedProbeRows() || kind == PlanNode.JoinKind.SEMI;
+  }
+
   /** Returns whether build rows are emitted after the probe, depending on whether they matched. */
   boolean tracksBuildMatches() {
     return switch (kind) {

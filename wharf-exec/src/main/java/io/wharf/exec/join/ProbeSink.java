@@ -52,7 +52,7 @@ final class ProbeSink extends StreamingSink {
     prober = index.openProber();
     outputs = new PairAssembler(layout.outputs, layout, table);
     conditionInputs = new PairAssembler(layout.conditionInputs, layout, table);
-    tracksProbeMatches = layout.emitsUnmatchedProbeRows() || layout.kind == PlanNode.JoinKind.SEMI;
+    tracksProbeMatches = layout.tracksProbeMatches();
     condition =
         layout.hasCondition()
             ? ExpressionCompiler.compileFilter(

@@ -133,7 +133,9 @@ public final class ExternalSorter {
       if (threshold == null) {
         buffer.append(batch);
       } else {
-        appendRowsBefore(threshold, batch);
+        selectedRows = Buffers.reserve(selectedRows, batch.rowCount());
+ int count = comparator.selectRowsBefore(batch, threshold, selectedRows);
+ buffer.appendSelected(batch, selectedRows, 0, count);
       }
       if (buffer.getRowCount() - rowLimit >= Math.max(rowLimit, MIN_ROWS_BETWEEN_TRUNCATIONS)) {
         truncateBuffer();
@@ -161,20 +163,6 @@ public final class ExternalSorter {
       }
       residentRuns.clear();
       residentRunBytes = 0;
-    }
-
-    private void appendRowsBefore(Batch limitRow, Batch batch) {
-      selectedRows = Buffers.reserve(selectedRows, batch.rowCount());
-      long limitPrefix = comparator.computePrefix(limitRow, 0);
-      int count = 0;
-      for (int row = 0; row < batch.rowCount(); row++) {
-        long prefix = comparator.computePrefix(batch, row);
-        if (prefix < limitPrefix
-            || (prefix == limitPrefix && comparator.compare(batch, row, limitRow, 0) < 0)) {
-          selectedRows[count++] = row;
-        }
-      }
-      buffer.appendSelected(batch, selectedRows, 0, count);
     }
 
     private void truncateBuffer() {

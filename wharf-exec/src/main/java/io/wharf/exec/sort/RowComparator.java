@@ -72,6 +72,34 @@ public final class RowComparator {
         other.low()[rightRow]);
   }
 
+  /** Lists in {@code rows} the rows of {@code batch} that precede the first row of {@code limit}. */
+  int selectRowsBefore(Batch batch, Batch limit, int[] rows) {
+    long limitPrefix = computePrefix(limit, 0);
+    int candidateCount = 0;
+    if (keys.length > 0 && batch.getColumn(keys[0].index()) instanceof LongColumn column && column.nulls() == null) {
+      long[] values = column.values();
+      long inversion = keys[0].descending() ? -1 : 0;
+      for (int row = 0; row < batch.rowCount(); row++) {
+        if ((values[row] ^ inversion) <= limitPrefix) {
+          rows[candidateCount++] = row;
+        }
+      }
+    } else {
+      for (int row = 0; row < batch.rowCount(); row++) {
+        if (computePrefix(batch, row) <= limitPrefix) {
+          rows[candidateCount++] = row;
+        }
+      }
+    }
+    int count = 0;
+    for (int i = 0; i < candidateCount; i++) {
+      if (compare(batch, rows[i], limit, 0) < 0) {
+        rows[count++] = rows[i];
+      }
+    }
+    return count;
+  }
+
   /** Returns a number such that a row with a smaller one precedes a row with a greater one. */
   long computePrefix(Batch batch, int row) {
     if (keys.length == 0) {

@@ -1,5 +1,6 @@
 package io.wharf.exec.join;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.stream.Collectors;
@@ -54,11 +55,15 @@ class HashJoinTest extends OperatorTestBase {
   }
 
   @Test
-  void refusesOneKeyThatExceedsMemory() {
+  void joinsOneKeyThatExceedsMemoryInSlicesIfTheKindAllows() {
     List<List<Value>> rows = Collections.nCopies(20_000, List.of(Value.of(1)));
-    PlanNode left = fixture.createInput(List.of(Type.INTEGER), rows, random);
+    PlanNode left = fixture.createInput(List.of(Type.INTEGER), rows.subList(0, 2), random);
     PlanNode right = fixture.createInput(List.of(Type.INTEGER), rows, random);
-    fixture.assertFails(joinOnFirstColumn(left, right), 128 << 10, SqlState.OUT_OF_MEMORY);
+    for (List<PlanNode.JoinKey> keys : List.of(joinOnFirstColumn(left, right).keys(), List.<PlanNode.JoinKey>of())) {
+      Function<JoinKind, PlanNode> createJoin = kind -> new PlanNode.Join(kind, left, right, keys, Expression.TRUE, null, right.outputs());
+      assertThat(fixture.execute(createJoin.apply(JoinKind.RIGHT), 256 << 10)).hasSize(40_000);
+      fixture.assertFails(createJoin.apply(JoinKind.LEFT), 256 << 10, SqlState.OUT_OF_MEMORY);
+    }
   }
 
   @Test
@@ -79,7 +84,7 @@ class HashJoinTest extends OperatorTestBase {
     }
   }
 
-  private static PlanNode joinOnFirstColumn(PlanNode left, PlanNode right) {
+  private static PlanNode.Join joinOnFirstColumn(PlanNode left, PlanNode right) {
     PlanNode.JoinKey key = new PlanNode.JoinKey(left.outputs().getFirst(), right.outputs().getFirst(), false);
     return new PlanNode.Join(JoinKind.INNER, left, right, List.of(key), Expression.TRUE, null, right.outputs());
   }

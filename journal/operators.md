@@ -1,0 +1,78 @@
+# Operators
+
+## Problem
+
+A dashboard query spends its time in three places above the scan: fixed costs, assigning group ids,
+and adding to accumulators. The same operators must also finish on inputs far larger than memory.
+
+## Method
+
+Whole plans through `PlanExecutor`, over generated batches of 2,048 rows, with no scan or filter.
+Each figure is the best run within 1.5 s (0.6 s for eight slots), from one JVM with ZGC and
+transparent huge pages unless stated. The machine (Zen 5, AVX-512) was shared, with a load average of
+10 to 18, and repeated measurements differ by about 20%. Only large ratios mean anything.
+
+## Results
+
+@@TABLE@@
+
+## Group ids
+
+One hash table numbers the keys. An array in front of it caches ids by a mixed-radix code of
+dictionary codes and bounded integers. Indexing accumulators by the code directly would save the
+translation (about a fifth of D1's samples before the SIMD sums), but every new dictionary would then
+need a merge. With the cache, a new dictionary costs one hash lookup for each code in use, and a batch
+of fewer than 16 rows bypasses the cache. The direct variant was not built.
+
+The table matches a whole batch by 32 hash bits, and then verifies keys column by column. That one
+table serves every key type, with no packed or serialized key formats.
+
+## Sums for few groups
+
+|Variant|D1 shape, million rows/s|
+|---|--:|
+|Four scalar stripes|482|
+|Masked SIMD, four groups a pass|830|
+|Masked SIMD with `-XX:UseAVX=2` (load average 18)|355|
+
+Wrong guess: that stripes would be close enough to SIMD. They cost about 0.8 ns a row for each pass. On AVX2
+the gain is not established: the D3 shape, which does not use SIMD there, slowed by as much in the
+same run. SIMD is used up to twice the lane count in groups, stripes up to 64, and plain scattered
+additions beyond. Moving the overflow call out of the scattered loop took the D2 shape from 211 to 256,
+which is within the noise.
+
+## count(DISTINCT)
+
+Each group's set starts as a hash table and moves to a bitset window when its own values prove dense.
+Column bounds are not needed, so it also works above joins and exchanges, and outliers stay in the table.
+
+## Top-N
+
+Computing a generic 64-bit prefix for each row gave 253 million rows/s. A loop over the raw values
+of a 64-bit first key gives 1,880.
+
+## Join build sides
+
+Rows are copied once, into pages. Concatenating the pages would double the peak memory of a MERGE and limit a
+string column to 2 GiB. The price is in random probes: gathering keys and payload from pages took about half
+of the samples of the 2M-row hash join. Storing a single integer key in the slot would remove one of the two gathers; it was not tried.
+
+## Huge pages
+
+With G1, adding `-XX:+UseTransparentHugePages -XX:+AlwaysPreTouch` took the D6 shape from 12 to 21 million rows/s, A2 from
+56 to 86, and the hash join from 12 to 16.
+
+## Scheduling
+
+A pipeline starts on the calling thread and queues a request for one more driver, which does nothing if
+the work is gone by then. Yielding only between morsels cannot bound a short query's wait, because a
+cold morsel or a compaction takes far longer than a millisecond. The pool therefore has slots rather than
+threads: a job that blocks or is preempted passes its slot to another thread. Latency under mixed load is not measured here.
+
+## Known limits
+
+- The final merge of a total order runs on one thread.
+- One group's state, and one window partition, must fit in the statement's memory. So must the build rows of one key in a
+  LEFT, FULL, SEMI, ANTI, MARK or SINGLE join.
+- A join that spills writes both inputs entirely; no partition stays in memory. Its partition buffers
+  (128 KiB each, 32 for each driver) are not accounted.

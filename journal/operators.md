@@ -10,11 +10,26 @@ and adding to accumulators. The same operators must also finish on inputs far la
 Whole plans through `PlanExecutor`, over generated batches of 2,048 rows, with no scan or filter.
 Each figure is the best run within 1.5 s (0.6 s for eight slots), from one JVM with ZGC and
 transparent huge pages unless stated. The machine (Zen 5, AVX-512) was shared, with a load average of
-10 to 18, and repeated measurements differ by about 20%. Only large ratios mean anything.
+10 to 28, and repeated measurements differ by about 20%. Only large ratios mean anything.
 
 ## Results
 
-@@TABLE@@
+The last run, at a load average of 28. A tiny task (one row, aggregated and sorted) takes 3 µs.
+
+|Shape|Input rows|One slot, million rows/s|Eight slots, ms|
+|---|--:|--:|--:|
+|D1: 8 dictionary groups, 85% in one; count, sum|8.4M|712|2.7|
+|D2: a constant date and 40 codes; count, sum, avg|8.4M|208|7.4|
+|D3: join to 2,048 rows, 12 groups|8.4M|265|5.3|
+|D6: skewed keys from 1M values, then top 20|0.5M|14|18|
+|D7: 5 groups, distinct of 1M ids, max|2.1M|130|6.4|
+|A2: build and probe 1M dense keys, 360 groups|8.4M|79|29|
+|Aggregation of 4M sparse keys|8.4M|8|317|
+|Hash join to 2M sparse keys|8.4M|11|107|
+|Sort by one random integer|4.2M|9|331|
+|Top 100|8.4M|1,827|1.6|
+|Running sum in 50 partitions|1M|3.7|111|
+|Sum over 1,001 rows in 50 partitions|1M|2.1|203|
 
 ## Group ids
 
@@ -38,8 +53,8 @@ table serves every key type, with no packed or serialized key formats.
 Wrong guess: that stripes would be close enough to SIMD. They cost about 0.8 ns a row for each pass. On AVX2
 the gain is not established: the D3 shape, which does not use SIMD there, slowed by as much in the
 same run. SIMD is used up to twice the lane count in groups, stripes up to 64, and plain scattered
-additions beyond. Moving the overflow call out of the scattered loop took the D2 shape from 211 to 256,
-which is within the noise.
+additions beyond. Moving the overflow call out of the scattered loop seemed to take the D2 shape from 211 to 256, but
+the next run gave 208, so it was reverted.
 
 ## count(DISTINCT)
 

@@ -3,6 +3,7 @@ package io.wharf.exec.aggregate;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
+
 /**
  * The state of one aggregate call for every group. It receives only the rows that count: {@link
  * CallInput} has removed NULLs and applied FILTER.

@@ -1,16 +1,17 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import java.util.ArrayList;
-import io.wharf.sql.expression.Expressions;
-import java.util.List;
-import io.wharf.type.PhysicalType;
 import io.wharf.exec.sort.SortColumn;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.sql.expression.Variable;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Chooses the accumulator of a call. */
 public final class Accumulators {
   private Accumulators() {}
@@ -75,8 +76,21 @@ public final class Accumulators {
               ? new LongFoldAccumulator(function)
               : new ExtremeAccumulator(function, resultType);
       case BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> new LongFoldAccumulator(function);
-      case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR, REGR_AVGX,
-              REGR_AVGY, REGR_SXX, REGR_SYY, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 ->
+      case VAR_POP,
+          VAR_SAMP,
+          STDDEV_POP,
+          STDDEV_SAMP,
+          COVAR_POP,
+          COVAR_SAMP,
+          CORR,
+          REGR_AVGX,
+          REGR_AVGY,
+          REGR_SXX,
+          REGR_SYY,
+          REGR_SXY,
+          REGR_SLOPE,
+          REGR_INTERCEPT,
+          REGR_R2 ->
           new MomentsAccumulator(function, types.getFirst().scale(), resultType);
       case STRING_AGG -> new StringAggAccumulator();
       case APPROX_COUNT_DISTINCT -> new SketchAccumulator(types);

@@ -1,9 +1,10 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.vector.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import io.wharf.vector.Hashing;
 import java.util.function.LongConsumer;
+
 /**
  * A set of 64-bit values: a bitset over one window, and a hash table for the rest. The window is
  * chosen from the values themselves, whenever the table is full. Not thread-safe.
@@ -51,7 +52,7 @@ final class AdaptiveLongSet {
   }
 
   long countValues() {
-    long count = slotValueCount + (hasZero ? 1 : 0);
+    long count = slotValueCount + (hasZero ? 1L : 0L);
     for (long word : words) {
       count += Long.bitCount(word);
     }

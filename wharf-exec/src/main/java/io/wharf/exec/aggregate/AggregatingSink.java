@@ -1,11 +1,12 @@
 package io.wharf.exec.aggregate;
 
-import java.util.concurrent.atomic.AtomicReference;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
-import io.wharf.exec.spill.MemoryBudget;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
+
 /**
  * One driver's aggregator. Drivers that finish with small results merge them pairwise, through one
  * shared slot and without a lock, so that one merged result remains in the slot at the end.

@@ -1,16 +1,17 @@
 package io.wharf.exec.aggregate;
 
-import java.util.stream.Stream;
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
-import java.util.List;
 import io.wharf.vector.LongColumn;
-import io.wharf.sql.expression.Variable;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * Feeds an accumulator the columns of one call, without the rows that FILTER rejects or that have a
  * NULL argument. Not thread-safe.
@@ -31,14 +32,16 @@ public final class CallInput {
   public CallInput(AggregateCall call, List<Variable> columns) {
     inputColumns = Batches.findIndexes(Accumulators.getInputs(call), columns);
     // A NULL delimiter is an empty one.
-    strictInputCount = call.function() == AggregateFunction.STRING_AGG ? 1 : call.arguments().size();
+    strictInputCount =
+        call.function() == AggregateFunction.STRING_AGG ? 1 : call.arguments().size();
     filterColumn = call.filter() == null ? NO_FILTER : columns.indexOf(call.filter());
     gatherers = Gatherer.createArray(inputColumns.length);
   }
 
   /** Returns the columns that the call reads. */
   public static List<Variable> listColumns(AggregateCall call) {
-    return Stream.concat(Accumulators.getInputs(call).stream(), Stream.ofNullable(call.filter())).toList();
+    return Stream.concat(Accumulators.getInputs(call).stream(), Stream.ofNullable(call.filter()))
+        .toList();
   }
 
   public void addInput(Accumulator accumulator, GroupIds groups, Batch batch) {

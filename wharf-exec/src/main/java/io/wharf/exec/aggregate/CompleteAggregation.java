@@ -1,25 +1,26 @@
 package io.wharf.exec.aggregate;
 
-import java.util.concurrent.atomic.AtomicReference;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.pipeline.Producer;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.exec.spill.SpilledPartitions;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import io.wharf.exec.pipeline.Buffers;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
-import java.util.List;
-import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.exec.pipeline.MorselSource;
-import org.jspecify.annotations.Nullable;
-import io.wharf.exec.spill.Partitioning;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.exec.pipeline.Producer;
-import java.util.Queue;
-import io.wharf.exec.spill.SpilledPartitions;
 import java.util.function.Supplier;
-import io.wharf.exec.pipeline.TaskRuntime;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The SINGLE and FINAL steps. Drivers aggregate separately. If more than one result remains, or any
  * was spilled, the results' states are merged in parallel by hash partition; a partition that does
@@ -119,14 +120,18 @@ public final class CompleteAggregation implements Producer {
       List<Resident> results, Partitioning[] partitionings, int partition) {
     BatchSource.Reader reader =
         (i, sink) ->
-            emitPartition(results.get(i).aggregator().openStates(), partitionings[i], partition, sink);
+            emitPartition(
+                results.get(i).aggregator().openStates(), partitionings[i], partition, sink);
     return new MorselSource(results.size(), () -> reader);
   }
 
   private static boolean emitPartition(
       GroupedAggregator.Output output, Partitioning partitioning, int partition, BatchSink sink) {
     return output.emit(
-        partitioning.rows(), partitioning.getStart(partition), partitioning.getEnd(partition), sink);
+        partitioning.rows(),
+        partitioning.getStart(partition),
+        partitioning.getEnd(partition),
+        sink);
   }
 
   private CompletableFuture<Void> emitPartitions(

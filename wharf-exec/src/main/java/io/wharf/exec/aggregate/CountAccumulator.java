@@ -4,6 +4,7 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
+
 /** {@code count} and {@code regr_count}. */
 final class CountAccumulator implements Accumulator {
   private long[] counts = {};

@@ -1,14 +1,15 @@
 package io.wharf.exec.aggregate;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Encodes keys of dictionary codes and bounded integers as one mixed-radix number. Not thread-safe.
  *
@@ -144,7 +145,8 @@ final class DenseKeyEncoder {
       return false;
     }
     // Rounding outward makes batches with nearly the same bounds share a layout.
-    long alignmentMask = Math.max(1, Long.highestOneBit(column.maximum() - column.minimum()) / 8) - 1;
+    long alignmentMask =
+        Math.max(1, Long.highestOneBit(column.maximum() - column.minimum()) / 8) - 1;
     long minimum = column.minimum() & ~alignmentMask;
     long maximum = column.maximum() | alignmentMask;
     LongColumn union =

@@ -1,12 +1,13 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.Gatherer;
-import java.util.List;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.Type;
+import java.util.List;
+
 /** Passes each distinct row of a group to another accumulator once. */
 final class DistinctAccumulator extends RowListAccumulator {
   private final GroupTable distinctRows;

@@ -1,12 +1,13 @@
 package io.wharf.exec.aggregate;
 
-import java.util.ArrayList;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import java.util.List;
 import io.wharf.vector.LongColumn;
+import java.util.ArrayList;
+import java.util.List;
+
 /** {@code count(DISTINCT x)} of 64-bit values, with one {@link AdaptiveLongSet} for each group. */
 final class DistinctCountAccumulator implements Accumulator {
   /** The first groups trade memory for speed: they change to a bitset while it is still sparse. */

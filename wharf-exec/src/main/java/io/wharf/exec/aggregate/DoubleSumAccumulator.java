@@ -1,12 +1,13 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
+
 /** {@code sum} and {@code avg} of floating-point values, added in double precision. */
 final class DoubleSumAccumulator implements Accumulator {
   private final boolean average;

@@ -1,14 +1,15 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.type.Int128;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import io.wharf.type.Int128;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
+
 /**
  * {@code sum} and {@code avg} of integers and decimals.
  *
@@ -54,7 +55,10 @@ final class ExactSumAccumulator implements Accumulator {
         add(group, sums[group], counts[group]);
       }
     } else {
-      addValues(groups.getIds(), values, rowCount);
+      int[] ids = groups.getIds();
+      for (int row = 0; row < rowCount; row++) {
+        add(ids[row], values[row], 1);
+      }
     }
   }
 
@@ -132,31 +136,6 @@ final class ExactSumAccumulator implements Accumulator {
       total += values[row];
     }
     return total;
-  }
-
-  /** The loop of {@link #add} without calls, which runs until a low word would overflow. */
-  private void addValues(int[] ids, long[] values, int rowCount) {
-    long[] state = words;
-    for (int row = 0; row < rowCount; row++) {
-      row = addUntilOverflow(state, ids, values, row, rowCount);
-      if (row < rowCount) {
-        add(ids[row], values[row], 1);
-      }
-    }
-  }
-
-  private static int addUntilOverflow(long[] state, int[] ids, long[] values, int start, int end) {
-    for (int row = start; row < end; row++) {
-      int offset = WIDTH * ids[row];
-      long previous = state[offset + LOW];
-      long sum = previous + values[row];
-      if (((previous ^ sum) & (values[row] ^ sum)) < 0) {
-        return row;
-      }
-      state[offset + LOW] = sum;
-      state[offset + COUNT]++;
-    }
-    return end;
   }
 
   private void addWideValues(GroupIds groups, Int128Column column) {

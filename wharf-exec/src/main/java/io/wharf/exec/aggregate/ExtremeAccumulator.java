@@ -1,12 +1,13 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.exec.sort.RowComparator;
 import io.wharf.sql.function.AggregateFunction;
-import java.util.Arrays;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import io.wharf.exec.sort.RowComparator;
-import io.wharf.type.Type;
+import java.util.Arrays;
+
 /**
  * {@code min}, {@code max} and {@code any_value} of any type. Each improvement is appended to one
  * column, which is compacted when most of it is obsolete.

@@ -1,12 +1,14 @@
 package io.wharf.exec.aggregate;
 
-import java.util.Arrays;
 import io.wharf.exec.pipeline.Buffers;
+import java.util.Arrays;
+
 /**
  * The group of each row of one batch, with the row counts and sums by group that accumulators use
  * when groups are few. Reused between batches, and not thread-safe.
  *
- * <p>Totals are kept in SIMD registers or, for more groups, in stripes that consecutive rows alternate between, so a dominant group does not make each addition wait for the previous store.
+ * <p>Totals are kept in SIMD registers or, for more groups, in stripes that consecutive rows
+ * alternate between, so a dominant group does not make each addition wait for the previous store.
  */
 public final class GroupIds {
   private static final int STRIPE_COUNT = 4;

@@ -1,11 +1,12 @@
 package io.wharf.exec.aggregate;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.vector.Gatherer;
-import java.util.List;
 import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.Gatherer;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Numbers the distinct keys of its input from 0. Not thread-safe.
  *

@@ -1,21 +1,22 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
-import java.util.Arrays;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.pipeline.Buffers;
 import io.wharf.vector.ColumnBuilder;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.Hashing;
+import java.util.Arrays;
 import java.util.List;
-import io.wharf.exec.spill.Partitioning;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
+
 /**
  * The groups and accumulators of one Aggregate node, in memory.
  *

@@ -1,13 +1,14 @@
 package io.wharf.exec.aggregate;
 
-import java.util.Arrays;
+import io.wharf.type.Int128;
+import io.wharf.type.IntervalArithmetic;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import io.wharf.type.Int128;
 import io.wharf.vector.Int128Column;
-import io.wharf.type.IntervalArithmetic;
+import java.util.Arrays;
+
 /** {@code sum} and {@code avg} of intervals. */
 final class IntervalSumAccumulator implements Accumulator {
   private static final int HIGH = 0;

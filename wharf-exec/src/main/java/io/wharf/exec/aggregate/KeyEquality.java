@@ -1,12 +1,13 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.vector.Batch;
-import io.wharf.vector.ColumnVector;
-import java.util.List;
-import io.wharf.vector.LongColumn;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
+import java.util.List;
+
 /** Compares keys as GROUP BY does: NULL equals NULL, NaN equals NaN and the zeros are equal. */
 public final class KeyEquality {
   private KeyEquality() {}
@@ -14,14 +15,17 @@ public final class KeyEquality {
   public static boolean areEqual(
       List<Type> types, Batch left, int leftRow, Batch right, int rightRow) {
     for (int i = 0; i < types.size(); i++) {
-      if (!areEqual(types.get(i).kind(), left.getColumn(i), leftRow, right.getColumn(i), rightRow)) {
+      if (!areEqual(
+          types.get(i).kind(), left.getColumn(i), leftRow, right.getColumn(i), rightRow)) {
         return false;
       }
     }
     return true;
   }
 
-  /** Returns whether every row i of {@code keys} equals row {@code otherRows[i]} of {@code other}. */
+  /**
+   * Returns whether every row i of {@code keys} equals row {@code otherRows[i]} of {@code other}.
+   */
   public static boolean areAllEqual(List<Type> types, Batch keys, Batch other, int[] otherRows) {
     for (int i = 0; i < types.size(); i++) {
       if (!areAllEqual(
@@ -55,7 +59,7 @@ public final class KeyEquality {
       TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     boolean leftNull = left.isNull(leftRow);
     boolean rightNull = right.isNull(rightRow);
-    return leftNull || rightNull
+    return (leftNull || rightNull)
         ? leftNull == rightNull
         : RowComparator.compareValues(kind, left, leftRow, right, rightRow) == 0;
   }

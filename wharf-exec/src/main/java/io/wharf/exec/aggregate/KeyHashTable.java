@@ -1,13 +1,14 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
-import io.wharf.exec.pipeline.Buffers;
 import io.wharf.vector.Hashing;
 import java.util.List;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.error.WharfException;
+
 /**
  * Numbers distinct keys from 0, in an open-addressing table. Not thread-safe.
  *

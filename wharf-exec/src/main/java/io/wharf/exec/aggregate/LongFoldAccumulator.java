@@ -1,12 +1,13 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.sql.function.AggregateFunction;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Batches;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+
 /** Folds 64-bit values with a minimum, a maximum or a bitwise operation. Values are states. */
 final class LongFoldAccumulator implements Accumulator {
   private enum Operation {

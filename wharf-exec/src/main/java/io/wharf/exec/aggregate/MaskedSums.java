@@ -57,7 +57,8 @@ final class MaskedSums {
     counts[group + 3] = fourth.reduceLanes(VectorOperators.ADD);
   }
 
-  private static void sumFourGroups(long[] ids, long[] values, int rowCount, int group, long[] sums) {
+  private static void sumFourGroups(
+      long[] ids, long[] values, int rowCount, int group, long[] sums) {
     LongVector first = LongVector.zero(LONGS);
     LongVector second = first;
     LongVector third = first;

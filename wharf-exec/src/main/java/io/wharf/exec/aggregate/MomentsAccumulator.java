@@ -1,19 +1,20 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.sql.function.AggregateFunction;
-import java.util.Arrays;
+import io.wharf.type.Decimals;
+import io.wharf.type.Int128;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
-import java.math.BigDecimal;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import io.wharf.type.Decimals;
 import io.wharf.vector.DoubleColumn;
-import io.wharf.type.Int128;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
+import java.math.BigDecimal;
+import java.util.Arrays;
+
 /**
  * Variances, covariances and regressions, from means and sums of squared deviations that are merged
  * pairwise. Arguments are (y, x); a function of one argument uses it for both.

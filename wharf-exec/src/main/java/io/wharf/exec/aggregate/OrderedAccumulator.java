@@ -1,18 +1,19 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.sort.RowComparator;
+import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import java.util.List;
-import io.wharf.exec.sort.RowComparator;
-import io.wharf.exec.sort.SortColumn;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
+
 /** The functions of a group's sorted rows: percentiles, {@code mode} and {@code string_agg}. */
 final class OrderedAccumulator extends RowListAccumulator {
   private final AggregateFunction function;

@@ -1,16 +1,17 @@
 package io.wharf.exec.aggregate;
 
-import java.util.concurrent.atomic.AtomicReference;
+import io.wharf.exec.pipeline.LazySink;
+import io.wharf.exec.pipeline.Producer;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import java.util.concurrent.CompletableFuture;
-import io.wharf.exec.pipeline.LazySink;
-import io.wharf.exec.spill.MemoryBudget;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.exec.pipeline.Producer;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import io.wharf.exec.pipeline.TaskRuntime;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The PARTIAL step. It never spills: a driver emits its groups when they outgrow their memory, and
  * if they hardly reduced the input, aggregates each batch by itself for a while.

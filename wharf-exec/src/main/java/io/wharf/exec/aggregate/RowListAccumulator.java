@@ -1,20 +1,21 @@
 package io.wharf.exec.aggregate;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchCodec;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.sort.RowSorter;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import java.util.List;
 import io.wharf.vector.LongColumn;
-import io.wharf.exec.sort.RowSorter;
-import io.wharf.exec.sort.SortColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
-import io.wharf.type.Type;
+
 /**
  * An accumulator that keeps its input rows. A group's state is its rows as an encoded batch, and
  * merging a state adds those rows as input.

@@ -1,15 +1,15 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.vector.Batch;
+import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.Type;
-import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 
 /** {@code approx_count_distinct}, with a standard error of about 1.2%. */
 final class SketchAccumulator implements Accumulator {

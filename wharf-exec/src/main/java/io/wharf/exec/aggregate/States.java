@@ -1,15 +1,16 @@
 package io.wharf.exec.aggregate;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.Type;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
 import java.lang.invoke.VarHandle;
-import io.wharf.error.WharfException;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Helpers for accumulators' arrays and for states that are fixed sequences of 64-bit words. */
 final class States {
   private static final VarHandle LONG_VIEW =

@@ -1,11 +1,12 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.vector.Batch;
-import java.nio.ByteBuffer;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * {@code string_agg} in arrival order. A group's buffer, which is also its state, holds the length
  * of the first delimiter, and then every delimiter followed by its value.
@@ -48,7 +49,8 @@ final class StringAggAccumulator implements Accumulator {
     BytesColumn bytes = (BytesColumn) states;
     for (int row = 0; row < groups.getRowCount(); row++) {
       ByteBuffer state =
-          ByteBuffer.wrap(bytes.data(), bytes.getStart(row), bytes.getEnd(row) - bytes.getStart(row));
+          ByteBuffer.wrap(
+              bytes.data(), bytes.getStart(row), bytes.getEnd(row) - bytes.getStart(row));
       int delimiterLength = state.getInt();
       reserveBytes(ids[row], delimiterLength, state.remaining()).put(state);
     }
@@ -60,7 +62,7 @@ final class StringAggAccumulator implements Accumulator {
     if (buffer == null) {
       output.appendNull();
     } else {
-      output.appendBytes(buffer.array(), 0, buffer.position());
+      appendContents(buffer, 0, output);
     }
   }
 
@@ -70,13 +72,18 @@ final class StringAggAccumulator implements Accumulator {
     if (buffer == null) {
       output.appendNull();
     } else {
-      output.appendBytes(buffer.array(), HEADER_BYTES + buffer.getInt(0), buffer.position());
+      appendContents(buffer, HEADER_BYTES + buffer.getInt(0), output);
     }
   }
 
   @Override
   public long getRetainedBytes() {
     return bufferBytes + 72L * buffers.length;
+  }
+
+  private static void appendContents(ByteBuffer buffer, int start, ColumnBuilder output) {
+    output.appendBytes(
+        buffer.array(), buffer.arrayOffset() + start, buffer.arrayOffset() + buffer.position());
   }
 
   private ByteBuffer reserveBytes(int group, int delimiterLength, long length) {

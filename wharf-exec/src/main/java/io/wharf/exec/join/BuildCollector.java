@@ -1,18 +1,19 @@
 package io.wharf.exec.join;
 
-import java.util.ArrayList;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.LazySink;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.spill.SpilledPartitions;
+import io.wharf.sql.expression.Expressions;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
-import io.wharf.exec.pipeline.Batches;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.exec.pipeline.LazySink;
+import java.util.ArrayList;
 import java.util.List;
-import io.wharf.exec.spill.MemoryBudget;
 import java.util.Queue;
-import io.wharf.exec.spill.SpilledPartitions;
-import io.wharf.exec.pipeline.TaskRuntime;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /**
  * Collects a build side in pages. As soon as one driver is refused memory, all rows go to spilled
  * partitions instead. Thread-safe.
@@ -83,7 +84,8 @@ final class BuildCollector {
 
   private final class PageSink implements BatchSink {
     private final MemoryBudget.Lease lease = budget.createLease();
-    private final BatchBuilder staging = new BatchBuilder(Expressions.getTypes(layout.buildColumns));
+    private final BatchBuilder staging =
+        new BatchBuilder(Expressions.getTypes(layout.buildColumns));
     private final List<Batch> pages = new ArrayList<>();
     private final BatchSink spill =
         new LazySink(
@@ -99,7 +101,10 @@ final class BuildCollector {
         return spill.accept(batch);
       }
       addRows(batch);
-      long bytes = pageBytes + staging.getRetainedBytes() + (long) JoinIndex.BYTES_PER_ROW * staging.getRowCount();
+      long bytes =
+          pageBytes
+              + staging.getRetainedBytes()
+              + (long) JoinIndex.BYTES_PER_ROW * staging.getRowCount();
       if (!spillable) {
         lease.resize(bytes);
       } else if (!lease.tryResize(bytes)) {
@@ -141,7 +146,8 @@ final class BuildCollector {
     private void addPage(Batch batch) {
       Batch page = Batches.copy(batch);
       pages.add(page);
-      pageBytes += Batches.getRetainedBytes(page) + (long) JoinIndex.BYTES_PER_ROW * page.rowCount();
+      pageBytes +=
+          Batches.getRetainedBytes(page) + (long) JoinIndex.BYTES_PER_ROW * page.rowCount();
     }
 
     private void spillPages() {

@@ -1,19 +1,20 @@
 package io.wharf.exec.join;
 
-import io.wharf.vector.Batch;
+import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.Gatherer;
-import io.wharf.exec.aggregate.GroupTable;
-import java.util.List;
 import io.wharf.vector.LongColumn;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
-import io.wharf.type.Type;
+
 /** One column of a build side, with the representation that is fastest to read by row id. */
 sealed interface BuildColumn {
   int MAX_DICTIONARY_SIZE = 4096;

@@ -1,11 +1,12 @@
 package io.wharf.exec.join;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.ColumnVector;
-import java.util.List;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The rows of a build side, in the immutable batches that they were copied into. A row id is the
  * page's index followed by the row's index in it, so ids have gaps.
@@ -50,7 +51,9 @@ final class BuildPages {
 
   /** Returns a number above every row id. */
   int getIdLimit() {
-    return pages.length == 0 ? 0 : getFirstId(pages.length - 1) + pages[pages.length - 1].rowCount();
+    return pages.length == 0
+        ? 0
+        : getFirstId(pages.length - 1) + pages[pages.length - 1].rowCount();
   }
 
   /** Returns one column's vector in each page. */

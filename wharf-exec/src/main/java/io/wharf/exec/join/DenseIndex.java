@@ -1,11 +1,12 @@
 package io.wharf.exec.join;
 
+import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
 import io.wharf.vector.LongColumn;
 import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
 /** An array indexed by one integer key whose values are close together. */
 final class DenseIndex extends JoinIndex {
   private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);

@@ -1,13 +1,14 @@
 package io.wharf.exec.join;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
+import io.wharf.exec.aggregate.KeyEquality;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
-import io.wharf.exec.aggregate.KeyEquality;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
 /**
  * An open-addressing table of distinct keys. A slot holds the high half of the hash and the first
  * row id plus one. Probes match hashes for a whole batch, and then verify keys column by column.
@@ -68,7 +69,8 @@ final class HashIndex extends JoinIndex {
         slot = (long) SLOTS.getAcquire(slots, index);
         continue;
       }
-      long witness = (long) SLOTS.compareAndExchange(slots, index, slot, (hash & TAG_MASK) | (id + 1));
+      long witness =
+          (long) SLOTS.compareAndExchange(slots, index, slot, (hash & TAG_MASK) | (id + 1));
       if (witness == slot) {
         if (slot != 0) {
           link(id, getId(slot));

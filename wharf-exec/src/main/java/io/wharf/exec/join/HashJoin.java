@@ -1,23 +1,26 @@
 package io.wharf.exec.join;
 
-import java.util.ArrayList;
+import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.pipeline.Producer;
+import io.wharf.exec.pipeline.StreamingSink;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.exec.spill.SpilledPartitions;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import java.util.List;
-import io.wharf.exec.pipeline.MorselSource;
-import io.wharf.exec.spill.Partitioning;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.exec.pipeline.Producer;
-import io.wharf.exec.spill.SpilledPartitions;
-import io.wharf.exec.pipeline.StreamingSink;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import io.wharf.exec.pipeline.TaskRuntime;
+
 /**
  * Executes a Join node.
  *
- * <p>Partitioning cannot divide the build rows of one key, or those of a join without keys. If they exceed memory, they are joined in slices, each with all of the probe rows. A kind that depends on whether a probe row has any match cannot be sliced, and fails with 53200 instead.
+ * <p>Partitioning cannot divide the build rows of one key, or those of a join without keys. If they
+ * exceed memory, they are joined in slices, each with all of the probe rows. A kind that depends on
+ * whether a probe row has any match cannot be sliced, and fails with 53200 instead.
  */
 public final class HashJoin implements Producer {
   /** A generous estimate of the memory that one spilled batch takes in a table. */
@@ -108,10 +111,21 @@ public final class HashJoin implements Producer {
     List<Producer> joins = new ArrayList<>();
     for (int i = 0; i < Partitioning.PARTITION_COUNT; i++) {
       int partition = i;
-      Producer probeRows = probeSinks -> runtime.run(probePartitions.openPartition(partition), probeSinks);
+      Producer probeRows =
+          probeSinks -> runtime.run(probePartitions.openPartition(partition), probeSinks);
       BatchSource buildRows = buildPartitions.openPartition(partition);
-      for (BatchSource slice : divisible || layout.tracksProbeMatches() ? List.of(buildRows) : sliceBuildRows(buildRows)) {
-        joins.add(outputs -> join(probeRows, buildSinks -> runtime.run(slice, buildSinks), level + 1, divisible, outputs));
+      for (BatchSource slice :
+          divisible || layout.tracksProbeMatches()
+              ? List.of(buildRows)
+              : sliceBuildRows(buildRows)) {
+        joins.add(
+            outputs ->
+                join(
+                    probeRows,
+                    buildSinks -> runtime.run(slice, buildSinks),
+                    level + 1,
+                    divisible,
+                    outputs));
       }
     }
     return probe

@@ -1,6 +1,7 @@
 package io.wharf.exec.join;
 
 import io.wharf.vector.Batch;
+
 /**
  * Finds build rows by key. Rows with equal keys form a chain. Pages may be inserted concurrently;
  * afterward the index is immutable.

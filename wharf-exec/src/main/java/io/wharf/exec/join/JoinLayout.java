@@ -1,15 +1,16 @@
 package io.wharf.exec.join;
 
-import java.util.ArrayList;
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import java.util.List;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
+import io.wharf.vector.Batch;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The column indexes of one join. Probe rows keep the left input's columns. Build rows keep only
  * the keys, which come first, and the columns that the condition and the outputs use.

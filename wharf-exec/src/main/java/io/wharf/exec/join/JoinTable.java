@@ -1,10 +1,11 @@
 package io.wharf.exec.join;
 
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.sql.expression.Variable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.sql.expression.Variable;
+
 /**
  * An indexed build side. It is immutable and holds nothing of the task that built it, so it serves
  * any probes with the same keys and build columns.
@@ -22,7 +23,8 @@ record JoinTable(BuildPages pages, JoinIndex index, BuildColumn[] columns) {
         morsel -> {
           if (morsel < columns.length) {
             Variable variable = layout.buildColumns.get(morsel);
- columns[morsel] = BuildColumn.create(pages, morsel, variable.type(), layout.isUsed(variable));
+            columns[morsel] =
+                BuildColumn.create(pages, morsel, variable.type(), layout.isUsed(variable));
             return;
           }
           int start = (morsel - columns.length) * PAGES_PER_MORSEL;

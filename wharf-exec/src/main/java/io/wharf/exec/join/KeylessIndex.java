@@ -1,6 +1,7 @@
 package io.wharf.exec.join;
 
 import java.util.Arrays;
+
 /** One chain of all rows, which makes the probe a nested-loop join. */
 final class KeylessIndex extends JoinIndex {
   private final BuildPages pages;

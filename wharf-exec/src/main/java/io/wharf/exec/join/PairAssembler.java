@@ -1,15 +1,16 @@
 package io.wharf.exec.join;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.sql.expression.Variable;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
-import java.util.List;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.wharf.sql.expression.Variable;
+
 /**
  * Builds batches of chosen variables from pairs of a probe row and a build row. A result is valid
  * until the next call. Not thread-safe.
@@ -27,6 +28,7 @@ final class PairAssembler {
 
   /** Null until it is needed. */
   private final @Nullable ColumnVector[] nullColumns;
+
   private int nullRowCount;
   private long[] marks = {};
 

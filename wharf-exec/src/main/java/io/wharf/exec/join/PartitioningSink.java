@@ -1,17 +1,18 @@
 package io.wharf.exec.join;
 
-import java.util.Arrays;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.exec.spill.SpilledPartitions;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.vector.Hashing;
+import java.util.Arrays;
 import java.util.List;
-import io.wharf.exec.spill.Partitioning;
-import io.wharf.exec.spill.SpilledPartitions;
-import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
+
 /** Writes one driver's rows of either join input to spilled partitions, by the hash of the keys. */
 final class PartitioningSink implements BatchSink {
   private static final int MAX_BUFFER_BYTES = 128 << 10;

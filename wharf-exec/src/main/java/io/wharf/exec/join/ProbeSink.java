@@ -1,17 +1,18 @@
 package io.wharf.exec.join;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchSink;
-import io.wharf.exec.pipeline.Buffers;
-import io.wharf.exec.expression.ExpressionCompiler;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.exec.expression.RowFilter;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.exec.expression.RowFilter;
+import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.error.WharfException;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Joins probe batches with a table. If every probe row has exactly one match, the probe columns
  * pass through without being copied.

@@ -1,6 +1,8 @@
 package io.wharf.exec.pipeline;
 
-import java.util.Arrays;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Variable;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
@@ -9,12 +11,11 @@ import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.Int128Column;
-import java.util.List;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.wharf.error.SqlState;
-import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+
 /** Slices, copies and measures batches. */
 public final class Batches {
   private static final int MAX_DICTIONARY_BYTES_PER_ROW = 16;

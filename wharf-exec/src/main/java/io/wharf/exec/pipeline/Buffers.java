@@ -1,6 +1,7 @@
 package io.wharf.exec.pipeline;
 
 import io.wharf.vector.Gatherer;
+
 /** Sizes per-batch scratch arrays lazily. A reallocated array does not keep its contents. */
 public final class Buffers {
   private Buffers() {}

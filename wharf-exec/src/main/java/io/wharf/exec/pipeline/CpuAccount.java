@@ -1,6 +1,7 @@
 package io.wharf.exec.pipeline;
 
 import java.util.concurrent.atomic.AtomicLong;
+
 /** The CPU time that one task has used, which determines its queue level. Thread-safe. */
 final class CpuAccount {
   static final int LEVEL_COUNT = 4;

@@ -2,8 +2,9 @@ package io.wharf.exec.pipeline;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A multi-level queue with stride scheduling: while two adjacent levels both have entries, the
  * lower one receives four times the CPU time of the higher. No level starves. Not thread-safe.

@@ -1,14 +1,15 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.exec.expression.RowFilter;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.vector.Gatherer;
 import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.exec.expression.RowFilter;
-import io.wharf.sql.expression.Variable;
+
 /** Passes on the rows that satisfy a predicate. */
 final class FilterSink extends StreamingSink {
   private final RowFilter filter;

@@ -2,8 +2,9 @@ package io.wharf.exec.pipeline;
 
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Creates its delegate for the first batch, so that a driver without rows costs nothing. */
 public final class LazySink implements BatchSink {
   private final Supplier<BatchSink> factory;

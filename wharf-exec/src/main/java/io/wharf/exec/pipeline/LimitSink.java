@@ -1,8 +1,9 @@
 package io.wharf.exec.pipeline;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** Passes on the rows whose position, counted over all drivers, is in [start, end). */
 final class LimitSink extends StreamingSink {
   private final AtomicLong nextPosition;

@@ -1,14 +1,15 @@
 package io.wharf.exec.pipeline;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
-import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node's CPU pool. Thread-safe.
@@ -209,7 +210,9 @@ public final class MorselScheduler implements AutoCloseable {
       }
       long elapsedNanos = System.nanoTime() - startNanos;
       boolean preempted =
-          waitingLevel < level ? elapsedNanos >= TIME_SLICE_NANOS : elapsedNanos >= MAX_CHARGE_NANOS;
+          waitingLevel < level
+              ? elapsedNanos >= TIME_SLICE_NANOS
+              : elapsedNanos >= MAX_CHARGE_NANOS;
       // The unlocked read of suspendedThreadCount is approximate, which suffices for a soft limit.
       if (preempted && suspendedThreadCount < MAX_PREEMPTED_THREADS_PER_SLOT * slotCount) {
         resume(suspend());

@@ -2,6 +2,7 @@ package io.wharf.exec.pipeline;
 
 import io.wharf.vector.BatchSource;
 import java.util.function.Supplier;
+
 /** A source over an operator's own data, whose readers come from {@code readers}. */
 public record MorselSource(int morselCount, Supplier<BatchSource.Reader> readers)
     implements BatchSource {

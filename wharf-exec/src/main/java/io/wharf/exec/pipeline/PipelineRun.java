@@ -1,13 +1,14 @@
 package io.wharf.exec.pipeline;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One run of a source into its sinks.
  *
@@ -51,7 +52,7 @@ final class PipelineRun {
   }
 
   private boolean needsDriverBeyond(int driverCount) {
-    long unclaimedCount = morselCount - nextMorsel.get();
+    int unclaimedCount = morselCount - nextMorsel.get();
     long nanos = morselNanos;
     return driverCount < maxDriverCount
         && unclaimedCount > 0

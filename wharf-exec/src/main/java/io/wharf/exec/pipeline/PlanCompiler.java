@@ -1,24 +1,25 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.CompleteAggregation;
-import io.wharf.exec.join.HashJoin;
 import io.wharf.exec.aggregate.PartialAggregation;
+import io.wharf.exec.join.HashJoin;
+import io.wharf.exec.sort.ExternalSorter;
+import io.wharf.exec.sort.SortColumn;
 import io.wharf.exec.window.WindowOperator;
-import io.wharf.sql.plan.Assignment;
-import java.util.concurrent.atomic.AtomicLong;
-import io.wharf.vector.BatchSink;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
-import io.wharf.exec.sort.ExternalSorter;
-import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.exec.sort.SortColumn;
-import io.wharf.error.SqlState;
-import java.util.function.UnaryOperator;
-import io.wharf.type.Value;
 import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Value;
+import io.wharf.vector.BatchSink;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
 /** Turns plan nodes into producers. A task's pipelines run one after another, each in parallel. */
 final class PlanCompiler {
   private final TaskRuntime runtime;

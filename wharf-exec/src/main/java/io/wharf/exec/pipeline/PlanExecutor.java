@@ -1,11 +1,12 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.exec.task.TaskContext;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.BatchSink;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import io.wharf.sql.plan.PlanNode;
 import java.util.function.Supplier;
-import io.wharf.exec.task.TaskContext;
+
 /** Runs plan fragments on a node's {@link MorselScheduler}. Thread-safe. */
 public final class PlanExecutor {
   private final MorselScheduler scheduler;

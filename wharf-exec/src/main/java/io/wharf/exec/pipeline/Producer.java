@@ -1,11 +1,12 @@
 package io.wharf.exec.pipeline;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+
 /** Rows that can be produced once, in parallel. */
 public interface Producer {
   /**

@@ -1,22 +1,23 @@
 package io.wharf.exec.pipeline;
 
-import java.math.BigInteger;
-import io.wharf.vector.ColumnVector;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Int128;
-import io.wharf.vector.Int128Column;
 import io.wharf.type.Intervals;
-import io.wharf.vector.LongColumn;
-import java.util.stream.LongStream;
 import io.wharf.type.Ordering;
-import io.wharf.error.SqlState;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
-import io.wharf.error.WharfException;
 import io.wharf.type.ZoneConverter;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
+import java.math.BigInteger;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.stream.LongStream;
+
 /** The values of one {@code generate_series} call, readable from any index. */
 sealed interface Progression {
   /** Steps of days or months depend on the calendar, so their values are listed. */

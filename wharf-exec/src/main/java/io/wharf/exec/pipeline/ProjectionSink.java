@@ -1,15 +1,16 @@
 package io.wharf.exec.pipeline;
 
-import java.util.Arrays;
+import io.wharf.exec.expression.Evaluator;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.ColumnVector;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.exec.expression.Evaluator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.exec.expression.ExpressionCompiler;
+import java.util.Arrays;
 import java.util.List;
-import io.wharf.sql.expression.Variable;
+
 /** Emits each batch once for each projection: one for a Project node, several for an Expand. */
 final class ProjectionSink extends StreamingSink {
   private final Evaluator[][] projections;

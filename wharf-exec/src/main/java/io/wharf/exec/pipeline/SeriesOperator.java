@@ -1,20 +1,21 @@
 package io.wharf.exec.pipeline;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.Arrays;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import java.util.concurrent.BlockingQueue;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
-import java.util.concurrent.CompletableFuture;
 import io.wharf.vector.Gatherer;
+import java.util.Arrays;
 import java.util.List;
-import io.wharf.sql.plan.PlanNode;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import io.wharf.exec.task.TaskContext;
-import io.wharf.type.Value;
+
 /**
  * Executes a Series node. Short series are expanded as their rows arrive. A long one is deferred
  * until the input ends, and then becomes a source of many morsels.
@@ -38,7 +39,8 @@ final class SeriesOperator implements Producer {
     this.node = node;
     this.input = input;
     argumentColumns =
-        Batches.findIndexes(List.of(node.start(), node.stop(), node.step()), node.input().outputs());
+        Batches.findIndexes(
+            List.of(node.start(), node.stop(), node.step()), node.input().outputs());
   }
 
   @Override
@@ -56,7 +58,8 @@ final class SeriesOperator implements Producer {
     long morselLength = Math.max(MIN_MORSEL_LENGTH, Math.ceilDiv(length, MAX_MORSEL_COUNT));
     Supplier<BatchSource.Reader> readers =
         () -> {
-          Batch repeated = Batches.gather(segment.row(), new int[Batch.MAX_ROWS], 0, Batch.MAX_ROWS);
+          Batch repeated =
+              Batches.gather(segment.row(), new int[Batch.MAX_ROWS], 0, Batch.MAX_ROWS);
           long[] buffer = new long[Batch.MAX_ROWS];
           return (morsel, sink) -> {
             long start = segment.start() + morsel * morselLength;
@@ -121,7 +124,8 @@ final class SeriesOperator implements Producer {
       }
       if (end - start > MIN_MORSEL_LENGTH
           && deferred.offer(
-              new Segment(Batches.copy(Batches.slice(batch, row, row + 1)), progression, start, end))) {
+              new Segment(
+                  Batches.copy(Batches.slice(batch, row, row + 1)), progression, start, end))) {
         return true;
       }
       while (start < end) {

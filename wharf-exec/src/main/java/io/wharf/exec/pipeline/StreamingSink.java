@@ -1,6 +1,7 @@
 package io.wharf.exec.pipeline;
 
 import io.wharf.vector.BatchSink;
+
 /** An operator that buffers no rows between batches. */
 public abstract class StreamingSink implements BatchSink {
   protected final BatchSink downstream;

@@ -1,15 +1,16 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.spill.SpillFile;
+import io.wharf.exec.task.TaskContext;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
-import io.wharf.exec.spill.MemoryBudget;
-import java.util.Queue;
-import io.wharf.exec.spill.SpillFile;
 import java.util.function.Supplier;
-import io.wharf.exec.task.TaskContext;
+
 /**
  * The drivers, memory and spill files of one running task. Thread-safe.
  *

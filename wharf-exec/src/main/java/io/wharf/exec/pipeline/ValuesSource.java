@@ -1,15 +1,16 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSource;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
-import io.wharf.exec.expression.ExpressionCompiler;
-import io.wharf.sql.expression.Expressions;
 import java.util.List;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.type.Value;
+
 /** The rows of a Values node, one batch to a morsel. */
 final class ValuesSource implements BatchSource {
   private final PlanNode.Values node;

@@ -1,28 +1,29 @@
 package io.wharf.exec.sort;
 
-import java.util.ArrayList;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.pipeline.Producer;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.spill.SpillFile;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.pipeline.Buffers;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.Hashing;
-import java.util.List;
 import io.wharf.vector.LongColumn;
-import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.exec.pipeline.MorselSource;
-import org.jspecify.annotations.Nullable;
-import io.wharf.exec.pipeline.Producer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
-import io.wharf.exec.spill.SpillFile;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
-import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.type.Type;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A parallel sort of any number of rows, for one use. Each driver sorts runs, which stay in memory
  * or are spilled, and a merge streams them out.
@@ -134,8 +135,8 @@ public final class ExternalSorter {
         buffer.append(batch);
       } else {
         selectedRows = Buffers.reserve(selectedRows, batch.rowCount());
- int count = comparator.selectRowsBefore(batch, threshold, selectedRows);
- buffer.appendSelected(batch, selectedRows, 0, count);
+        int count = comparator.selectRowsBefore(batch, threshold, selectedRows);
+        buffer.appendSelected(batch, selectedRows, 0, count);
       }
       if (buffer.getRowCount() - rowLimit >= Math.max(rowLimit, MIN_ROWS_BETWEEN_TRUNCATIONS)) {
         truncateBuffer();
@@ -183,7 +184,9 @@ public final class ExternalSorter {
       boolean spill = mustSpill || !lease.tryResize(residentRunBytes + 2 * bufferBytes);
       int pageRowCount =
           Math.clamp(
-              (long) MAX_PAGE_BYTES * rows.rowCount() / Math.max(1, bufferBytes), 1, Batch.MAX_ROWS);
+              (long) MAX_PAGE_BYTES * rows.rowCount() / Math.max(1, bufferBytes),
+              1,
+              Batch.MAX_ROWS);
       if (bucketColumns.isEmpty()) {
         int[] order = RowSorter.sort(rows, keys);
         addRun(0, rows, order, 0, (int) Math.min(rowLimit, order.length), pageRowCount, spill);
@@ -238,8 +241,8 @@ public final class ExternalSorter {
         }
       }
       if (!spill) {
- residentRuns.add(run);
-}
+        residentRuns.add(run);
+      }
       runsByBucket.get(bucket).add(run);
     }
   }

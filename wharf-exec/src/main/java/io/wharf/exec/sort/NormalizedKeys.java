@@ -1,15 +1,16 @@
 package io.wharf.exec.sort;
 
-import java.nio.ByteOrder;
+import io.wharf.type.Intervals;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
-import io.wharf.type.Intervals;
 import io.wharf.vector.LongColumn;
 import java.lang.invoke.MethodHandles;
-import io.wharf.type.TypeKind;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * Encodes a non-null value as a sequence of 64-bit words whose signed lexicographic order is the
  * value's ascending order. A string word holds seven bytes and a byte that tells whether more

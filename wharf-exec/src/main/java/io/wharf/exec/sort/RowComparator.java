@@ -1,15 +1,16 @@
 package io.wharf.exec.sort;
 
-import java.util.Arrays;
+import io.wharf.type.Ordering;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
-import java.util.List;
 import io.wharf.vector.LongColumn;
-import io.wharf.type.Ordering;
-import io.wharf.type.TypeKind;
+import java.util.Arrays;
+import java.util.List;
+
 /** Compares rows of two batches in the order of {@link RowSorter}. Immutable. */
 public final class RowComparator {
   private final SortColumn[] keys;
@@ -72,11 +73,15 @@ public final class RowComparator {
         other.low()[rightRow]);
   }
 
-  /** Lists in {@code rows} the rows of {@code batch} that precede the first row of {@code limit}. */
+  /**
+   * Lists in {@code rows} the rows of {@code batch} that precede the first row of {@code limit}.
+   */
   int selectRowsBefore(Batch batch, Batch limit, int[] rows) {
     long limitPrefix = computePrefix(limit, 0);
     int candidateCount = 0;
-    if (keys.length > 0 && batch.getColumn(keys[0].index()) instanceof LongColumn column && column.nulls() == null) {
+    if (keys.length > 0
+        && batch.getColumn(keys[0].index()) instanceof LongColumn column
+        && column.nulls() == null) {
       long[] values = column.values();
       long inversion = keys[0].descending() ? -1 : 0;
       for (int row = 0; row < batch.rowCount(); row++) {

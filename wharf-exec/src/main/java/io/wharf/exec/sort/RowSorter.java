@@ -1,11 +1,12 @@
 package io.wharf.exec.sort;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
-import io.wharf.type.TypeKind;
+
 /**
  * A stable in-memory sort by several columns: a most-significant-digit radix sort of {@link
  * NormalizedKeys} words, which reads a later word or column only for rows that are tied so far.

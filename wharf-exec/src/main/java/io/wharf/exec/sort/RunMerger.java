@@ -1,5 +1,6 @@
 package io.wharf.exec.sort;
 
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
@@ -7,7 +8,7 @@ import io.wharf.vector.ColumnVector;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
-import io.wharf.type.Type;
+
 /** Merges sorted runs with a binary heap that compares 64-bit prefixes before rows. */
 final class RunMerger {
   private final RowComparator comparator;

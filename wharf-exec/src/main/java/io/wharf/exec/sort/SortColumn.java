@@ -1,10 +1,11 @@
 package io.wharf.exec.sort;
 
-import java.util.ArrayList;
-import java.util.List;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.type.Type;
-import io.wharf.sql.expression.Variable;
+import java.util.ArrayList;
+import java.util.List;
+
 /** One component of an ordering, by the column's index in a batch. */
 public record SortColumn(int index, Type type, boolean descending, boolean nullsFirst) {
   /** Returns PostgreSQL's default order: ascending with NULLs last. */

@@ -1,9 +1,10 @@
 package io.wharf.exec.spill;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /**
  * One operator's share of a statement's memory. It is less than half, so that an operator that
  * holds its result leaves room for the one that consumes it. Thread-safe.

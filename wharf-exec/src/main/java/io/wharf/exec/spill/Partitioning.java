@@ -1,6 +1,7 @@
 package io.wharf.exec.spill;
 
 import io.wharf.vector.Hashing;
+
 /**
  * Row indexes grouped by partition: those of partition p are {@code rows[offsets[p], offsets[p +
  * 1])}.

@@ -1,22 +1,21 @@
 package io.wharf.exec.spill;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.io.IOException;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
-import io.wharf.error.SqlState;
 import java.nio.file.StandardOpenOption;
-import java.util.function.Supplier;
 import java.util.UUID;
-import io.wharf.error.WharfException;
-/**
- * A temporary file of batches, created by the first write and deleted on close. Thread-safe.
- */
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** A temporary file of batches, created by the first write and deleted on close. Thread-safe. */
 public final class SpillFile {
   private final Supplier<Path> directory;
   private final AtomicLong length = new AtomicLong();

@@ -1,12 +1,13 @@
 package io.wharf.exec.spill;
 
-import java.util.ArrayList;
+import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSource;
+import java.util.ArrayList;
 import java.util.List;
-import io.wharf.exec.pipeline.MorselSource;
 import java.util.stream.Stream;
+
 /** The batches of each hash partition, in one spill file. Thread-safe. */
 public final class SpilledPartitions {
   private final SpillFile file;

@@ -1,15 +1,16 @@
 package io.wharf.exec.window;
 
-import io.wharf.vector.ColumnBuilder;
-import io.wharf.vector.ColumnVector;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.vector.LongColumn;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.plan.WindowCall;
 import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
 /** Evaluates the ranking and navigation functions on a chunk. */
 final class BuiltinEvaluator {
   private final WindowChunk chunk;
@@ -47,13 +48,15 @@ final class BuiltinEvaluator {
       case CUME_DIST ->
           row ->
               output.appendDouble(
-                  (double) (peers.getEnd(row) - partitions.getStart(row)) / countPartitionRows(row));
+                  (double) (peers.getEnd(row) - partitions.getStart(row))
+                      / countPartitionRows(row));
       case NTILE -> this::appendTile;
       case LAG -> row -> appendNeighbor(row, -1);
       case LEAD -> row -> appendNeighbor(row, 1);
       case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> {
         WindowChunk.Frames frames = chunk.computeFrames(call.frame());
-        yield row -> appendFrameValue(call.function(), row, frames.starts()[row], frames.ends()[row]);
+        yield row ->
+            appendFrameValue(call.function(), row, frames.starts()[row], frames.ends()[row]);
       }
     };
   }
@@ -76,7 +79,7 @@ final class BuiltinEvaluator {
         readPositive(0, firstRow, "ntile", SqlState.INVALID_ARGUMENT_FOR_NTILE_FUNCTION);
     long smallSize = countPartitionRows(row) / tileCount;
     long largeCount = countPartitionRows(row) % tileCount;
-    long index = row - firstRow;
+    int index = row - firstRow;
     output.appendLong(
         1
             + (index < largeCount * (smallSize + 1)

@@ -1,20 +1,21 @@
 package io.wharf.exec.window;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
-import io.wharf.sql.plan.AggregateCall;
-import java.util.ArrayList;
-import io.wharf.vector.Batch;
-import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.aggregate.CallInput;
+import io.wharf.exec.aggregate.GroupIds;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
-import io.wharf.exec.aggregate.GroupIds;
+import java.util.ArrayList;
 import java.util.List;
-import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.sql.plan.WindowCall;
+
 /**
  * Evaluates an aggregate over each row's frame, with the accumulators of GROUP BY.
  *
@@ -164,7 +165,8 @@ final class FrameAggregator {
       this.entries = entries;
       this.isInput = isInput;
       gatherers = Gatherer.createArray(entries.columns().length);
-      pendingEntries = new int[Math.min(Batch.MAX_ROWS, Gatherer.roundCapacity(entries.rowCount()))];
+      pendingEntries =
+          new int[Math.min(Batch.MAX_ROWS, Gatherer.roundCapacity(entries.rowCount()))];
       pendingGroups = new int[pendingEntries.length];
     }
 

@@ -1,18 +1,20 @@
 package io.wharf.exec.window;
 
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.ColumnVector;
-import java.util.List;
-import io.wharf.vector.LongColumn;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.SortColumn;
-import io.wharf.error.SqlState;
-import java.util.stream.Stream;
 import io.wharf.sql.expression.Variable;
-import io.wharf.error.WharfException;
 import io.wharf.sql.plan.WindowCall;
-import static java.util.Objects.requireNonNull;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Sorted rows of whole partitions, with the boundaries of their partitions and peer groups. */
 final class WindowChunk {
   final Batch rows;
@@ -88,7 +90,8 @@ final class WindowChunk {
             row ->
                 unit == WindowCall.Unit.RANGE
                     ? searchBoundary(offsets, row, direction, isEnd)
-                    : moveBoundary(unit, row, direction * readOffset(offsets, row) + (isEnd ? 1 : 0)));
+                    : moveBoundary(
+                        unit, row, direction * readOffset(offsets, row) + (isEnd ? 1 : 0)));
       }
     }
     return boundaries;

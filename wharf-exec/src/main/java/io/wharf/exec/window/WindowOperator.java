@@ -1,31 +1,32 @@
 package io.wharf.exec.window;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.Producer;
+import io.wharf.exec.pipeline.StreamingSink;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.sort.ExternalSorter;
+import io.wharf.exec.sort.RowComparator;
+import io.wharf.exec.sort.SortColumn;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.WindowCall;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.pipeline.Buffers;
 import io.wharf.vector.ColumnVector;
-import java.util.concurrent.CompletableFuture;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.exec.sort.ExternalSorter;
 import io.wharf.vector.Gatherer;
-import java.util.List;
 import io.wharf.vector.LongColumn;
-import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.exec.pipeline.Producer;
-import io.wharf.exec.sort.RowComparator;
-import io.wharf.exec.sort.SortColumn;
-import java.util.stream.Stream;
-import io.wharf.exec.pipeline.StreamingSink;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.WindowCall;
-import io.wharf.sql.function.WindowFunction;
+import java.util.stream.Stream;
+
 /** Executes a Window node. Its input may spill, but each partition must fit in memory. */
 public final class WindowOperator implements Producer {
   private static final int WORKING_BYTES_PER_ROW = 32;
@@ -115,7 +116,8 @@ public final class WindowOperator implements Producer {
     public boolean accept(Batch batch) {
       int lastRow = batch.rowCount() - 1;
       int boundary = lastRow;
-      while (boundary > 0 && partitionComparator.compare(batch, boundary - 1, batch, lastRow) == 0) {
+      while (boundary > 0
+          && partitionComparator.compare(batch, boundary - 1, batch, lastRow) == 0) {
         boundary--;
       }
       boolean continuesPartition =

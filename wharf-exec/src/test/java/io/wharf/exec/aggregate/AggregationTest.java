@@ -1,50 +1,52 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import java.util.ArrayList;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchSource;
-import java.math.BigDecimal;
-import java.util.Collections;
-import io.wharf.vector.ColumnVector;
-import io.wharf.type.Decimals;
-import java.util.function.Function;
-import java.util.HashMap;
-import io.wharf.vector.Hashing;
-import io.wharf.type.Intervals;
-import java.util.List;
-import io.wharf.vector.LongColumn;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.function.LongUnaryOperator;
-import io.wharf.exec.pipeline.MorselSource;
-import io.wharf.exec.pipeline.OperatorTestBase;
-import io.wharf.exec.pipeline.PlanFixture;
-import io.wharf.sql.plan.PlanNode;
-import java.util.Random;
-import io.wharf.exec.pipeline.RandomRows;
-import io.wharf.sql.plan.SortKey;
-import io.wharf.error.SqlState;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.wharf.sql.function.AggregateFunction.AVG;
 import static io.wharf.sql.function.AggregateFunction.COUNT;
 import static io.wharf.sql.function.AggregateFunction.MAX;
 import static io.wharf.sql.function.AggregateFunction.MIN;
 import static io.wharf.sql.function.AggregateFunction.SUM;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import io.wharf.error.SqlState;
+import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.pipeline.OperatorTestBase;
+import io.wharf.exec.pipeline.PlanFixture;
+import io.wharf.exec.pipeline.RandomRows;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.type.Decimals;
+import io.wharf.type.Intervals;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSource;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Hashing;
+import io.wharf.vector.LongColumn;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AggregationTest extends OperatorTestBase {
   private static final List<Type> VALUE_TYPES =
-      List.of(Type.INTEGER, Type.BIGINT, RandomRows.WIDE_DECIMAL, Type.TEXT, Type.DOUBLE, Type.BOOLEAN);
+      List.of(
+          Type.INTEGER, Type.BIGINT, RandomRows.WIDE_DECIMAL, Type.TEXT, Type.DOUBLE, Type.BOOLEAN);
 
   private final Random random = new Random(1);
 
@@ -52,7 +54,11 @@ class AggregationTest extends OperatorTestBase {
   void matchesReferenceInOneStepAndInTwo() {
     for (int round = 0; round < 36; round++) {
       int rowCount = round % 9 == 0 ? round / 9 : 6000;
-      checkRandomAggregation(round % 4, rowCount, 1 + random.nextInt(round % 3 == 0 ? 3000 : 9), PlanFixture.AMPLE_BYTES);
+      checkRandomAggregation(
+          round % 4,
+          rowCount,
+          1 + random.nextInt(round % 3 == 0 ? 3000 : 9),
+          PlanFixture.AMPLE_BYTES);
       assertThat(fixture.getSpillFileCount()).isZero();
     }
   }
@@ -70,7 +76,8 @@ class AggregationTest extends OperatorTestBase {
     int groupCount = 100_000;
     PlanNode input =
         createLongInput(200, row -> Hashing.mix(row % groupCount), row -> row / groupCount);
-    List<List<Value>> rows = fixture.execute(group(input, 1, List.of(createCall(COUNT, input, 1, true))));
+    List<List<Value>> rows =
+        fixture.execute(group(input, 1, List.of(createCall(COUNT, input, 1, true))));
     assertThat(rows).hasSize(groupCount);
     assertThat(rows.stream().mapToLong(row -> ((Value.LongValue) row.get(1)).value()).sum())
         .isEqualTo(200L * Batch.MAX_ROWS);
@@ -105,7 +112,8 @@ class AggregationTest extends OperatorTestBase {
     for (LongUnaryOperator values : distributions) {
       PlanNode input = createLongInput(40, row -> 0, values);
       long expected = LongStream.range(0, 40 * Batch.MAX_ROWS).map(values).distinct().count();
-      assertThat(fixture.execute(split(group(input, 0, List.of(createCall(COUNT, input, 1, true))))))
+      assertThat(
+              fixture.execute(split(group(input, 0, List.of(createCall(COUNT, input, 1, true))))))
           .containsExactly(List.of(Value.of(expected)));
     }
   }
@@ -121,13 +129,26 @@ class AggregationTest extends OperatorTestBase {
   /** The rows are (y, x) = (1, 1), (2, 3), (4, 5), (9, 7), each plus 1e8. */
   @ParameterizedTest
   @CsvSource({
-    "SUM, 1, 400000016", "AVG, 1, 100000004", "VAR_POP, 1, 9.5", "VAR_SAMP, 1, 12.6666667",
-    "STDDEV_POP, 1, 3.0822070", "STDDEV_SAMP, 1, 3.5590261", "COVAR_POP, 2, 6.5",
-    "COVAR_SAMP, 2, 8.6666667", "CORR, 2, 0.9431191", "REGR_SLOPE, 2, 1.3", "REGR_R2, 2, 0.8894737",
-    "REGR_SXX, 2, 20", "REGR_SYY, 2, 38", "REGR_SXY, 2, 26", "REGR_AVGX, 2, 100000004"
+    "SUM, 1, 400000016",
+    "AVG, 1, 100000004",
+    "VAR_POP, 1, 9.5",
+    "VAR_SAMP, 1, 12.6666667",
+    "STDDEV_POP, 1, 3.0822070",
+    "STDDEV_SAMP, 1, 3.5590261",
+    "COVAR_POP, 2, 6.5",
+    "COVAR_SAMP, 2, 8.6666667",
+    "CORR, 2, 0.9431191",
+    "REGR_SLOPE, 2, 1.3",
+    "REGR_R2, 2, 0.8894737",
+    "REGR_SXX, 2, 20",
+    "REGR_SYY, 2, 38",
+    "REGR_SXY, 2, 26",
+    "REGR_AVGX, 2, 100000004"
   })
-  void computesStatisticsWithoutCancellation(AggregateFunction function, int arity, double expected) {
-    PlanNode input = createDoubleInput(1e8 + 1, 1e8 + 1, 1e8 + 2, 1e8 + 3, 1e8 + 4, 1e8 + 5, 1e8 + 9, 1e8 + 7);
+  void computesStatisticsWithoutCancellation(
+      AggregateFunction function, int arity, double expected) {
+    PlanNode input =
+        createDoubleInput(1e8 + 1, 1e8 + 1, 1e8 + 2, 1e8 + 3, 1e8 + 4, 1e8 + 5, 1e8 + 9, 1e8 + 7);
     AggregateCall call =
         ReferenceAggregates.createCall(
             fixture, function, input.outputs().subList(0, arity), false, null, List.of());
@@ -137,8 +158,11 @@ class AggregationTest extends OperatorTestBase {
 
   @ParameterizedTest
   @CsvSource({
-    "PERCENTILE_CONT, 0.5, 3", "PERCENTILE_CONT, 1, 9", "PERCENTILE_DISC, 0.5, 2",
-    "PERCENTILE_DISC, 0, 1", "PERCENTILE_DISC, 0.51, 4"
+    "PERCENTILE_CONT, 0.5, 3",
+    "PERCENTILE_CONT, 1, 9",
+    "PERCENTILE_DISC, 0.5, 2",
+    "PERCENTILE_DISC, 0, 1",
+    "PERCENTILE_DISC, 0.51, 4"
   })
   void computesPercentiles(AggregateFunction function, double fraction, double expected) {
     PlanNode input = createDoubleInput(9, fraction, 2, fraction, 1, fraction, 4, fraction);
@@ -165,7 +189,8 @@ class AggregationTest extends OperatorTestBase {
     Type type = Type.decimal(38, 0);
     List<Value> largest = List.of(Decimals.toValue(type, new BigDecimal("9".repeat(38))));
     for (int rowCount : new int[] {2, 4}) {
-      PlanNode input = fixture.createInput(List.of(type), Collections.nCopies(rowCount, largest), random);
+      PlanNode input =
+          fixture.createInput(List.of(type), Collections.nCopies(rowCount, largest), random);
       fixture.assertFails(
           group(input, 0, List.of(createCall(SUM, input, 0, false))),
           PlanFixture.AMPLE_BYTES,
@@ -173,8 +198,10 @@ class AggregationTest extends OperatorTestBase {
     }
   }
 
-  private void checkRandomAggregation(int keyCount, int rowCount, int cardinality, long memoryBytes) {
-    List<Type> types = RandomRows.concatenate(RandomRows.pickKeyTypes(keyCount, random), VALUE_TYPES);
+  private void checkRandomAggregation(
+      int keyCount, int rowCount, int cardinality, long memoryBytes) {
+    List<Type> types =
+        RandomRows.concatenate(RandomRows.pickKeyTypes(keyCount, random), VALUE_TYPES);
     List<List<Value>> rows = RandomRows.generate(types, rowCount, cardinality, random);
     PlanNode input = fixture.createInput(types, rows, random);
     List<AggregateCall> calls = createCalls(input.outputs().subList(keyCount, types.size()));
@@ -194,7 +221,8 @@ class AggregationTest extends OperatorTestBase {
     }
     for (List<Value> row : rows) {
       groups
-          .computeIfAbsent(RandomRows.normalize(row.subList(0, node.keys().size())), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              RandomRows.normalize(row.subList(0, node.keys().size())), _ -> new ArrayList<>())
           .add(row);
     }
     List<List<Value>> expected = new ArrayList<>();
@@ -204,7 +232,9 @@ class AggregationTest extends OperatorTestBase {
                 RandomRows.concatenate(
                     key,
                     node.calls().stream()
-                        .map(call -> ReferenceAggregates.compute(call, node.input().outputs(), members))
+                        .map(
+                            call ->
+                                ReferenceAggregates.compute(call, node.input().outputs(), members))
                         .toList())));
     PlanFixture.assertSameRows(fixture.execute(split ? split(node) : node, memoryBytes), expected);
   }
@@ -213,7 +243,8 @@ class AggregationTest extends OperatorTestBase {
     List<AggregateCall> calls = new ArrayList<>();
     Map<AggregateFunction, List<Variable>> argumentsByFunction = new TreeMap<>();
     Stream.of(COUNT, MIN, MAX).forEach(function -> argumentsByFunction.put(function, values));
-    Stream.of(SUM, AVG).forEach(function -> argumentsByFunction.put(function, values.subList(0, 3)));
+    Stream.of(SUM, AVG)
+        .forEach(function -> argumentsByFunction.put(function, values.subList(0, 3)));
     argumentsByFunction.put(AggregateFunction.BIT_XOR, values.subList(0, 2));
     argumentsByFunction.put(AggregateFunction.BOOL_AND, values.subList(5, 6));
     argumentsByFunction.forEach(
@@ -232,20 +263,29 @@ class AggregationTest extends OperatorTestBase {
     Variable text = values.get(3);
     List<SortKey> ordering = List.of(new SortKey(text, random.nextBoolean(), false));
     calls.add(ReferenceAggregates.createCall(fixture, COUNT, List.of(), false, null, List.of()));
-    calls.add(ReferenceAggregates.createCall(fixture, AggregateFunction.MODE, List.of(text), false, null, ordering));
     calls.add(
         ReferenceAggregates.createCall(
-            fixture, AggregateFunction.STRING_AGG, List.of(text, text), random.nextBoolean(), null, ordering));
+            fixture, AggregateFunction.MODE, List.of(text), false, null, ordering));
+    calls.add(
+        ReferenceAggregates.createCall(
+            fixture,
+            AggregateFunction.STRING_AGG,
+            List.of(text, text),
+            random.nextBoolean(),
+            null,
+            ordering));
     return calls;
   }
 
-  private AggregateCall createCall(AggregateFunction function, PlanNode input, int column, boolean distinct) {
+  private AggregateCall createCall(
+      AggregateFunction function, PlanNode input, int column, boolean distinct) {
     return ReferenceAggregates.createCall(
         fixture, function, List.of(input.outputs().get(column)), distinct, null, List.of());
   }
 
   private static PlanNode.Aggregate group(PlanNode input, int keyCount, List<AggregateCall> calls) {
-    return new PlanNode.Aggregate(input, input.outputs().subList(0, keyCount), calls, PlanNode.Step.SINGLE);
+    return new PlanNode.Aggregate(
+        input, input.outputs().subList(0, keyCount), calls, PlanNode.Step.SINGLE);
   }
 
   private PlanNode split(PlanNode.Aggregate node) {
@@ -254,11 +294,26 @@ class AggregationTest extends OperatorTestBase {
     for (AggregateCall call : node.calls()) {
       Variable state = fixture.allocate(Accumulators.getStateType(call));
       partialCalls.add(
-          new AggregateCall(state, call.function(), call.arguments(), call.argumentTypes(), call.distinct(), call.filter(), call.ordering()));
+          new AggregateCall(
+              state,
+              call.function(),
+              call.arguments(),
+              call.argumentTypes(),
+              call.distinct(),
+              call.filter(),
+              call.ordering()));
       finalCalls.add(
-          new AggregateCall(call.output(), call.function(), List.of(state), call.argumentTypes(), call.distinct(), null, call.ordering()));
+          new AggregateCall(
+              call.output(),
+              call.function(),
+              List.of(state),
+              call.argumentTypes(),
+              call.distinct(),
+              null,
+              call.ordering()));
     }
-    PlanNode partial = new PlanNode.Aggregate(node.input(), node.keys(), partialCalls, PlanNode.Step.PARTIAL);
+    PlanNode partial =
+        new PlanNode.Aggregate(node.input(), node.keys(), partialCalls, PlanNode.Step.PARTIAL);
     return new PlanNode.Aggregate(partial, node.keys(), finalCalls, PlanNode.Step.FINAL);
   }
 
@@ -270,14 +325,19 @@ class AggregationTest extends OperatorTestBase {
     return fixture.createInput(List.of(Type.DOUBLE, Type.DOUBLE), rows, random);
   }
 
-  private PlanNode createLongInput(int batchCount, LongUnaryOperator keys, LongUnaryOperator values) {
+  private PlanNode createLongInput(
+      int batchCount, LongUnaryOperator keys, LongUnaryOperator values) {
     BatchSource.Reader reader =
         (morsel, sink) -> {
           long first = (long) morsel * Batch.MAX_ROWS;
           Function<LongUnaryOperator, ColumnVector> createColumn =
-              mapping -> new LongColumn(LongStream.range(first, first + Batch.MAX_ROWS).map(mapping).toArray(), null);
-          return sink.accept(new Batch(Batch.MAX_ROWS, createColumn.apply(keys), createColumn.apply(values)));
+              mapping ->
+                  new LongColumn(
+                      LongStream.range(first, first + Batch.MAX_ROWS).map(mapping).toArray(), null);
+          return sink.accept(
+              new Batch(Batch.MAX_ROWS, createColumn.apply(keys), createColumn.apply(values)));
         };
-    return fixture.createInput(List.of(Type.BIGINT, Type.BIGINT), new MorselSource(batchCount, () -> reader));
+    return fixture.createInput(
+        List.of(Type.BIGINT, Type.BIGINT), new MorselSource(batchCount, () -> reader));
   }
 }

@@ -1,26 +1,27 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import java.math.BigDecimal;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.wharf.type.Decimals;
+import io.wharf.exec.pipeline.PlanFixture;
+import io.wharf.exec.pipeline.RandomRows;
+import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.type.Decimals;
+import io.wharf.type.Ordering;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.Ordering;
-import io.wharf.exec.pipeline.PlanFixture;
-import io.wharf.exec.pipeline.RandomRows;
-import java.math.RoundingMode;
-import io.wharf.exec.sort.SortColumn;
-import io.wharf.sql.plan.SortKey;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
+
 /** Computes aggregates from boxed rows, by their definitions. */
 public final class ReferenceAggregates {
   private ReferenceAggregates() {}
@@ -88,10 +89,11 @@ public final class ReferenceAggregates {
                       .collect(Collectors.joining()));
       case MODE ->
           Collections.max(
-              values.stream()
-                  .collect(Collectors.groupingBy(v -> v, LinkedHashMap::new, Collectors.counting()))
-                  .entrySet(),
-              Map.Entry.comparingByValue())
+                  values.stream()
+                      .collect(
+                          Collectors.groupingBy(v -> v, LinkedHashMap::new, Collectors.counting()))
+                      .entrySet(),
+                  Map.Entry.comparingByValue())
               .getKey();
       default -> throw new IllegalArgumentException(call.function() + " has no reference");
     };

@@ -1,32 +1,33 @@
 package io.wharf.exec.join;
 
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.exec.pipeline.OperatorTestBase;
+import io.wharf.exec.pipeline.PlanFixture;
+import io.wharf.exec.pipeline.RandomRows;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.wharf.vector.Hashing;
-import java.util.IdentityHashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.wharf.exec.pipeline.OperatorTestBase;
-import io.wharf.type.Ordering;
-import io.wharf.exec.pipeline.PlanFixture;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;
-import java.util.Random;
-import io.wharf.exec.pipeline.RandomRows;
-import java.util.Set;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.vector.Hashing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -40,7 +41,8 @@ class HashJoinTest extends OperatorTestBase {
   void matchesReferenceInMemory(JoinKind kind) {
     for (int round = 0; round < 24; round++) {
       int keyCount = round % 6 == 5 ? 0 : 1 + round % 2;
-      int buildRowCount = round % 8 == 7 ? round / 8 : keyCount == 0 ? 60 : round % 3 == 0 ? 300 : 4500;
+      int buildRowCount =
+          round % 8 == 7 ? round / 8 : keyCount == 0 ? 60 : round % 3 == 0 ? 300 : 4500;
       int probeRowCount = round == 4 ? 0 : keyCount == 0 ? 100 : 2500;
       checkRandomJoin(kind, keyCount, probeRowCount, buildRowCount, PlanFixture.AMPLE_BYTES);
       assertThat(fixture.getSpillFileCount()).isZero();
@@ -59,8 +61,11 @@ class HashJoinTest extends OperatorTestBase {
     List<List<Value>> rows = Collections.nCopies(20_000, List.of(Value.of(1)));
     PlanNode left = fixture.createInput(List.of(Type.INTEGER), rows.subList(0, 2), random);
     PlanNode right = fixture.createInput(List.of(Type.INTEGER), rows, random);
-    for (List<PlanNode.JoinKey> keys : List.of(joinOnFirstColumn(left, right).keys(), List.<PlanNode.JoinKey>of())) {
-      Function<JoinKind, PlanNode> createJoin = kind -> new PlanNode.Join(kind, left, right, keys, Expression.TRUE, null, right.outputs());
+    for (List<PlanNode.JoinKey> keys :
+        List.of(joinOnFirstColumn(left, right).keys(), List.<PlanNode.JoinKey>of())) {
+      Function<JoinKind, PlanNode> createJoin =
+          kind ->
+              new PlanNode.Join(kind, left, right, keys, Expression.TRUE, null, right.outputs());
       assertThat(fixture.execute(createJoin.apply(JoinKind.RIGHT), 256 << 10)).hasSize(40_000);
       fixture.assertFails(createJoin.apply(JoinKind.LEFT), 256 << 10, SqlState.OUT_OF_MEMORY);
     }
@@ -80,17 +85,22 @@ class HashJoinTest extends OperatorTestBase {
       PlanNode left = fixture.createInput(List.of(Type.BIGINT), both, random);
       PlanNode right = fixture.createInput(List.of(Type.BIGINT), build, random);
       PlanFixture.assertSameRows(
-          fixture.execute(joinOnFirstColumn(left, right)), build.stream().filter(both::contains).toList());
+          fixture.execute(joinOnFirstColumn(left, right)),
+          build.stream().filter(both::contains).toList());
     }
   }
 
   private static PlanNode.Join joinOnFirstColumn(PlanNode left, PlanNode right) {
-    PlanNode.JoinKey key = new PlanNode.JoinKey(left.outputs().getFirst(), right.outputs().getFirst(), false);
-    return new PlanNode.Join(JoinKind.INNER, left, right, List.of(key), Expression.TRUE, null, right.outputs());
+    PlanNode.JoinKey key =
+        new PlanNode.JoinKey(left.outputs().getFirst(), right.outputs().getFirst(), false);
+    return new PlanNode.Join(
+        JoinKind.INNER, left, right, List.of(key), Expression.TRUE, null, right.outputs());
   }
 
-  private void checkRandomJoin(JoinKind kind, int keyCount, int probeRowCount, int buildRowCount, long memoryBytes) {
-    List<Type> types = RandomRows.concatenate(RandomRows.pickKeyTypes(keyCount, random), PAYLOAD_TYPES);
+  private void checkRandomJoin(
+      JoinKind kind, int keyCount, int probeRowCount, int buildRowCount, long memoryBytes) {
+    List<Type> types =
+        RandomRows.concatenate(RandomRows.pickKeyTypes(keyCount, random), PAYLOAD_TYPES);
     boolean spills = memoryBytes < PlanFixture.AMPLE_BYTES;
     int cardinality = keyCount == 2 ? 60 : 5 + buildRowCount / (1 + random.nextInt(4));
     List<List<Value>> probeRows = RandomRows.generate(types, probeRowCount, cardinality, random);
@@ -104,12 +114,17 @@ class HashJoinTest extends OperatorTestBase {
     boolean nullsEqual = !spills && random.nextInt(3) == 0;
     List<PlanNode.JoinKey> keys =
         IntStream.range(0, keyCount)
-            .mapToObj(i -> new PlanNode.JoinKey(left.outputs().get(i), right.outputs().get(i), nullsEqual))
+            .mapToObj(
+                i ->
+                    new PlanNode.JoinKey(left.outputs().get(i), right.outputs().get(i), nullsEqual))
             .toList();
     Expression condition =
         random.nextBoolean()
             ? Expression.TRUE
-            : new Expression.Comparison(ComparisonOperator.LESS, left.outputs().get(keyCount), right.outputs().get(keyCount));
+            : new Expression.Comparison(
+                ComparisonOperator.LESS,
+                left.outputs().get(keyCount),
+                right.outputs().get(keyCount));
     Variable mark = kind == JoinKind.MARK ? fixture.allocate(Type.BOOLEAN) : null;
     List<Variable> outputs =
         switch (kind) {
@@ -133,7 +148,8 @@ class HashJoinTest extends OperatorTestBase {
     int keyCount = join.keys().size();
     List<Value> nulls = Collections.nCopies(join.left().outputs().size(), Value.NULL);
     Map<List<Value>, List<List<Value>>> buildRowsByKey =
-        buildRows.stream().collect(Collectors.groupingBy(row -> RandomRows.normalize(row.subList(0, keyCount))));
+        buildRows.stream()
+            .collect(Collectors.groupingBy(row -> RandomRows.normalize(row.subList(0, keyCount))));
     Set<List<Value>> matchedBuildRows = Collections.newSetFromMap(new IdentityHashMap<>());
     List<List<Value>> result = new ArrayList<>();
     for (List<Value> probe : probeRows) {
@@ -141,7 +157,10 @@ class HashJoinTest extends OperatorTestBase {
       List<List<Value>> matches =
           buildRowsByKey.getOrDefault(key, List.of()).stream()
               .filter(_ -> !key.contains(Value.NULL) || join.keys().getFirst().nullsEqual())
-              .filter(build -> join.condition().equals(Expression.TRUE) || isLess(probe.get(keyCount), build.get(keyCount)))
+              .filter(
+                  build ->
+                      join.condition().equals(Expression.TRUE)
+                          || isLess(probe.get(keyCount), build.get(keyCount)))
               .toList();
       matchedBuildRows.addAll(matches);
       switch (kind) {
@@ -150,7 +169,8 @@ class HashJoinTest extends OperatorTestBase {
             result.add(probe);
           }
         }
-        case MARK -> result.add(RandomRows.concatenate(probe, List.of(Value.of(!matches.isEmpty()))));
+        case MARK ->
+            result.add(RandomRows.concatenate(probe, List.of(Value.of(!matches.isEmpty()))));
         case RIGHT_SEMI, RIGHT_ANTI -> {}
         default -> {
           matches.forEach(build -> result.add(RandomRows.concatenate(probe, build)));

@@ -1,18 +1,19 @@
 package io.wharf.exec.pipeline;
 
-import org.junit.jupiter.api.AfterEach;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.function.IntSupplier;
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -37,7 +38,8 @@ class MorselSchedulerTest {
   void blockedJobLendsItsSlot() {
     CountDownLatch released = new CountDownLatch(1);
     CompletableFuture<Boolean> blocked =
-        scheduler.submit(Priority.INTERACTIVE, () -> MorselScheduler.callBlocking(() -> awaitLatch(released)));
+        scheduler.submit(
+            Priority.INTERACTIVE, () -> MorselScheduler.callBlocking(() -> awaitLatch(released)));
     scheduler.createExecutor(Priority.BACKGROUND).execute(released::countDown);
     assertThat(blocked.join()).isTrue();
   }
@@ -76,7 +78,10 @@ class MorselSchedulerTest {
       jobs.add(
           scheduler.submit(
               Priority.values()[i % 2],
-              () -> measureConcurrency.getAsInt() + MorselScheduler.callBlocking(() -> 0) + measureConcurrency.getAsInt()));
+              () ->
+                  measureConcurrency.getAsInt()
+                      + MorselScheduler.callBlocking(() -> 0)
+                      + measureConcurrency.getAsInt()));
     }
     assertThat(jobs).allMatch(job -> job.join() == 2);
   }

@@ -1,32 +1,35 @@
 package io.wharf.exec.pipeline;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
 import io.wharf.sql.expression.ComparisonOperator;
-import java.util.concurrent.CountDownLatch;
 import io.wharf.sql.expression.Expression;
-import io.wharf.type.Intervals;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.stream.LongStream;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
-import io.wharf.error.SqlState;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSource;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class PlanExecutorTest extends OperatorTestBase {
   private static final Expression NO_OFFSET = new Expression.Constant(Type.BIGINT, Value.NULL);
 
   @Test
   void runsOneMorselOnTheCallingThread() {
     AtomicReference<Thread> reader = new AtomicReference<>();
-    BatchSource source = new MorselSource(1, () -> (_, _) -> reader.compareAndSet(null, Thread.currentThread()));
+    BatchSource source =
+        new MorselSource(1, () -> (_, _) -> reader.compareAndSet(null, Thread.currentThread()));
     assertThat(fixture.execute(fixture.createInput(List.of(), source))).isEmpty();
     assertThat(reader).hasValue(Thread.currentThread());
     assertThat(fixture.getSinkCount()).isZero();
@@ -41,7 +44,8 @@ class PlanExecutorTest extends OperatorTestBase {
           MorselSchedulerTest.awaitLatch(started);
           return sink.accept(new Batch(1));
         };
-    assertThat(fixture.execute(fixture.createInput(List.of(), new MorselSource(4, () -> reader)))).hasSize(4);
+    assertThat(fixture.execute(fixture.createInput(List.of(), new MorselSource(4, () -> reader))))
+        .hasSize(4);
   }
 
   @Test
@@ -49,7 +53,9 @@ class PlanExecutorTest extends OperatorTestBase {
     PlanNode endless = createSeries(Long.MIN_VALUE, Long.MAX_VALUE, 1, false);
     PlanNode failing = createSeries(1, 2, 0, false);
     PlanNode union = new PlanNode.UnionAll(List.of(endless, failing), endless.outputs());
-    assertThat(fixture.execute(new PlanNode.Limit(union, PlanFixture.createConstant(5000), NO_OFFSET))).hasSize(5000);
+    assertThat(
+            fixture.execute(new PlanNode.Limit(union, PlanFixture.createConstant(5000), NO_OFFSET)))
+        .hasSize(5000);
     fixture.assertFails(failing, PlanFixture.AMPLE_BYTES, SqlState.INVALID_PARAMETER_VALUE);
   }
 
@@ -66,12 +72,20 @@ class PlanExecutorTest extends OperatorTestBase {
     PlanNode endless = createSeries(0, Long.MAX_VALUE, 1, false);
     List<Variable> values = List.of(endless.outputs().getLast());
     PlanNode other = createSeries(0, Long.MAX_VALUE, 1, false);
-    PlanNode.JoinKey key = new PlanNode.JoinKey(other.outputs().getLast(), values.getFirst(), false);
+    PlanNode.JoinKey key =
+        new PlanNode.JoinKey(other.outputs().getLast(), values.getFirst(), false);
     for (PlanNode root :
         List.of(
             new PlanNode.Sort(endless, List.of(new SortKey(values.getFirst(), true, false))),
             new PlanNode.Aggregate(endless, values, List.of(), PlanNode.Step.SINGLE),
-            new PlanNode.Join(PlanNode.JoinKind.INNER, other, endless, List.of(key), Expression.TRUE, null, values))) {
+            new PlanNode.Join(
+                PlanNode.JoinKind.INNER,
+                other,
+                endless,
+                List.of(key),
+                Expression.TRUE,
+                null,
+                values))) {
       fixture.cancelAfter(400);
       fixture.assertFails(root, 256 << 10, SqlState.QUERY_CANCELED);
       assertThat(fixture.getSpillFileCount()).isOne();
@@ -93,7 +107,8 @@ class PlanExecutorTest extends OperatorTestBase {
       LongStream values = LongStream.empty();
       for (int task = 0; task < 3; task++) {
         fixture.setTask(task, 3);
-        values = LongStream.concat(values, Arrays.stream(readSeries(createSeries(1, count, 1, true))));
+        values =
+            LongStream.concat(values, Arrays.stream(readSeries(createSeries(1, count, 1, true))));
       }
       assertThat(values.toArray()).isEqualTo(LongStream.rangeClosed(1, count).toArray());
     }
@@ -109,7 +124,8 @@ class PlanExecutorTest extends OperatorTestBase {
         createSeries(
             new Expression.Constant(Type.TIMESTAMP, Value.of(expected[0])),
             new Expression.Constant(Type.TIMESTAMP, Value.of(expected[2])),
-            new Expression.Constant(Type.INTERVAL, new Value.Int128Value(Intervals.packHigh(1, 0), 0)),
+            new Expression.Constant(
+                Type.INTERVAL, new Value.Int128Value(Intervals.packHigh(1, 0), 0)),
             false);
     assertThat(readSeries(series)).isEqualTo(expected);
   }
@@ -119,27 +135,43 @@ class PlanExecutorTest extends OperatorTestBase {
     PlanNode series = createSeries(1, 5, 1, false);
     Variable value = series.outputs().getLast();
     PlanNode filter =
-        new PlanNode.Filter(series, new Expression.Comparison(ComparisonOperator.GREATER, value, PlanFixture.createConstant(3)));
+        new PlanNode.Filter(
+            series,
+            new Expression.Comparison(
+                ComparisonOperator.GREATER, value, PlanFixture.createConstant(3)));
     PlanNode expand =
         new PlanNode.Expand(
-            filter, List.of(List.of(value), List.of(PlanFixture.createConstant(0))), List.of(fixture.allocate(Type.BIGINT)));
+            filter,
+            List.of(List.of(value), List.of(PlanFixture.createConstant(0))),
+            List.of(fixture.allocate(Type.BIGINT)));
     assertThat(readSeries(expand)).containsExactly(0, 0, 4, 5);
   }
 
   private long[] readSeries(PlanNode root) {
-    return fixture.execute(root).stream().mapToLong(row -> ((Value.LongValue) row.getLast()).value()).sorted().toArray();
+    return fixture.execute(root).stream()
+        .mapToLong(row -> ((Value.LongValue) row.getLast()).value())
+        .sorted()
+        .toArray();
   }
 
   private PlanNode createSeries(long start, long stop, long step, boolean partitioned) {
     return createSeries(
-        PlanFixture.createConstant(start), PlanFixture.createConstant(stop), PlanFixture.createConstant(step), partitioned);
+        PlanFixture.createConstant(start),
+        PlanFixture.createConstant(stop),
+        PlanFixture.createConstant(step),
+        partitioned);
   }
 
-  private PlanNode createSeries(Expression start, Expression stop, Expression step, boolean partitioned) {
+  private PlanNode createSeries(
+      Expression start, Expression stop, Expression step, boolean partitioned) {
     List<Expression> row = List.of(start, stop, step);
     List<Variable> columns = row.stream().map(value -> fixture.allocate(value.type())).toList();
     return new PlanNode.Series(
         new PlanNode.Values(List.of(row), columns),
-        columns.get(0), columns.get(1), columns.get(2), fixture.allocate(start.type()), partitioned);
+        columns.get(0),
+        columns.get(1),
+        columns.get(2),
+        fixture.allocate(start.type()),
+        partitioned);
   }
 }

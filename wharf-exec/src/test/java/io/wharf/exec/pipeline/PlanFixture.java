@@ -1,33 +1,35 @@
 package io.wharf.exec.pipeline;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.memory.MemoryPool;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.VariableAllocator;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.concurrent.CompletionException;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.memory.MemoryPool;
-import java.nio.file.Path;
-import io.wharf.sql.plan.PlanNode;
 import java.util.Random;
-import io.wharf.error.SqlState;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import io.wharf.exec.task.TaskContext;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.expression.VariableAllocator;
-import io.wharf.error.WharfException;
-import java.time.ZoneId;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** Runs plans over rows in memory, and checks that every run releases its resources. */
 public final class PlanFixture implements TaskContext, AutoCloseable {
   public static final long AMPLE_BYTES = 1L << 30;

@@ -1,26 +1,27 @@
 package io.wharf.exec.pipeline;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchBuilder;
-import java.io.ByteArrayOutputStream;
-import io.wharf.vector.BytesColumn;
-import io.wharf.vector.ColumnVector;
-import java.util.Comparator;
-import io.wharf.vector.Dictionary;
-import io.wharf.vector.DictionaryColumn;
-import java.util.HashMap;
-import io.wharf.vector.Hashing;
-import java.util.List;
-import io.wharf.vector.LongColumn;
-import java.util.Map;
-import io.wharf.type.Ordering;
-import java.util.Random;
 import io.wharf.exec.sort.SortColumn;
-import java.util.stream.Stream;
+import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Dictionary;
+import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.Hashing;
+import io.wharf.vector.LongColumn;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+
 /** Random rows with edge values, their encodings as batches, and a reference ordering. */
 public final class RandomRows {
   public static final Type WIDE_DECIMAL = Type.decimal(30, 2);
@@ -133,7 +134,8 @@ public final class RandomRows {
       case INTEGER -> Value.of(index - 3);
       case BIGINT -> Value.of(index < EDGE_LONGS.length ? EDGE_LONGS[index] : Hashing.mix(index));
       case DOUBLE ->
-          new Value.DoubleValue(index < EDGE_DOUBLES.length ? EDGE_DOUBLES[index] : 40 - index / 4.0);
+          new Value.DoubleValue(
+              index < EDGE_DOUBLES.length ? EDGE_DOUBLES[index] : 40 - index / 4.0);
       case TEXT -> Value.of(PREFIXES[index % 4] + (index < 4 ? "" : Integer.toString(index / 4)));
       default -> new Value.Int128Value(index % 3 - 1, Hashing.mix(index / 3));
     };

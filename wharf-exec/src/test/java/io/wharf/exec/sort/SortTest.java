@@ -1,30 +1,36 @@
 package io.wharf.exec.sort;
 
-import io.wharf.vector.BatchBuilder;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.exec.pipeline.OperatorTestBase;
 import io.wharf.exec.pipeline.PlanFixture;
-import io.wharf.sql.plan.PlanNode;
-import java.util.Random;
 import io.wharf.exec.pipeline.RandomRows;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
-import org.junit.jupiter.api.Test;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.wharf.vector.BatchBuilder;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class SortTest extends OperatorTestBase {
   private final Random random = new Random(3);
 
   @Test
   void rowSorterIsStableAndMatchesReference() {
     for (int round = 0; round < 60; round++) {
-      List<Type> types = round == 0 ? List.of(Type.INTERVAL) : RandomRows.pickKeyTypes(1 + round % 3, random);
-      List<List<Value>> rows = RandomRows.generate(types, random.nextInt(3000), 1 + random.nextInt(round % 2 == 0 ? 2000 : 30), random);
+      List<Type> types =
+          round == 0 ? List.of(Type.INTERVAL) : RandomRows.pickKeyTypes(1 + round % 3, random);
+      List<List<Value>> rows =
+          RandomRows.generate(
+              types, random.nextInt(3000), 1 + random.nextInt(round % 2 == 0 ? 2000 : 30), random);
       List<SortColumn> keys =
           IntStream.range(0, types.size())
-              .mapToObj(i -> new SortColumn(i, types.get(i), random.nextBoolean(), random.nextBoolean()))
+              .mapToObj(
+                  i -> new SortColumn(i, types.get(i), random.nextBoolean(), random.nextBoolean()))
               .toList();
       BatchBuilder builder = new BatchBuilder(types);
       rows.forEach(builder::appendValues);
@@ -41,7 +47,11 @@ class SortTest extends OperatorTestBase {
   @Test
   void topNMatchesReferenceForAnyCountAndOffset() {
     for (int round = 0; round < 24; round++) {
-      checkRandomSort(8000, random.nextInt(round % 2 == 0 ? 30 : 9000), random.nextInt(2) * random.nextInt(3000), PlanFixture.AMPLE_BYTES);
+      checkRandomSort(
+          8000,
+          random.nextInt(round % 2 == 0 ? 30 : 9000),
+          random.nextInt(2) * random.nextInt(3000),
+          PlanFixture.AMPLE_BYTES);
     }
   }
 
@@ -56,9 +66,14 @@ class SortTest extends OperatorTestBase {
     List<List<Value>> rows = RandomRows.generate(types, rowCount, 1 + random.nextInt(500), random);
     PlanNode input = fixture.createInput(types, rows, random);
     List<SortKey> keys =
-        input.outputs().stream().map(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean())).toList();
+        input.outputs().stream()
+            .map(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean()))
+            .toList();
     PlanNode limit =
-        new PlanNode.Limit(new PlanNode.Sort(input, keys), PlanFixture.createConstant(count), PlanFixture.createConstant(offset));
+        new PlanNode.Limit(
+            new PlanNode.Sort(input, keys),
+            PlanFixture.createConstant(count),
+            PlanFixture.createConstant(offset));
     List<List<Value>> expected =
         rows.stream()
             .sorted(RandomRows.createComparator(SortColumn.resolve(keys, input.outputs())))
@@ -66,7 +81,8 @@ class SortTest extends OperatorTestBase {
             .limit(count)
             .map(RandomRows::normalize)
             .toList();
-    assertThat(fixture.execute(limit, memoryBytes).stream().map(RandomRows::normalize).toList()).isEqualTo(expected);
+    assertThat(fixture.execute(limit, memoryBytes).stream().map(RandomRows::normalize).toList())
+        .isEqualTo(expected);
     assertThat(fixture.getSinkCount()).isLessThanOrEqualTo(1);
   }
 }

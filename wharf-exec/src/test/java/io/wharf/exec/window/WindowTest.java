@@ -1,33 +1,34 @@
 package io.wharf.exec.window;
 
-import io.wharf.sql.function.AggregateFunction;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.wharf.sql.expression.Expressions;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.exec.aggregate.ReferenceAggregates;
 import io.wharf.exec.pipeline.OperatorTestBase;
 import io.wharf.exec.pipeline.PlanFixture;
-import io.wharf.sql.plan.PlanNode;
-import java.util.Random;
 import io.wharf.exec.pipeline.RandomRows;
-import io.wharf.exec.aggregate.ReferenceAggregates;
 import io.wharf.exec.sort.SortColumn;
-import io.wharf.sql.plan.SortKey;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
+import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.WindowFunction;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.WindowCall;
 import io.wharf.sql.plan.WindowCall.BoundKind;
 import io.wharf.sql.plan.WindowCall.Unit;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -57,22 +58,30 @@ class WindowTest extends OperatorTestBase {
 
   @Test
   void evaluatesPartitionsThatSpanBatchesOfSpilledRuns() {
-    checkRandomWindow(Unit.ROWS, BoundKind.PRECEDING, BoundKind.CURRENT_ROW, 12_000, 400, 640 << 10);
+    checkRandomWindow(
+        Unit.ROWS, BoundKind.PRECEDING, BoundKind.CURRENT_ROW, 12_000, 400, 640 << 10);
     assertThat(fixture.getSpillFileCount()).isOne();
   }
 
   @Test
   void numbersRowsWithoutBufferingThem() {
     List<Type> types = List.of(Type.TEXT);
-    PlanNode input = fixture.createInput(types, RandomRows.generate(types, 20_000, 9, random), random);
+    PlanNode input =
+        fixture.createInput(types, RandomRows.generate(types, 20_000, 9, random), random);
     WindowCall call = createBuiltin(WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
-    List<List<Value>> rows = fixture.execute(new PlanNode.Window(input, List.of(), List.of(), List.of(call)), 1024);
+    List<List<Value>> rows =
+        fixture.execute(new PlanNode.Window(input, List.of(), List.of(), List.of(call)), 1024);
     assertThat(rows.stream().mapToLong(row -> readLong(row, 1)).sorted().toArray())
         .isEqualTo(LongStream.rangeClosed(1, 20_000).toArray());
   }
 
   private void checkRandomWindow(
-      Unit unit, BoundKind start, BoundKind end, int rowCount, int partitionCount, long memoryBytes) {
+      Unit unit,
+      BoundKind start,
+      BoundKind end,
+      int rowCount,
+      int partitionCount,
+      long memoryBytes) {
     boolean descending = random.nextBoolean();
     int offset = 1 + random.nextInt(random.nextBoolean() ? 4 : 150);
     int step = descending ? -offset : offset;
@@ -94,13 +103,19 @@ class WindowTest extends OperatorTestBase {
     PlanNode input = fixture.createInput(TYPES, rows, random);
     List<Variable> columns = input.outputs();
     WindowCall.Frame frame =
-        new WindowCall.Frame(unit, createBound(unit, start, columns), createBound(unit, end, columns));
-    List<SortKey> ordering = List.of(new SortKey(columns.get(KEY), descending, random.nextBoolean()));
+        new WindowCall.Frame(
+            unit, createBound(unit, start, columns), createBound(unit, end, columns));
+    List<SortKey> ordering =
+        List.of(new SortKey(columns.get(KEY), descending, random.nextBoolean()));
     List<WindowCall> calls = createCalls(columns, frame);
-    Comparator<List<Value>> order = RandomRows.createComparator(SortColumn.resolve(ordering, columns));
+    Comparator<List<Value>> order =
+        RandomRows.createComparator(SortColumn.resolve(ordering, columns));
     List<List<Value>> expected = new ArrayList<>();
     for (List<List<Value>> partition :
-        rows.stream().sorted(order).collect(Collectors.groupingBy(row -> row.get(PARTITION))).values()) {
+        rows.stream()
+            .sorted(order)
+            .collect(Collectors.groupingBy(row -> row.get(PARTITION)))
+            .values()) {
       Reference reference = new Reference(columns, partition, order);
       for (int row = 0; row < partition.size(); row++) {
         expected.add(reference.computeRow(calls, row));
@@ -146,11 +161,14 @@ class WindowTest extends OperatorTestBase {
             (function, arguments) ->
                 calls.add(
                     new WindowCall.Aggregated(
-                        ReferenceAggregates.createCall(fixture, function, arguments, false, null, List.of()), frame)));
+                        ReferenceAggregates.createCall(
+                            fixture, function, arguments, false, null, List.of()),
+                        frame)));
     return calls;
   }
 
-  private WindowCall createBuiltin(WindowFunction function, List<Variable> arguments, WindowCall.Frame frame) {
+  private WindowCall createBuiltin(
+      WindowFunction function, List<Variable> arguments, WindowCall.Frame frame) {
     Type type = function.resolve(Expressions.getTypes(arguments)).resultType();
     return new WindowCall.Builtin(fixture.allocate(type), function, arguments, frame);
   }
@@ -193,7 +211,8 @@ class WindowTest extends OperatorTestBase {
         result.add(
             switch (call) {
               case WindowCall.Builtin builtin -> computeBuiltin(builtin.function(), row, members);
-              case WindowCall.Aggregated aggregated -> ReferenceAggregates.compute(aggregated.call(), columns, members);
+              case WindowCall.Aggregated aggregated ->
+                  ReferenceAggregates.compute(aggregated.call(), columns, members);
             });
       }
       return result;
@@ -204,7 +223,8 @@ class WindowTest extends OperatorTestBase {
       if (Math.abs(direction) == 2) {
         return -direction;
       }
-      Value boundary = rows.get(row).get(direction == 0 ? KEY : direction < 0 ? PRECEDING_KEY : FOLLOWING_KEY);
+      Value boundary =
+          rows.get(row).get(direction == 0 ? KEY : direction < 0 ? PRECEDING_KEY : FOLLOWING_KEY);
       return switch (unit) {
         case ROWS -> other - row - direction * offset;
         case GROUPS -> denseRanks[other] - denseRanks[row] - direction * offset;
@@ -217,9 +237,14 @@ class WindowTest extends OperatorTestBase {
         case ROW_NUMBER -> Value.of(row + 1);
         case RANK -> Value.of(countRowsBelow(denseRanks[row]) + 1);
         case DENSE_RANK -> Value.of(denseRanks[row] + 1);
-        case PERCENT_RANK -> new Value.DoubleValue(rows.size() == 1 ? 0 : countRowsBelow(denseRanks[row]) / (rows.size() - 1.0));
-        case CUME_DIST -> new Value.DoubleValue(countRowsBelow(denseRanks[row] + 1) / (double) rows.size());
-        case NTILE -> Value.of(IntStream.range(0, rows.size()).map(i -> i % offset + 1).sorted().toArray()[row]);
+        case PERCENT_RANK ->
+            new Value.DoubleValue(
+                rows.size() == 1 ? 0 : countRowsBelow(denseRanks[row]) / (rows.size() - 1.0));
+        case CUME_DIST ->
+            new Value.DoubleValue(countRowsBelow(denseRanks[row] + 1) / (double) rows.size());
+        case NTILE ->
+            Value.of(
+                IntStream.range(0, rows.size()).map(i -> i % offset + 1).sorted().toArray()[row]);
         case LAG -> readText(rows, row < offset ? row : row - offset);
         case LEAD -> readText(rows, row + 1);
         case FIRST_VALUE -> readText(members, 0);

@@ -1,13 +1,14 @@
 package io.wharf.sql.function;
 
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
+
 /**
  * Aggregate functions and their type rules.
  *
@@ -153,8 +154,18 @@ public enum AggregateFunction {
   private @Nullable ResolvedSignature resolveBinary(Type first, Type second) {
     boolean numeric = convertsToDouble(first) && convertsToDouble(second);
     return switch (this) {
-      case COVAR_POP, COVAR_SAMP, CORR, REGR_AVGX, REGR_AVGY, REGR_SXX, REGR_SYY, REGR_SXY,
-              REGR_SLOPE, REGR_INTERCEPT, REGR_R2, PERCENTILE_CONT ->
+      case COVAR_POP,
+          COVAR_SAMP,
+          CORR,
+          REGR_AVGX,
+          REGR_AVGY,
+          REGR_SXX,
+          REGR_SYY,
+          REGR_SXY,
+          REGR_SLOPE,
+          REGR_INTERCEPT,
+          REGR_R2,
+          PERCENTILE_CONT ->
           numeric ? ResolvedSignature.of(Type.DOUBLE, Type.DOUBLE, Type.DOUBLE) : null;
       case REGR_COUNT ->
           numeric ? ResolvedSignature.of(Type.BIGINT, Type.DOUBLE, Type.DOUBLE) : null;

@@ -1,11 +1,12 @@
 package io.wharf.sql.function;
 
-import java.util.stream.Collectors;
-import java.util.List;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.error.WharfException;
+import java.util.List;
+import java.util.stream.Collectors;
+
 /**
  * The types of one aggregate or window function call.
  *

@@ -1,10 +1,11 @@
 package io.wharf.sql.function;
 
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
+
 /** Functions that exist only with an OVER clause, and their type rules. */
 public enum WindowFunction {
   ROW_NUMBER,
@@ -40,7 +41,8 @@ public enum WindowFunction {
    */
   public ResolvedSignature resolve(List<Type> argumentTypes) {
     int count = argumentTypes.size();
-    Type value = count == 0 ? Type.TEXT : ResolvedSignature.resolveUnknown(argumentTypes.getFirst());
+    Type value =
+        count == 0 ? Type.TEXT : ResolvedSignature.resolveUnknown(argumentTypes.getFirst());
     boolean hasOffset = count >= 2 && convertsToBigint(argumentTypes.get(1));
     ResolvedSignature signature =
         switch (this) {

@@ -105,7 +105,7 @@ class HashJoinTest extends OperatorTestBase {
     int cardinality = keyCount == 2 ? 60 : 5 + buildRowCount / (1 + random.nextInt(4));
     List<List<Value>> probeRows = RandomRows.generate(types, probeRowCount, cardinality, random);
     List<List<Value>> buildRows = RandomRows.generate(types, buildRowCount, cardinality, random);
-    if (!spills && random.nextBoolean() || spills && kind == JoinKind.SINGLE) {
+    if (spills ? kind == JoinKind.SINGLE : random.nextBoolean()) {
       Set<List<Value>> seen = new HashSet<>();
       buildRows.removeIf(row -> !seen.add(RandomRows.normalize(row.subList(0, keyCount))));
     }

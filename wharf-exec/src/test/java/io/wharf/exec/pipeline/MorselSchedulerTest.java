@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,7 +70,7 @@ class MorselSchedulerTest {
     IntSupplier measureConcurrency =
         () -> {
           int count = runningCount.incrementAndGet();
-          Thread.yield();
+          LockSupport.parkNanos(1);
           runningCount.decrementAndGet();
           return count;
         };

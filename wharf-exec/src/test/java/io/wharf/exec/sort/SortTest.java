@@ -50,7 +50,7 @@ class SortTest extends OperatorTestBase {
       checkRandomSort(
           8000,
           random.nextInt(round % 2 == 0 ? 30 : 9000),
-          random.nextInt(2) * random.nextInt(3000),
+          (long) random.nextInt(2) * random.nextInt(3000),
           PlanFixture.AMPLE_BYTES);
     }
   }

@@ -15,15 +15,10 @@ import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.And;
-import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Coalesce;
 import io.wharf.sql.expression.Expression.Comparison;
 import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.IsNull;
-import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
@@ -318,29 +313,25 @@ final class DependentJoin {
   }
 
   private Unnested unnestLimit(Limit limit) {
-    Unnested input = requireKeys(unnestInput(limit, limit.input()));
+    Unnested input = unnestByKeys(limit.input());
+    RowLimit bounds = RowLimit.of(limit);
     Variable rowNumber = context.allocate("row_number", Type.BIGINT);
     WindowCall call =
         new WindowCall.Builtin(
             rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
-    if (RowLimit.isConstant(limit)) {
-      RowLimit _ = RowLimit.of(limit);
-    }
-    Expression offset =
-        new Coalesce(List.of(limit.offset(), new Constant(Type.BIGINT, Value.of(0))), Type.BIGINT);
-    Expression rank = new Call(ScalarFunction.SUBTRACT, List.of(rowNumber, offset), Type.BIGINT);
-    Expression inRange =
-        new And(
-            List.of(
-                new Comparison(ComparisonOperator.GREATER, rowNumber, offset),
-                new Or(
-                    List.of(
-                        new IsNull(limit.count()),
-                        new Comparison(ComparisonOperator.LESS_OR_EQUAL, rank, limit.count())))));
+    List<Expression> inRange =
+        List.of(
+            new Comparison(
+                ComparisonOperator.GREATER,
+                rowNumber,
+                new Constant(Type.BIGINT, Value.of(bounds.offset()))),
+            new Comparison(
+                ComparisonOperator.LESS_OR_EQUAL,
+                rowNumber,
+                new Constant(Type.BIGINT, Value.of(bounds.getInputRowCount()))));
     return input.withPlan(
-        new Filter(
-            new Window(input.plan(), input.getKeys(), input.ordering(), List.of(call)),
-            context.getSimplifier().simplifyPredicate(substitute(inRange, input.domain()))));
+        addFilter(
+            new Window(input.plan(), input.getKeys(), input.ordering(), List.of(call)), inRange));
   }
 
   private Unnested unnestJoin(Join join) {

@@ -78,9 +78,8 @@ final class HashJoinPlanner {
     double ratio =
         context.getEstimator().estimateRowCount(join.right())
             / context.getEstimator().estimateRowCount(join.left());
-    return kind == JoinKind.INNER || kind == JoinKind.FULL
-        ? ratio > 1
-        : (hasKeys && ratio > MIN_OUTER_COMMUTE_RATIO);
+    boolean symmetric = kind == JoinKind.INNER || kind == JoinKind.FULL;
+    return symmetric ? ratio > 1 : (hasKeys && ratio > MIN_OUTER_COMMUTE_RATIO);
   }
 
   private boolean isLookupTable(PlanNode node) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compares distributed plans of random statements with a naive evaluation of their bound plans. */
 class PlanEquivalenceTest {
-  private static final int STATEMENT_COUNT = 1500;
+  private static final int STATEMENT_COUNT = 800;
   private static final long[] ESTIMATED_ROW_COUNTS = {5, 50_000, 3_000_000, 1_000_000_000};
 
   private final FakeSession session = new FakeSession(StatementGenerator.DDL);

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import java.util.Collections;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
@@ -66,7 +67,15 @@ public sealed interface Change {
       List<DataFile> outputs,
       String positionMapName,
       Map<Long, DeletedSet> carriedMarkers)
-      implements TableChange {}
+      implements TableChange {
+    public Rewrite {
+      inputFileIds = inputFileIds.stream().sorted().toList();
+    }
+
+    public boolean hasInput(Long fileId) {
+      return Collections.binarySearch(inputFileIds, fileId) >= 0;
+    }
+  }
 
   /**
    * Replaces the part {@code replaced} of a file's deleted set by one vector of the same positions.

@@ -17,6 +17,7 @@ public record CommitRecord(
     StatementSummary summary,
     List<Change> changes,
     Map<Long, DataFile> markedFiles,
+    MarkerDigest markerDigest,
     CommitOutcome.@Nullable Refused refusal) {
   public CommitOutcome getOutcome() {
     return refusal != null

@@ -69,12 +69,12 @@ public final class SnapshotEditor {
               summary.idempotencyKey(),
               new CommitOutcome.Committed(sequence, summary.commandTag(), summary.rowCount()));
     }
-    return new CommitRecord(sequence, timestampMillis, summary, changes, markedFiles, null);
+    return new CommitRecord(sequence, timestampMillis, summary, changes, markedFiles, MarkerDigest.of(changes), null);
   }
 
   /** Records a refusal that no other submission of the statement may overturn. */
   public CommitRecord applyRefusal(StatementSummary summary, CommitOutcome.Refused refusal) {
-    return new CommitRecord(sequence, timestampMillis, summary, List.of(), Map.of(), refusal);
+    return new CommitRecord(sequence, timestampMillis, summary, List.of(), Map.of(), MarkerDigest.of(List.of()), refusal);
   }
 
   void applyChange(Change change, long dataSequence, Map<Long, DataFile> markedFiles) {

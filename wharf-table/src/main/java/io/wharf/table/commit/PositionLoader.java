@@ -109,11 +109,10 @@ final class PositionLoader {
   Map<Long, DeletedSet> translate(Map<Long, DeletedSet> positions, Change.Rewrite rewrite) {
     Map<Long, DeletedSet> moved = new HashMap<>();
     long positionCount = 0;
-    for (Long fileId : rewrite.inputFileIds()) {
-      DeletedSet set = positions.get(fileId);
-      if (set != null) {
-        moved.put(fileId, set);
-        positionCount += set.cardinality();
+    for (Map.Entry<Long, DeletedSet> entry : positions.entrySet()) {
+      if (rewrite.hasInput(entry.getKey())) {
+        moved.put(entry.getKey(), entry.getValue());
+        positionCount += entry.getValue().cardinality();
       }
     }
     if (moved.isEmpty()) {

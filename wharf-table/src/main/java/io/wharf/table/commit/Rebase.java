@@ -1,5 +1,6 @@
 package io.wharf.table.commit;
 
+import io.wharf.table.MarkerDigest;
 import java.util.ArrayList;
 import io.wharf.table.Change;
 import java.util.Collections;
@@ -30,12 +31,14 @@ final class Rebase {
   private final List<Change> changes;
   private final List<RowCheck> openChecks;
   private final Set<Long> tableIds;
+  private MarkerDigest markerDigest;
 
   Rebase(UUID statementId, List<ScanRead> reads, List<Change> changes) {
     this.statementId = statementId;
     this.reads = new ArrayList<>(reads);
     this.changes = new ArrayList<>(changes);
     openChecks = new ArrayList<>();
+    markerDigest = MarkerDigest.of(changes);
     tableIds = new HashSet<>();
     reads.forEach(read -> tableIds.add(read.tableId()));
     for (Change change : changes) {
@@ -51,6 +54,7 @@ final class Rebase {
     changes = new ArrayList<>(source.changes);
     openChecks = new ArrayList<>(source.openChecks);
     tableIds = source.tableIds;
+    markerDigest = source.markerDigest;
   }
 
   List<ScanRead> getReads() {
@@ -99,9 +103,10 @@ final class Rebase {
 
   private void passWrite(CommitRecord commit, Change.WriteRows write, PositionLoader loader) {
     UUID otherId = commit.summary().id();
+    boolean mayShareMarkers = markerDigest.mayIntersect(commit.markerDigest());
     for (int i = 0; i < changes.size(); i++) {
       switch (changes.get(i)) {
-        case Change.WriteRows own when own.tableId() == write.tableId() ->
+        case Change.WriteRows own when mayShareMarkers && own.tableId() == write.tableId() ->
             requireDisjoint(otherId, own.markers(), write.markers(), loader);
         case Change.Rewrite own when own.tableId() == write.tableId() -> {
           Map<Long, DeletedSet> carried = loader.translate(write.markers(), own);
@@ -131,6 +136,7 @@ final class Rebase {
   }
 
   private void passRewrite(UUID otherId, Change.Rewrite rewrite, PositionLoader loader) {
+    boolean isMoved = false;
     for (int i = 0; i < changes.size(); i++) {
       switch (changes.get(i)) {
         case Change.WriteRows own when own.tableId() == rewrite.tableId() -> {
@@ -138,13 +144,17 @@ final class Rebase {
           if (markers != null) {
             changes.set(
                 i, new Change.WriteRows(own.tableId(), own.schemaVersion(), own.addedFiles(), markers));
+            isMoved = true;
           }
         }
         case Change.Rewrite own
-            when !Collections.disjoint(new HashSet<>(own.inputFileIds()), rewrite.inputFileIds()) ->
+            when own.inputFileIds().stream().anyMatch(rewrite::hasInput) ->
             throw createConflict(otherId, "rewrote one of its input files");
         default -> {}
       }
+    }
+    if (isMoved) {
+      markerDigest = MarkerDigest.of(changes);
     }
     for (int i = 0; i < reads.size(); i++) {
       Map<Long, DeletedSet> moved = movePositions(reads.get(i).unchangedPositions(), rewrite, loader);
@@ -173,11 +183,11 @@ final class Rebase {
   /** Returns null if none of {@code positions} lies in an input of {@code rewrite}. */
   private static @Nullable Map<Long, DeletedSet> movePositions(
       Map<Long, DeletedSet> positions, Change.Rewrite rewrite, PositionLoader loader) {
-    if (positions.isEmpty() || rewrite.inputFileIds().stream().noneMatch(positions::containsKey)) {
+    if (positions.keySet().stream().noneMatch(rewrite::hasInput)) {
       return null;
     }
     Map<Long, DeletedSet> moved = new HashMap<>(positions);
-    rewrite.inputFileIds().forEach(moved::remove);
+    moved.keySet().removeIf(rewrite::hasInput);
     moved.putAll(loader.translate(positions, rewrite));
     return moved;
   }

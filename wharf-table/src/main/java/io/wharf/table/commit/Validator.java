@@ -113,6 +113,9 @@ public final class Validator {
               SqlState.INVALID_PARAMETER_VALUE, "version %d does not exist", submission.sequence));
       return;
     }
+    if (!log.hasCommitsAfter(submission.sequence)) {
+      positionLoader.requireUnbounded();
+    }
     List<CommitRecord> commits;
     try {
       commits = log.readCommits(submission.sequence, snapshot.getSequence());

@@ -1,5 +1,6 @@
 package io.wharf.table.log;
 
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import io.wharf.table.CommitRecord;
@@ -22,10 +23,12 @@ import io.wharf.error.WharfException;
  */
 public final class CommitLog {
   /** The stored size of the entries kept in memory. Older ones are read from the store. */
-  public static final long DEFAULT_HISTORY_BYTES = 48 << 20;
+  public static final long DEFAULT_HISTORY_BYTES = 32 << 20;
 
   private static final int APPEND_ATTEMPTS = 3;
   private static final int RETAINED_ENTRY_OVERHEAD_BYTES = 256;
+  private static final int REPLAY_STARTS_PER_HISTORY = 8;
+  private static final int MAX_REPLAY_STARTS = 64;
   private static final int MANIFEST_WEIGHT_BYTES = 1 << 20;
 
   private record RetainedEntry(List<CommitRecord> commits, byte[] bytes, long weightBytes) {}
@@ -38,6 +41,10 @@ public final class CommitLog {
   /** Consecutive entries that end at {@code latest}. Guarded by this, as is its weight. */
   private final NavigableMap<Long, RetainedEntry> history = new TreeMap<>();
 
+  /** Snapshots spaced along a longer span than {@code history}, so that replay starts nearby. */
+  private final NavigableMap<Long, Snapshot> replayStarts = new TreeMap<>();
+
+  private long bytesSinceReplayStart;
   private long historyBytes;
   private volatile Snapshot latest;
 
@@ -166,9 +173,14 @@ public final class CommitLog {
     }
     List<CommitRecord> commits = new ArrayList<>();
     logStore.replay(
-        logStore.loadSnapshot(start), storedEnd, entry -> commits.addAll(entry.commits()));
+        rebuildSnapshot(start), storedEnd, entry -> commits.addAll(entry.commits()));
     commits.addAll(retained);
     return commits;
+  }
+
+  /** Returns whether the commits after {@code sequence} are all in memory. */
+  public synchronized boolean hasCommitsAfter(long sequence) {
+    return sequence >= latest.getSequence() || history.containsKey(sequence + 1);
   }
 
   /** Returns the statements that are still in memory, oldest first. */
@@ -198,7 +210,7 @@ public final class CommitLog {
     if (sequence < newest.getWarehouseFence().snapshotSequence()) {
       throw LogStore.createExpiredError(sequence);
     }
-    return sequence == newest.getSequence() ? newest : logStore.loadSnapshot(sequence);
+    return sequence == newest.getSequence() ? newest : rebuildSnapshot(sequence);
   }
 
   /** Returns the last known snapshot that was committed by {@code time}; 72000 if there is none. */
@@ -218,6 +230,16 @@ public final class CommitLog {
     return snapshot;
   }
 
+  private Snapshot rebuildSnapshot(long sequence) throws IOException {
+    Map.Entry<Long, Snapshot> start;
+    synchronized (this) {
+      start = replayStarts.floorEntry(sequence);
+    }
+    return start == null
+        ? logStore.loadSnapshot(sequence)
+        : logStore.loadSnapshot(start.getValue(), sequence);
+  }
+
   private synchronized void install(AppliedEntry entry) {
     long sequence = entry.snapshot().getSequence();
     if (sequence <= latest.getSequence()) {
@@ -225,6 +247,7 @@ public final class CommitLog {
     }
     if (entry.bytes().length == 0) {
       history.clear();
+      replayStarts.clear();
       historyBytes = 0;
     } else {
       long weightBytes =
@@ -233,6 +256,14 @@ public final class CommitLog {
               + (long) MANIFEST_WEIGHT_BYTES * entry.manifestNames().size();
       history.put(sequence, new RetainedEntry(entry.commits(), entry.bytes(), weightBytes));
       historyBytes += weightBytes;
+      bytesSinceReplayStart += weightBytes;
+      if (bytesSinceReplayStart > maxHistoryBytes / REPLAY_STARTS_PER_HISTORY) {
+        bytesSinceReplayStart = 0;
+        replayStarts.put(sequence, entry.snapshot());
+        if (replayStarts.size() > MAX_REPLAY_STARTS) {
+          replayStarts.pollFirstEntry();
+        }
+      }
       while (historyBytes > maxHistoryBytes && history.size() > 1) {
         historyBytes -= history.pollFirstEntry().getValue().weightBytes();
       }

@@ -1,5 +1,6 @@
 package io.wharf.table.log;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import io.wharf.table.Change;
@@ -133,20 +134,39 @@ public final class LogStore {
       throws IOException {
     Snapshot snapshot = start;
     while (snapshot.getSequence() < endSequence) {
-      long sequence = snapshot.getSequence() + 1;
-      AppliedEntry entry = applyEntry(snapshot, readObject(getSlotName(sequence)));
-      if (entry == null) {
-        throw createExpiredError(sequence);
+      long first = snapshot.getSequence() + 1;
+      byte[][] slots = new byte[(int) Math.min(Environment.PARALLEL_CALLS, endSequence - first + 1)][];
+      environment.runInParallel(
+          IntStream.range(0, slots.length).boxed().toList(),
+          index -> slots[index] = readObject(getSlotName(first + index)));
+      for (byte[] bytes : slots) {
+        AppliedEntry entry = applyEntry(snapshot, bytes);
+        if (entry == null) {
+          throw createExpiredError(snapshot.getSequence() + 1);
+        }
+        visitor.accept(entry);
+        snapshot = entry.snapshot();
       }
-      visitor.accept(entry);
-      snapshot = entry.snapshot();
     }
     return snapshot;
   }
 
   /** Rebuilds the snapshot at {@code sequence}, which must be committed. */
   public Snapshot loadSnapshot(long sequence) throws IOException {
-    return replay(loadCheckpoint(sequence), sequence, _ -> {});
+    return loadSnapshot(loadCheckpoint(sequence), sequence);
+  }
+
+  /** Replays from {@code start}, or from a newer checkpoint if a collector expires the entries. */
+  Snapshot loadSnapshot(Snapshot start, long sequence) throws IOException {
+    try {
+      return replay(start, sequence, _ -> {});
+    } catch (NoSuchFileException | WharfException e) {
+      Snapshot checkpoint = loadCheckpoint(sequence);
+      if (checkpoint.getSequence() <= start.getSequence()) {
+        throw e;
+      }
+      return loadSnapshot(checkpoint, sequence);
+    }
   }
 
   /** Returns the newest checkpoint at or before {@code sequence}, or else the state at entry 0. */

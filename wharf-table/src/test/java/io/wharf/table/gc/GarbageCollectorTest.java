@@ -1,5 +1,6 @@
 package io.wharf.table.gc;
 
+import io.wharf.table.testing.InterceptingStore;
 import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import io.wharf.table.Change;
@@ -69,6 +70,23 @@ class GarbageCollectorTest {
     assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> log.loadSnapshot(times.get(1)));
     assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> log.loadSnapshot(3));
     assertThrows(SqlState.INVALID_PARAMETER_VALUE, () -> log.loadSnapshot(1000));
+  }
+
+  @Test
+  void loadsRetainedSnapshotWhileItsLogPrefixExpires() throws IOException {
+    long sequence = node.log.getLatest().getSequence();
+    TestNode reader = node.startPeer();
+    reader.commitOrThrow(reader.prepareDelete(Filter.ofId(1)));
+    reader.store.interceptOnce(
+        InterceptingStore.Operation.LIST,
+        (_, _, call) -> {
+          Object listing = call.run();
+          node.log.getLogStore().writeCheckpoint(node.log.getLatest());
+          node.log.getLogStore().expireEntries(sequence);
+          return listing;
+        });
+
+    assertThat(node.engine.readTable(reader.log.loadSnapshot(sequence), TABLE_ID)).hasSize(100);
   }
 
   @Test

@@ -47,7 +47,7 @@ final class SimulatedNode {
     Environment environment =
         new Environment(
             store, random, () -> (fibers.getTick() + skewTicks) * MILLIS_PER_TICK, Runnable::run);
-    log = CommitLog.open(environment, random.nextBoolean() ? 0 : CommitLog.DEFAULT_HISTORY_BYTES);
+    log = CommitLog.open(environment, 1L << random.nextInt(8, 18));
     engine = new FakeEngine(environment, random.nextInt(4));
     validator =
         new Validator(log, simulation.bug == PlantedBug.NO_PHANTOM_CHECK ? (_, _) -> false : engine, _ -> {});

@@ -37,7 +37,7 @@ class SimulationTest {
               }
             });
 
-    System.out.println(">> " + new TreeMap<>(eventCounts));
+    System.out.println("simulated events: " + new TreeMap<>(eventCounts));
     if (SEED_COUNT >= 100) {
       assertThat(eventCounts)
           .containsKeys("Committed", "SERIALIZATION_FAILURE", "SNAPSHOT_TOO_OLD", "Blocked", "Unknown", "Rewrite", "Collection", "Crash");

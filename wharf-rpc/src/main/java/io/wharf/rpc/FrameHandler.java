@@ -24,6 +24,11 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   void handleAuthentication(Channel channel) {}
 
+  /** Sends a frame. A failure closes the connection. */
+  static void writeFrame(Channel channel, ByteBuf frame) {
+    var _ = channel.writeAndFlush(frame, channel.voidPromise());
+  }
+
   final void install(Channel channel, String secret, boolean isClient) {
     ByteToMessageDecoder decoder =
         new LengthFieldBasedFrameDecoder(Frame.MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
@@ -51,7 +56,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
       if (idle.state() == IdleState.READER_IDLE) {
         fail(context, "no data for " + SILENCE_TIMEOUT_SECONDS + " s");
       } else if (context.pipeline().get(Handshake.class) == null) {
-        var _ = context.writeAndFlush(Frame.PING.toBuffer(), context.voidPromise());
+        writeFrame(context.channel(), Frame.PING.toBuffer());
       }
     }
   }

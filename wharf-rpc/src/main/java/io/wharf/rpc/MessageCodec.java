@@ -59,6 +59,15 @@ public final class MessageCodec {
                   .addDeserializer(RoaringBitmap.class, new BitmapDeserializer()))
           .build();
 
+  /** For each request class, the type argument with which it implements {@link Request}. */
+  private static final ClassValue<JavaType> REPLY_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected JavaType computeValue(Class<?> requestClass) {
+          return MAPPER.constructType(requestClass).findTypeParameters(Request.class)[0];
+        }
+      };
+
   private MessageCodec() {}
 
   public static byte[] encode(Object message) {
@@ -69,17 +78,12 @@ public final class MessageCodec {
     return MAPPER.readValue(encoded, messageClass);
   }
 
-  /** Returns the type argument with which {@code requestClass} implements {@link Request}. */
-  static JavaType resolveReplyType(Class<?> requestClass) {
-    return MAPPER.constructType(requestClass).findTypeParameters(Request.class)[0];
+  static byte[] encodeReply(Object reply, Class<?> requestClass) {
+    return MAPPER.writerFor(REPLY_TYPES.get(requestClass)).writeValueAsBytes(reply);
   }
 
-  static byte[] encodeReply(Object reply, JavaType replyType) {
-    return MAPPER.writerFor(replyType).writeValueAsBytes(reply);
-  }
-
-  static <T> T decodeReply(byte[] encoded, JavaType replyType) {
-    return MAPPER.readValue(encoded, replyType);
+  static <R> R decodeReply(byte[] encoded, Request<R> request) {
+    return MAPPER.readValue(encoded, REPLY_TYPES.get(request.getClass()));
   }
 
   private static final class RecordIntrospector extends JacksonAnnotationIntrospector {

@@ -35,9 +35,7 @@ final class OutboundConnection extends FrameHandler {
     if (reason != null) {
       failPendingCalls(reason);
     } else {
-      var _ =
-          authenticatedChannel.thenAccept(
-              channel -> channel.writeAndFlush(request, channel.voidPromise()));
+      var _ = authenticatedChannel.thenAccept(channel -> writeFrame(channel, request));
     }
     return reply;
   }

@@ -28,7 +28,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JavaType;
 
 /**
  * A node's RPC client and server. Thread-safe.
@@ -40,13 +39,6 @@ import tools.jackson.databind.JavaType;
 public final class RpcNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcNode.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-  private static final ClassValue<JavaType> REPLY_TYPES =
-      new ClassValue<>() {
-        @Override
-        protected JavaType computeValue(Class<?> requestClass) {
-          return MessageCodec.resolveReplyType(requestClass);
-        }
-      };
 
   private final NodeAddress address;
   private final String secret;
@@ -129,8 +121,7 @@ public final class RpcNode implements AutoCloseable {
                 throw new WharfException(
                     SqlState.valueOf(frame.label()), new String(frame.payload(), UTF_8));
               }
-              return MessageCodec.<R>decodeReply(
-                  frame.payload(), REPLY_TYPES.get(request.getClass()));
+              return MessageCodec.decodeReply(frame.payload(), request);
             },
             handlerThreads);
   }
@@ -202,7 +193,7 @@ public final class RpcNode implements AutoCloseable {
               Frame.Kind.REPLY,
               request.callId(),
               "",
-              MessageCodec.encodeReply(reply, REPLY_TYPES.get(handler.requestClass())))
+              MessageCodec.encodeReply(reply, handler.requestClass()))
           .toBuffer();
     } catch (RuntimeException | Error e) {
       WharfException failure = WharfException.from(e);
@@ -221,8 +212,7 @@ public final class RpcNode implements AutoCloseable {
   private final class InboundConnection extends FrameHandler {
     @Override
     void handleFrame(Channel channel, Frame request) {
-      handlerThreads.execute(
-          () -> channel.writeAndFlush(createReply(request), channel.voidPromise()));
+      handlerThreads.execute(() -> writeFrame(channel, createReply(request)));
     }
 
     @Override

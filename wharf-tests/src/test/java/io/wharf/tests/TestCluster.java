@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  */
 public final class TestCluster implements AutoCloseable {
   private static final int PEER_PORT_OFFSET = 1100;
+  private static final int HTTP_PORT_OFFSET = 50;
 
   private final Path directory;
   private final int port;
@@ -75,6 +76,10 @@ public final class TestCluster implements AutoCloseable {
 
   public int getPort(int coordinatorIndex) {
     return port + coordinatorIndex;
+  }
+
+  public String getHttpUrl(int coordinatorIndex) {
+    return "http://127.0.0.1:" + (getPort(coordinatorIndex) + HTTP_PORT_OFFSET);
   }
 
   public String getUrl(int coordinatorIndex) {
@@ -166,7 +171,11 @@ public final class TestCluster implements AutoCloseable {
         .filter(
             port ->
                 IntStream.range(port, port + nodeCount)
-                    .allMatch(next -> isPortFree(next) && isPortFree(next + PEER_PORT_OFFSET)))
+                    .allMatch(
+                        next ->
+                            isPortFree(next)
+                                && isPortFree(next + HTTP_PORT_OFFSET)
+                                && isPortFree(next + PEER_PORT_OFFSET)))
         .findFirst()
         .orElseThrow();
   }

@@ -43,7 +43,7 @@ final class ClusterOptions {
       names = "--port",
       paramLabel = "PORT",
       description =
-          "Coordinator i accepts clients on PORT+i; nodes use the ports from PORT+1100. Default: ${DEFAULT-VALUE}.")
+          "Coordinator i accepts clients on PORT+i and HTTP on PORT+50+i; nodes use the ports from PORT+1100. Default: ${DEFAULT-VALUE}.")
   int port = 5433;
 
   @Option(
@@ -85,14 +85,15 @@ final class ClusterOptions {
     if (options.coordinatorCount < 1
         || options.workerCount < 1
         || options.port < 1
-        || options.port + options.coordinatorCount > MAX_PORT) {
+        || options.port + CoordinatorCommand.HTTP_PORT_OFFSET + options.coordinatorCount
+            > MAX_PORT) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
           "--coordinators (%d) and --workers (%d) must be positive, and --port (%d) between 1 and %d",
           options.coordinatorCount,
           options.workerCount,
           options.port,
-          MAX_PORT - options.coordinatorCount);
+          MAX_PORT - CoordinatorCommand.HTTP_PORT_OFFSET - options.coordinatorCount);
     }
     return options;
   }

@@ -3,9 +3,14 @@ package io.wharf.server.cli;
 import io.wharf.coordinator.Coordinator;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.server.http.HttpServer;
+import io.wharf.server.http.Route;
 import io.wharf.server.protocol.PostgresServer;
 import io.wharf.server.protocol.ServerOptions;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -18,10 +23,19 @@ final class CoordinatorCommand extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorCommand.class);
   private static final int DEFAULT_CACHE_PERCENT = 20;
 
+  /** The default distance from the SQL port to the HTTP port. */
+  static final int HTTP_PORT_OFFSET = 50;
+
   @Option(
       names = "--port",
       description = "Accepts clients on this port. Default: ${DEFAULT-VALUE}.")
   int port = 5433;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "Serves HTTP on this port. Default: --port plus " + HTTP_PORT_OFFSET + ".")
+  Optional<Integer> httpPort = Optional.empty();
 
   @Mixin ClientOptions clientOptions = new ClientOptions();
 
@@ -36,12 +50,21 @@ final class CoordinatorCommand extends NodeCommand {
     }
     ServerOptions serverOptions = clientOptions.toServerOptions(port);
     Coordinator coordinator = Coordinator.start(createConfiguration(DEFAULT_CACHE_PERCENT));
+    HttpServer httpServer =
+        new HttpServer(
+            clientOptions.toServerOptions(httpPort.orElse(port + HTTP_PORT_OFFSET)), listRoutes());
     PostgresServer server = new PostgresServer(serverOptions, coordinator::openSession);
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
     return awaitShutdown(
         () -> {
           server.close();
+          httpServer.close();
           coordinator.close();
         });
+  }
+
+  private static List<Route> listRoutes() {
+    List<Route> routes = new ArrayList<>();
+    return routes;
   }
 }

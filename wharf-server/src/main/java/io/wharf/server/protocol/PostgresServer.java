@@ -1,20 +1,7 @@
 package io.wharf.server.protocol;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
-import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts clients, and runs each on a virtual thread. */
@@ -30,8 +17,7 @@ public final class PostgresServer implements AutoCloseable {
   private final SessionRegistry registry;
   private final @Nullable ScramAuthenticator authenticator; // Null if clients are trusted.
   private final Semaphore socketPermits;
-  private final EventLoopGroup eventLoops;
-  private final int port;
+  private final SocketListener listener;
 
   /** Starts to accept clients. */
   public PostgresServer(ServerOptions options, SessionFactory sessionFactory) {
@@ -40,38 +26,16 @@ public final class PostgresServer implements AutoCloseable {
     registry = new SessionRegistry(options.maxConnections());
     authenticator = options.password() == null ? null : new ScramAuthenticator(options.password());
     socketPermits = new Semaphore(options.maxConnections() + SPARE_SOCKET_COUNT);
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
+    listener =
+        new SocketListener(
+            "client-io",
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
-            new DefaultThreadFactory("client-io"),
-            NioIoHandler.newFactory());
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(eventLoops)
-            .channel(NioServerSocketChannel.class)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptClient(channel);
-                  }
-                })
-            .bind(options.bindAddress())
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
-      throw WharfException.format(
-          SqlState.IO_ERROR,
-          "cannot listen on %s: %s",
-          options.bindAddress(),
-          binding.cause().getMessage());
-    }
-    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+            options.bindAddress(),
+            this::acceptClient);
   }
 
   public int getPort() {
-    return port;
+    return listener.getPort();
   }
 
   private void acceptClient(Channel channel) {
@@ -99,6 +63,6 @@ public final class PostgresServer implements AutoCloseable {
   /** Disconnects every client, which cancels its statement and rolls back its transaction. */
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    listener.close();
   }
 }

@@ -1,0 +1,110 @@
+package io.wharf.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.wharf.server.protocol.ServerOptions;
+import io.wharf.server.protocol.SocketListener;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves routes over HTTP/1.1, one request for each connection, with the SQL port's login and TLS.
+ */
+public final class HttpServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
+  private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int READ_TIMEOUT_SECONDS = 30;
+
+  private final ServerOptions options;
+  private final HttpRouter router;
+  private final Semaphore socketPermits;
+  private final SocketListener listener;
+
+  /** Starts to accept requests. The first matching route handles each. */
+  public HttpServer(ServerOptions options, List<Route> routes) {
+    this.options = options;
+    router = new HttpRouter(options.password(), routes);
+    socketPermits = new Semaphore(options.maxConnections());
+    listener = new SocketListener("http-io", 1, options.bindAddress(), this::acceptClient);
+  }
+
+  public int getPort() {
+    return listener.getPort();
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+  }
+
+  private void acceptClient(Channel channel) {
+    if (!socketPermits.tryAcquire()) {
+      var _ = channel.close();
+      return;
+    }
+    var _ = channel.closeFuture().addListener(_ -> socketPermits.release());
+    SslContext tlsContext = options.tlsContext();
+    if (tlsContext != null) {
+      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new ReadTimeoutHandler(READ_TIMEOUT_SECONDS), new HttpServerCodec(),
+            new HttpObjectAggregator(MAX_BODY_BYTES), new RequestHandler());
+  }
+
+  private void sendReply(Channel channel, FullHttpRequest request) {
+    HttpReply reply;
+    try {
+      reply = router.handleRequest(request);
+    } finally {
+      request.release();
+    }
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.statusCode()),
+            Unpooled.wrappedBuffer(reply.body()));
+    response.headers().set("cache-control", "no-store").set("x-content-type-options", "nosniff");
+    reply.headers().forEach(response.headers()::set);
+    HttpUtil.setContentLength(response, reply.body().length);
+    HttpUtil.setKeepAlive(response, false);
+    var _ = channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private boolean hasRequest;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+      if (!hasRequest) {
+        hasRequest = true;
+        context.pipeline().remove(ReadTimeoutHandler.class);
+        FullHttpRequest retained = request.retain();
+        Thread.ofVirtual().name("http-request").start(() -> sendReply(context.channel(), retained));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOGGER.debug("closing HTTP connection {}", context.channel(), cause);
+      var _ = context.close();
+    }
+  }
+}

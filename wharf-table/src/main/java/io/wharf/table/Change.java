@@ -1,15 +1,16 @@
 package io.wharf.table;
 
-import java.util.Collections;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.schema.TableDefinition;
 import java.util.UUID;
-import io.wharf.schema.ViewDefinition;
+import org.jspecify.annotations.Nullable;
+
 /** One step of a commit. A commit applies its changes in order, all or none. */
 public sealed interface Change {
   /** A change to the definition or the files of one existing table. */

@@ -1,13 +1,13 @@
 package io.wharf.table;
 
+import io.wharf.storage.FileVersion;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.DefinitionCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.FileCodec;
-import io.wharf.storage.FileVersion;
-import java.util.Map;
-import io.wharf.table.format.ValueCodec;
 import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
+import java.util.Map;
 
 /** The stored form of a whole snapshot. */
 public final class CheckpointCodec {
@@ -22,7 +22,8 @@ public final class CheckpointCodec {
             .setCommitter(snapshot.committer)
             .addAllSchemaNames(snapshot.getSchemaNames())
             .setCoordinators(ChangeCodec.encodeCoordinators(snapshot.coordinators))
-            .addFences(ChangeCodec.encodeFence(new Change.RaiseFence(null, snapshot.warehouseFence)));
+            .addFences(
+                ChangeCodec.encodeFence(new Change.RaiseFence(null, snapshot.warehouseFence)));
     snapshot.getTables().forEach(table -> checkpoint.addTables(encodeTable(table)));
     snapshot.getViews().forEach(view -> checkpoint.addViews(DefinitionCodec.encodeView(view)));
     snapshot.reservations.forEach(
@@ -45,7 +46,8 @@ public final class CheckpointCodec {
     Stored.Checkpoint checkpoint =
         Envelope.CHECKPOINT.unwrap(objectName, bytes, Stored.Checkpoint.parser());
     SnapshotEditor editor =
-        new SnapshotEditor(Snapshot.createEmpty(ValueCodec.decodeUuid(checkpoint.getWarehouseId())));
+        new SnapshotEditor(
+            Snapshot.createEmpty(ValueCodec.decodeUuid(checkpoint.getWarehouseId())));
     editor.sequence = checkpoint.getSequence();
     editor.timestampMillis = checkpoint.getTimestampMillis();
     editor.committer = checkpoint.getCommitter();

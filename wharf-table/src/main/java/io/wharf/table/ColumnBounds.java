@@ -1,13 +1,15 @@
 package io.wharf.table;
 
-import io.wharf.type.ColumnStatistics;
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.storage.DataFile;
 import io.wharf.storage.FileVersion;
 import io.wharf.table.format.PackedStatistics;
+import io.wharf.type.ColumnStatistics;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The bounds of one column in the 64 files of a chunk, as keys of {@link KeyRanges}. Bit i of each
  * mask stands for slot i. It is modified only before its index is published.

@@ -1,8 +1,9 @@
 package io.wharf.table;
 
 import io.wharf.error.SqlState;
-import java.util.UUID;
 import io.wharf.error.WharfException;
+import java.util.UUID;
+
 /** The result of one submission of a statement. */
 public sealed interface CommitOutcome {
   /**

@@ -4,6 +4,7 @@ import io.wharf.storage.DataFile;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One logged statement, with what validation needs to know about it.
  *

@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import java.util.List;
+
 /**
  * The addresses of the nodes that may acknowledge commits.
  *

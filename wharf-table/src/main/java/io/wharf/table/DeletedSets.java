@@ -1,13 +1,13 @@
 package io.wharf.table;
 
-import java.util.ArrayList;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
+import java.util.ArrayList;
 import java.util.List;
-import org.roaringbitmap.RoaringBitmap;
 import java.util.stream.Stream;
 import org.roaringbitmap.Container;
 import org.roaringbitmap.ContainerPointer;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Operations on deleted sets that need no stored vector's content. */
 public final class DeletedSets {

@@ -1,16 +1,16 @@
 package io.wharf.table;
 
+import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.io.IOException;
-import java.util.List;
 import java.util.function.LongSupplier;
-import io.wharf.storage.ObjectStore;
-import java.util.UUID;
-import java.io.UncheckedIOException;
-import io.wharf.error.WharfException;
 import java.util.random.RandomGenerator;
 
 /**

@@ -1,18 +1,19 @@
 package io.wharf.table;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.wharf.type.ColumnStatistics;
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
-import io.wharf.type.Domain;
 import io.wharf.storage.FileVersion;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import io.wharf.type.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.Type;
 import java.util.function.UnaryOperator;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
@@ -97,7 +98,11 @@ final class FileIndex {
     /** Fills freed slots, so that they do not retain their last file. */
     private static final FileVersion VACANT =
         new FileVersion(
-            new DataFile(0, "", 0, 0, List.of(), List.of(), List.of()), 0, 0, DeletedSet.EMPTY, true);
+            new DataFile(0, "", 0, 0, List.of(), List.of(), List.of()),
+            0,
+            0,
+            DeletedSet.EMPTY,
+            true);
 
     private final Chunk[] sharedChunks;
     private Chunk[] chunks;
@@ -203,7 +208,8 @@ final class FileIndex {
 
     private Chunk getOwnChunk(int index) {
       Chunk chunk = chunks[index];
-      if (chunk.files.length == 0 || (index < sharedChunks.length && chunk == sharedChunks[index])) {
+      if (chunk.files.length == 0
+          || (index < sharedChunks.length && chunk == sharedChunks[index])) {
         Chunk copy = new Chunk();
         copy.occupiedMask = chunk.occupiedMask;
         copy.files = Arrays.copyOf(chunk.files, CHUNK_SLOTS);

@@ -1,13 +1,14 @@
 package io.wharf.table;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.wharf.type.Domain;
 import io.wharf.type.Intervals;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
-import java.util.UUID;
 import io.wharf.type.Value;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.UUID;
+
 /**
  * A {@link Domain} as closed ranges of 64-bit keys. Invariant: a smaller value never has a greater
  * key. Keys of strings and 128-bit values are prefixes, so equal keys may stand for unequal values.
@@ -16,7 +17,8 @@ record KeyRanges(int fieldId, Domain domain, long[] lows, long[] highs, boolean 
   static KeyRanges of(int fieldId, Domain domain) {
     Type type = domain.type();
     boolean exact =
-        type.getPhysicalType() == PhysicalType.LONG || type.getPhysicalType() == PhysicalType.DOUBLE;
+        type.getPhysicalType() == PhysicalType.LONG
+            || type.getPhysicalType() == PhysicalType.DOUBLE;
     long[] lows = new long[domain.ranges().size()];
     long[] highs = new long[lows.length];
     for (int i = 0; i < lows.length; i++) {
@@ -52,7 +54,9 @@ record KeyRanges(int fieldId, Domain domain, long[] lows, long[] highs, boolean 
     };
   }
 
-  /** Returns the first index in [start, end) of a range that reaches {@code key}, or {@code end}. */
+  /**
+   * Returns the first index in [start, end) of a range that reaches {@code key}, or {@code end}.
+   */
   int findRange(long key, int start, int end) {
     while (start < end) {
       int middle = (start + end) >>> 1;

@@ -1,10 +1,10 @@
 package io.wharf.table;
 
-import java.util.Arrays;
 import io.wharf.storage.DeletedSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 
@@ -31,12 +31,14 @@ public final class MarkerDigest {
       if (change instanceof Change.WriteRows write) {
         for (Map.Entry<Long, DeletedSet> entry : write.markers().entrySet()) {
           DeletedSet markers = entry.getValue();
-          if (markers.cardinality() > MAX_MARKERS - markerCount || !markers.storedVectors().isEmpty()) {
+          if (markers.cardinality() > MAX_MARKERS - markerCount
+              || !markers.storedVectors().isEmpty()) {
             return UNKNOWN;
           }
           markerCount += markers.cardinality();
           long fileHash = entry.getKey() * MULTIPLIER;
-          for (IntIterator positions = markers.inlinePositions().getIntIterator(); positions.hasNext(); ) {
+          for (IntIterator positions = markers.inlinePositions().getIntIterator();
+              positions.hasNext(); ) {
             hashes.add(fileHash + positions.next());
           }
         }

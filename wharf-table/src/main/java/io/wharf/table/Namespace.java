@@ -1,11 +1,11 @@
 package io.wharf.table;
 
-import java.util.List;
-import java.util.Set;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
-import io.wharf.error.WharfException;
+import java.util.List;
+import java.util.Set;
 import org.pcollections.PMap;
 import org.pcollections.PSet;
 import org.pcollections.TreePMap;
@@ -53,7 +53,9 @@ record Namespace(
 
   Namespace addTable(TableDefinition table) {
     return new Namespace(
-        schemaNames, tableIds.plus(requireFree(table.schemaName(), table.name()), table.id()), views);
+        schemaNames,
+        tableIds.plus(requireFree(table.schemaName(), table.name()), table.id()),
+        views);
   }
 
   Namespace removeTable(TableDefinition table) {

@@ -1,10 +1,11 @@
 package io.wharf.table;
 
-import java.util.function.Consumer;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
+import java.util.function.Consumer;
+
 /** Enumerates the objects that files and changes depend on. */
 public final class ObjectReferences {
   private ObjectReferences() {}

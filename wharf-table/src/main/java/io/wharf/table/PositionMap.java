@@ -1,20 +1,21 @@
 package io.wharf.table;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import io.wharf.table.format.Envelope;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.roaringbitmap.RoaringBitmap;
-import io.wharf.error.SqlState;
-import io.wharf.table.format.ValueCodec;
-import io.wharf.error.WharfException;
-import static java.util.Objects.requireNonNull;
-import com.google.protobuf.UnsafeByteOperations;
-import io.wharf.table.format.Stored;
 import org.roaringbitmap.IntIterator;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Where a rewrite put each row: (input file, position) to (output file, position). Immutable.
@@ -145,7 +146,11 @@ public final class PositionMap {
     Stored.PositionMap map =
         Envelope.POSITION_MAP.unwrap(objectName, bytes, Stored.PositionMap.parser());
     int[] ranks = new int[map.getOutputRanks().size() / Integer.BYTES];
-    map.getOutputRanks().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().get(ranks);
+    map.getOutputRanks()
+        .asReadOnlyByteBuffer()
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asIntBuffer()
+        .get(ranks);
     return new PositionMap(
         map.getInputsList().stream()
             .map(

@@ -1,9 +1,11 @@
 package io.wharf.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.type.Domain;
 import java.util.List;
 import java.util.UUID;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The announced read set of a long or retried transaction. Younger writers whose rows fall inside
  * it wait until it ends. It gives progress only: safety rests on validation.

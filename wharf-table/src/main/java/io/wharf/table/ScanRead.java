@@ -1,13 +1,14 @@
 package io.wharf.table;
 
-import io.wharf.type.ColumnStatistics;
+import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
+import io.wharf.table.format.PackedStatistics;
+import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import java.util.List;
 import java.util.Map;
-import io.wharf.table.format.PackedStatistics;
-import io.wharf.schema.TableDefinition;
+
 /**
  * The rows that one scan read: the part of a read set that concerns one table.
  *

@@ -1,15 +1,15 @@
 package io.wharf.table;
 
-import java.util.Collection;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.FileVersion;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import io.wharf.error.SqlState;
 import java.util.UUID;
-import io.wharf.schema.ViewDefinition;
-import io.wharf.error.WharfException;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 

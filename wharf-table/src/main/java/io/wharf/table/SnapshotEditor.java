@@ -1,16 +1,16 @@
 package io.wharf.table;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.DataFile;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.error.SqlState;
-import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
 import java.util.UUID;
-import io.wharf.schema.ViewDefinition;
-import io.wharf.error.WharfException;
+import java.util.stream.Stream;
 import org.pcollections.PMap;
 
 /**
@@ -69,12 +69,20 @@ public final class SnapshotEditor {
               summary.idempotencyKey(),
               new CommitOutcome.Committed(sequence, summary.commandTag(), summary.rowCount()));
     }
-    return new CommitRecord(sequence, timestampMillis, summary, changes, markedFiles, MarkerDigest.of(changes), null);
+    return new CommitRecord(
+        sequence, timestampMillis, summary, changes, markedFiles, MarkerDigest.of(changes), null);
   }
 
   /** Records a refusal that no other submission of the statement may overturn. */
   public CommitRecord applyRefusal(StatementSummary summary, CommitOutcome.Refused refusal) {
-    return new CommitRecord(sequence, timestampMillis, summary, List.of(), Map.of(), MarkerDigest.of(List.of()), refusal);
+    return new CommitRecord(
+        sequence,
+        timestampMillis,
+        summary,
+        List.of(),
+        Map.of(),
+        MarkerDigest.of(List.of()),
+        refusal);
   }
 
   void applyChange(Change change, long dataSequence, Map<Long, DataFile> markedFiles) {
@@ -173,7 +181,9 @@ public final class SnapshotEditor {
   private void release(UUID ownerId) {
     if (!reservations.isEmpty()) {
       reservations =
-          reservations.stream().filter(reservation -> !reservation.ownerId().equals(ownerId)).toList();
+          reservations.stream()
+              .filter(reservation -> !reservation.ownerId().equals(ownerId))
+              .toList();
     }
   }
 

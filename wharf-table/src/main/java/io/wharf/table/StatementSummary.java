@@ -1,7 +1,8 @@
 package io.wharf.table;
 
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the log records about a statement besides its changes.
  *

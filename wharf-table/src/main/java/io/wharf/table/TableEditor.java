@@ -1,20 +1,21 @@
 package io.wharf.table;
 
-import io.wharf.type.ColumnStatistics;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
+import io.wharf.table.format.PackedStatistics;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Ordering;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.wharf.type.Ordering;
-import io.wharf.table.format.PackedStatistics;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
+
 /** Builds the next state of one table. */
 final class TableEditor {
   private final TableDefinition definition;
@@ -92,7 +93,10 @@ final class TableEditor {
     if (file.rowCount() > 0) {
       long firstRowId = isCommitted() ? nextRowId : FileVersion.UNASSIGNED;
       nextRowId = Math.addExact(nextRowId, file.rowCount());
-      index(new FileVersion(file, firstRowId, sequence, DeletedSet.EMPTY, isCommitted()), 0, hasNewRows);
+      index(
+          new FileVersion(file, firstRowId, sequence, DeletedSet.EMPTY, isCommitted()),
+          0,
+          hasNewRows);
     }
   }
 
@@ -166,7 +170,8 @@ final class TableEditor {
 
   private static Value pickBound(Type type, Value left, Value right, int direction) {
     return left.isNull()
-            || (!right.isNull() && Integer.signum(Ordering.compare(type, right, left)) == direction)
+            || (!right.isNull()
+                && Integer.signum(Ordering.compare(type, left, right)) == -direction)
         ? right
         : left;
   }

@@ -1,14 +1,15 @@
 package io.wharf.table;
 
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+import io.wharf.storage.FileVersion;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import java.time.Duration;
-import io.wharf.storage.FileVersion;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableProperty;
+
 /** One table in one snapshot. Immutable. Invariant: every file has at least one live row. */
 public final class TableState {
   /** A file whose deleted set has more stored vectors than this should be folded. */

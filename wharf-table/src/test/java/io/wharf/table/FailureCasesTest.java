@@ -1,27 +1,30 @@
 package io.wharf.table;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
-import io.wharf.table.gc.CollectionReport;
-import io.wharf.table.commit.CommitRequest;
-import java.time.Duration;
-import io.wharf.table.testing.Filter;
-import io.wharf.table.gc.GarbageCollector;
-import java.io.IOException;
-import java.util.List;
-import io.wharf.table.testing.Row;
-import io.wharf.error.SqlState;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
-import io.wharf.table.testing.TestNode;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.wharf.table.testing.TestNode.assertRefused;
 import static io.wharf.table.testing.TestNode.assertThrows;
 import static io.wharf.table.testing.TestNode.createRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.table.CommitOutcome.Committed;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.gc.CollectionReport;
+import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.InterceptingStore.Call;
 import io.wharf.table.testing.InterceptingStore.Operation;
+import io.wharf.table.testing.Row;
+import io.wharf.table.testing.TestNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,9 +54,9 @@ class FailureCasesTest {
     CommitRequest delete = node.prepareDelete(Filter.ofId(15));
     CommitRequest update = node.prepareIncrement(Filter.ofId(25));
 
-    for (char step : order.toCharArray()) {
+    for (int i = 0; i < order.length(); i++) {
       node.commitOrThrow(
-          switch (step) {
+          switch (order.charAt(i)) {
             case 'C' -> compaction;
             case 'D' -> delete;
             case 'U' -> update;
@@ -155,7 +158,8 @@ class FailureCasesTest {
     CommitOutcome outcome = node.commit(node.prepareDelete(Filter.ofId(1)));
 
     assertThat(outcome).isInstanceOf(CommitOutcome.Unknown.class);
-    assertThat(pausedReader.log.readToTail().getSequence()).isEqualTo(peer.log.getLatest().getSequence());
+    assertThat(pausedReader.log.readToTail().getSequence())
+        .isEqualTo(peer.log.getLatest().getSequence());
     node.assertRows(createRows(1, ROW_COUNT + 101));
   }
 
@@ -195,12 +199,38 @@ class FailureCasesTest {
       assertRefused(outcome, SqlState.SNAPSHOT_TOO_OLD);
     }
     for (long sequence : List.of(retainedSequence - 1, retainedSequence)) {
-      assertThat(node.engine.readTable(node.log.loadSnapshot(sequence), TestNode.TABLE_ID)).hasSize(ROW_COUNT);
+      assertThat(node.engine.readTable(node.log.loadSnapshot(sequence), TestNode.TABLE_ID))
+          .hasSize(ROW_COUNT);
     }
     node.assertRows(
         createRows(1, ROW_COUNT).stream()
             .map(row -> commits && row.id() <= 5000 ? new Row(row.id(), 1) : row)
             .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesOnFullDiskUnlessEarlierWriteTimedOut(int timeoutCount) {
+    CommitRequest delete = node.prepareDelete(Filter.ofId(1));
+    AtomicInteger writeCount = new AtomicInteger();
+    node.store.setInterceptor(
+        (operation, _, call) -> {
+          if (operation != Operation.PUT_IF_ABSENT) {
+            return call.run();
+          }
+          if (writeCount.getAndIncrement() < timeoutCount) {
+            throw new IOException("timeout");
+          }
+          throw new WharfException(SqlState.DISK_FULL, "no space left on device");
+        });
+
+    CommitOutcome outcome = node.commit(delete);
+
+    if (timeoutCount == 0) {
+      assertRefused(outcome, SqlState.DISK_FULL);
+    } else {
+      assertThat(outcome).isInstanceOf(CommitOutcome.Unknown.class);
+    }
   }
 
   @Test

@@ -1,35 +1,37 @@
 package io.wharf.table;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import io.wharf.type.ColumnStatistics;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
-import io.wharf.type.Domain;
-import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import io.wharf.type.Ordering;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.type.Ordering;
-import org.roaringbitmap.RoaringBitmap;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
 import java.util.TreeSet;
-import io.wharf.type.Type;
 import java.util.UUID;
-import io.wharf.type.Value;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class FileIndexTest {
   private static final int ROW_COUNT = 3;
 
   static Stream<Type> listTypes() {
-    return Stream.of(Type.BIGINT, Type.DOUBLE, Type.TEXT, Type.UUID, Type.INTERVAL, Type.decimal(30, 2));
+    return Stream.of(
+        Type.BIGINT, Type.DOUBLE, Type.TEXT, Type.UUID, Type.INTERVAL, Type.decimal(30, 2));
   }
 
   @ParameterizedTest
@@ -37,16 +39,29 @@ class FileIndexTest {
   void prunesLikeStatisticsInEverySnapshot(Type type) {
     SplittableRandom random = new SplittableRandom(1);
     TableDefinition definition =
-        new TableDefinition(1, "s", "t", 1, List.of(new Field(1, "x", type, true, null)), 1, List.of(), List.of(), List.of(), Map.of());
+        new TableDefinition(
+            1,
+            "s",
+            "t",
+            1,
+            List.of(new Field(1, "x", type, true, null)),
+            1,
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of());
     Snapshot snapshot =
-        Snapshot.createEmpty(new UUID(0, 0)).overlay(List.of(new Change.CreateSchema("s"), new Change.CreateTable(definition)));
+        Snapshot.createEmpty(new UUID(0, 0))
+            .overlay(List.of(new Change.CreateSchema("s"), new Change.CreateTable(definition)));
     List<DataFile> liveFiles = new ArrayList<>();
     Map<Snapshot, List<DataFile>> versions = new LinkedHashMap<>();
     for (int fileId = 1; fileId <= 400; fileId++) {
       DataFile file = createFile(fileId, type, random);
       Map<Long, DeletedSet> markers =
           fileId > 1 && random.nextInt(3) == 0
-              ? Map.of(liveFiles.remove(random.nextInt(liveFiles.size())).id(), DeletedSet.of(RoaringBitmap.bitmapOfRange(0, ROW_COUNT)))
+              ? Map.of(
+                  liveFiles.remove(random.nextInt(liveFiles.size())).id(),
+                  DeletedSet.of(RoaringBitmap.bitmapOfRange(0, ROW_COUNT)))
               : Map.of();
       liveFiles.add(file);
       snapshot = snapshot.overlay(List.of(new Change.WriteRows(1, 1, List.of(file), markers)));
@@ -57,10 +72,15 @@ class FileIndexTest {
         (version, files) -> {
           Domain domain = createDomain(type, random);
           Set<DataFile> kept =
-              version.findTable(1).prune(Map.of(1, domain)).stream().map(FileVersion::file).collect(Collectors.toSet());
-          assertThat(version.findTable(1).getLiveRowCount()).isEqualTo((long) ROW_COUNT * files.size());
+              version.findTable(1).prune(Map.of(1, domain)).stream()
+                  .map(FileVersion::file)
+                  .collect(Collectors.toSet());
+          assertThat(version.findTable(1).getLiveRowCount())
+              .isEqualTo((long) ROW_COUNT * files.size());
           for (DataFile file : files) {
-            boolean mayOverlap = file.statistics().isEmpty() || domain.mayOverlap(file.statistics().getFirst(), ROW_COUNT);
+            boolean mayOverlap =
+                file.statistics().isEmpty()
+                    || domain.mayOverlap(file.statistics().getFirst(), ROW_COUNT);
             // A NaN widens the indexed range, which may keep a file that the statistics exclude.
             if (mayOverlap || file.statistics().getFirst().nanCount() == 0) {
               assertThat(kept.contains(file)).as("%s in %s", file, domain).isEqualTo(mayOverlap);
@@ -80,7 +100,14 @@ class FileIndexTest {
             random.nextInt(10) == 0 ? Value.NULL : bounds.getLast(),
             random.nextInt(-1, ROW_COUNT + 1),
             type.equals(Type.DOUBLE) ? random.nextInt(-1, 2) : 0);
-    return new DataFile(fileId, "f", ROW_COUNT, 1, List.of(), random.nextInt(10) == 0 ? List.of() : List.of(statistics), List.of());
+    return new DataFile(
+        fileId,
+        "f",
+        ROW_COUNT,
+        1,
+        List.of(),
+        random.nextInt(10) == 0 ? List.of() : List.of(statistics),
+        List.of());
   }
 
   private static Domain createDomain(Type type, SplittableRandom random) {
@@ -91,7 +118,11 @@ class FileIndexTest {
       ranges.add(
           random.nextBoolean()
               ? Domain.Range.between(bounds.get(i), bounds.get(i))
-              : new Domain.Range(low, random.nextBoolean(), i + 1 < bounds.size() ? bounds.get(i + 1) : Value.NULL, random.nextBoolean()));
+              : new Domain.Range(
+                  low,
+                  random.nextBoolean(),
+                  i + 1 < bounds.size() ? bounds.get(i + 1) : Value.NULL,
+                  random.nextBoolean()));
     }
     return new Domain(type, ranges, random.nextInt(4) == 0);
   }
@@ -105,7 +136,8 @@ class FileIndexTest {
           switch (type.getPhysicalType()) {
             case LONG -> Value.of(number * 2L);
             case DOUBLE -> new Value.DoubleValue(number * (random.nextBoolean() ? 0.5 : -0.5));
-            case BYTES -> Value.of(List.of("", "é", "long prefix ").get(random.nextInt(3)) + number);
+            case BYTES ->
+                Value.of(List.of("", "é", "long prefix ").get(random.nextInt(3)) + number);
             case INT128 -> new Value.Int128Value(random.nextInt(-2, 3), number);
           });
     }

@@ -1,24 +1,25 @@
 package io.wharf.coordinator.commit;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BiConsumer;
-import io.wharf.table.commit.CommitRequest;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.wharf.error.SqlState;
-import org.junit.jupiter.api.Test;
-import io.wharf.table.commit.Transaction;
-import io.wharf.error.WharfException;
+import static io.wharf.coordinator.commit.TestCluster.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.wharf.coordinator.commit.TestCluster.TABLE_ID;
+
 import io.wharf.coordinator.commit.TestCluster.Node;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.Transaction;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -44,7 +45,8 @@ class CommitServiceTest {
     for (int i = 0; i < 200; i++) {
       long sequence = cluster.write(cluster.nodes.get(i % 2), -1, i);
 
-      assertThat(cluster.nodes.get(i / 2 % 2).service.getFreshSnapshot().getSequence()).isGreaterThanOrEqualTo(sequence);
+      assertThat(cluster.nodes.get(i / 2 % 2).service.getFreshSnapshot().getSequence())
+          .isGreaterThanOrEqualTo(sequence);
     }
   }
 
@@ -93,10 +95,15 @@ class CommitServiceTest {
 
     try (var _ = reserve(second, owner, 2)) {
       cluster.write(first, 3);
-      assertThrows(SqlState.LOCK_NOT_AVAILABLE, () -> first.service.commit(overlapping, Duration.ofMillis(50)));
+      assertThrows(
+          SqlState.LOCK_NOT_AVAILABLE,
+          () -> first.service.commit(overlapping, Duration.ofMillis(50)));
       CompletableFuture<Void> waiting =
           CompletableFuture.runAsync(
-              () -> assertThrows(SqlState.SERIALIZATION_FAILURE, () -> first.service.commit(overlapping, Duration.ZERO)),
+              () ->
+                  assertThrows(
+                      SqlState.SERIALIZATION_FAILURE,
+                      () -> first.service.commit(overlapping, Duration.ZERO)),
               Thread::startVirtualThread);
       second.service.commit(cluster.prepare(second, owner, 2, 2), Duration.ZERO);
       waiting.join();
@@ -149,8 +156,11 @@ class CommitServiceTest {
     second.storeIsDown = true;
 
     assertThrows(SqlState.CANNOT_CONNECT_NOW, second.service::getFreshSnapshot);
-    assertThat(second.service.getSnapshot(sequence)).isSameAs(second.service.getLastKnownSnapshot());
-    assertThrows(SqlState.TRANSACTION_RESOLUTION_UNKNOWN, () -> second.service.commit(insert, Duration.ZERO));
+    assertThat(second.service.getSnapshot(sequence))
+        .isSameAs(second.service.getLastKnownSnapshot());
+    assertThrows(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        () -> second.service.commit(insert, Duration.ZERO));
   }
 
   @Test
@@ -178,17 +188,26 @@ class CommitServiceTest {
 
   private static ReservationLease reserve(Node node, Transaction transaction, long key) {
     return node.service.reserve(
-        transaction.getId(), node.service.getLastKnownSnapshot().getSequence(), TABLE_ID, List.of(TestCluster.createRead(key)), Duration.ZERO);
+        transaction.getId(),
+        node.service.getLastKnownSnapshot().getSequence(),
+        TABLE_ID,
+        List.of(TestCluster.createRead(key)),
+        Duration.ZERO);
   }
 
   private void runWriters(int count, BiConsumer<Node, Integer> writer) {
     IntStream.range(0, count)
-        .mapToObj(i -> CompletableFuture.runAsync(() -> writer.accept(cluster.nodes.get(i % 2), i), Thread::startVirtualThread))
+        .mapToObj(
+            i ->
+                CompletableFuture.runAsync(
+                    () -> writer.accept(cluster.nodes.get(i % 2), i), Thread::startVirtualThread))
         .toList()
         .forEach(CompletableFuture::join);
   }
 
   private static void assertThrows(SqlState expected, ThrowingCallable action) {
-    assertThatThrownBy(action).isInstanceOfSatisfying(WharfException.class, e -> assertThat(e.getSqlState()).isEqualTo(expected));
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            WharfException.class, e -> assertThat(e.getSqlState()).isEqualTo(expected));
   }
 }

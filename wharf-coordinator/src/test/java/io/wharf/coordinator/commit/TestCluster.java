@@ -1,40 +1,40 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.RpcNode;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Change;
+import io.wharf.table.ScanRead;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.Transaction;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.wharf.table.Change;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.table.commit.CommitRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.type.Domain;
-import java.time.Duration;
-import io.wharf.schema.Field;
-import io.wharf.storage.FileVersion;
-import java.util.HashMap;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.Map;
-import io.wharf.storage.MemoryObjectStore;
-import io.wharf.rpc.NodeAddress;
-import io.wharf.storage.ObjectStore;
-import org.roaringbitmap.RoaringBitmap;
-import io.wharf.rpc.RpcNode;
-import io.wharf.table.ScanRead;
-import io.wharf.table.Snapshot;
-import io.wharf.schema.TableDefinition;
 import java.util.concurrent.ThreadLocalRandom;
-import io.wharf.table.commit.Transaction;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Coordinators in one process, on real sockets. A node can be paused or cut off from the store. */
 final class TestCluster implements AutoCloseable {
@@ -66,7 +66,11 @@ final class TestCluster implements AutoCloseable {
     void start(List<Node> coordinators) {
       service =
           CommitService.start(
-              new NodeStore(this), rpc, coordinators.stream().map(node -> node.address).toList(), false, TestCluster.this::matchesAnyRow);
+              new NodeStore(this),
+              rpc,
+              coordinators.stream().map(node -> node.address).toList(),
+              false,
+              TestCluster.this::matchesAnyRow);
     }
 
     /** Freezes the calls to this node, their replies, and its own calls to the store. */
@@ -183,8 +187,21 @@ final class TestCluster implements AutoCloseable {
     }
     nodes.forEach(node -> node.start(nodes));
     TableDefinition table =
-        new TableDefinition(TABLE_ID, "public", "t", 1, List.of(new Field(1, "key", Type.BIGINT, false, null)), 1, List.of(), List.of(), List.of(), Map.of());
-    nodes.getFirst().service.commit(CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(table)), Duration.ZERO);
+        new TableDefinition(
+            TABLE_ID,
+            "public",
+            "t",
+            1,
+            List.of(new Field(1, "key", Type.BIGINT, false, null)),
+            1,
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of());
+    nodes
+        .getFirst()
+        .service
+        .commit(CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(table)), Duration.ZERO);
   }
 
   Node createNode() throws IOException {
@@ -193,11 +210,21 @@ final class TestCluster implements AutoCloseable {
   }
 
   static ScanRead createRead(long key) {
-    Domain domain = new Domain(Type.BIGINT, List.of(Domain.Range.between(Value.of(key), Value.of(key))), false);
-    return new ScanRead(TABLE_ID, 1, Map.of(1, domain), ByteBuffer.allocate(Long.BYTES).putLong(key).array(), List.of(), true, Map.of());
+    Domain domain =
+        new Domain(Type.BIGINT, List.of(Domain.Range.between(Value.of(key), Value.of(key))), false);
+    return new ScanRead(
+        TABLE_ID,
+        1,
+        Map.of(1, domain),
+        ByteBuffer.allocate(Long.BYTES).putLong(key).array(),
+        List.of(),
+        true,
+        Map.of());
   }
 
-  /** Deletes the rows with {@code deletedKey}, if it is not negative, and inserts {@code addedKeys}. */
+  /**
+   * Deletes the rows with {@code deletedKey}, if it is not negative, and inserts {@code addedKeys}.
+   */
   CommitRequest prepare(Node node, Transaction transaction, long deletedKey, long... addedKeys) {
     Snapshot snapshot = transaction.beginStatement(node.service.getFreshSnapshot());
     List<ScanRead> reads = deletedKey < 0 ? List.of() : List.of(createRead(deletedKey));
@@ -216,7 +243,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   long write(Node node, long deletedKey, long... addedKeys) {
-    return node.service.commit(prepare(node, node.service.begin(false), deletedKey, addedKeys), Duration.ZERO).sequence();
+    return node.service
+        .commit(prepare(node, node.service.begin(false), deletedKey, addedKeys), Duration.ZERO)
+        .sequence();
   }
 
   long countRows(Node node) {
@@ -234,8 +263,10 @@ final class TestCluster implements AutoCloseable {
     long fileId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     keysByFileId.put(fileId, keys);
     var summary = Arrays.stream(keys).summaryStatistics();
-    ColumnStatistics statistics = new ColumnStatistics(1, Value.of(summary.getMin()), Value.of(summary.getMax()), 0, 0);
-    return new DataFile(fileId, fileId + ".parquet", keys.length, 1, List.of(), List.of(statistics), List.of());
+    ColumnStatistics statistics =
+        new ColumnStatistics(1, Value.of(summary.getMin()), Value.of(summary.getMax()), 0, 0);
+    return new DataFile(
+        fileId, fileId + ".parquet", keys.length, 1, List.of(), List.of(statistics), List.of());
   }
 
   private boolean matchesAnyRow(ScanRead read, List<FileVersion> files) {

@@ -1,10 +1,11 @@
 package io.wharf.table.commit;
 
 import io.wharf.table.Change;
-import java.util.List;
 import io.wharf.table.ScanRead;
 import io.wharf.table.StatementSummary;
+import java.util.List;
 import java.util.UUID;
+
 /**
  * A statement or transaction that is ready to commit.
  *

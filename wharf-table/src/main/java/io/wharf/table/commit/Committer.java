@@ -1,25 +1,27 @@
 package io.wharf.table.commit;
 
-import io.wharf.table.log.AppliedEntry;
-import java.util.ArrayList;
-import io.wharf.table.Change;
-import io.wharf.table.format.ChangeCodec;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.CommitOutcome;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import io.wharf.error.SqlState;
 import io.wharf.storage.DataFile;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.Snapshot;
+import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.EntryBuilder;
-import java.util.HashSet;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import io.wharf.table.Snapshot;
-import java.util.concurrent.TimeUnit;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Group commit: validates prepared submissions against the log's tail and against each other, and
  * appends them as one entry. One thread calls it at a time.
@@ -79,7 +81,8 @@ public final class Committer {
     }
   }
 
-  private List<Candidate> fillEntry(EntryBuilder entry, Snapshot base, List<Submission> submissions) {
+  private List<Candidate> fillEntry(
+      EntryBuilder entry, Snapshot base, List<Submission> submissions) {
     List<Candidate> candidates = new ArrayList<>();
     Set<UUID> statementIds = new HashSet<>();
     for (Submission submission : submissions) {
@@ -173,8 +176,14 @@ public final class Committer {
         log.readToTail();
       }
     } catch (IOException | RuntimeException e) {
-      CommitOutcome unknown = new CommitOutcome.Unknown(String.valueOf(e.getMessage()));
-      candidates.forEach(candidate -> candidate.submission().outcome = unknown);
+      CommitOutcome.Refused failure = CommitOutcome.Refused.from(e);
+      for (Candidate candidate : candidates) {
+        Submission submission = candidate.submission();
+        submission.outcome =
+            failure.sqlState() == SqlState.DISK_FULL && !submission.resubmitted
+                ? failure
+                : new CommitOutcome.Unknown(failure.message());
+      }
     }
   }
 

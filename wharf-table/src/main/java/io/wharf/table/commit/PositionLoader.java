@@ -1,22 +1,22 @@
 package io.wharf.table.commit;
 
-import java.util.ArrayList;
-import io.wharf.table.Change;
-import java.util.Collection;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.error.WharfException;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
+import io.wharf.table.Change;
 import io.wharf.table.Environment;
-import java.util.HashMap;
+import io.wharf.table.PositionMap;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.table.PositionMap;
 import org.roaringbitmap.RoaringBitmap;
-import io.wharf.error.WharfException;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.nio.file.NoSuchFileException;
 
 /**
  * Loads and caches the stored vectors and position maps that validation needs. Thread-safe. Its
@@ -82,7 +82,9 @@ final class PositionLoader {
     RoaringBitmap positions = set.inlinePositions();
     for (DeletionVectorReference vector : set.storedVectors()) {
       positions =
-          positions.isEmpty() ? loadVector(vector) : RoaringBitmap.or(positions, loadVector(vector));
+          positions.isEmpty()
+              ? loadVector(vector)
+              : RoaringBitmap.or(positions, loadVector(vector));
     }
     return positions;
   }

@@ -1,8 +1,9 @@
 package io.wharf.table.commit;
 
 import io.wharf.storage.FileVersion;
-import java.util.List;
 import io.wharf.table.ScanRead;
+import java.util.List;
+
 /** Decides what statistics and bitmaps cannot. Thread-safe; calls block. */
 public interface PredicateEvaluator {
   /**

@@ -1,23 +1,23 @@
 package io.wharf.table.commit;
 
-import io.wharf.table.MarkerDigest;
-import java.util.ArrayList;
-import io.wharf.table.Change;
-import java.util.Collections;
-import io.wharf.table.CommitRecord;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.storage.DeletedSet;
+import io.wharf.table.Change;
+import io.wharf.table.CommitRecord;
 import io.wharf.table.DeletedSets;
+import io.wharf.table.MarkerDigest;
+import io.wharf.table.ScanRead;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import io.wharf.table.ScanRead;
-import java.util.Set;
-import io.wharf.error.SqlState;
-import java.util.UUID;
-import io.wharf.error.WharfException;
+
 /**
  * Moves a transaction's reads and changes past later commits: it detects conflicts that bitmaps
  * decide, collects the {@link RowCheck}s that they do not, and translates positions.
@@ -116,7 +116,11 @@ final class Rebase {
             changes.set(
                 i,
                 new Change.Rewrite(
-                    own.tableId(), own.inputFileIds(), own.outputs(), own.positionMapName(), carried));
+                    own.tableId(),
+                    own.inputFileIds(),
+                    own.outputs(),
+                    own.positionMapName(),
+                    carried));
           }
         }
         default -> {}
@@ -143,12 +147,13 @@ final class Rebase {
           Map<Long, DeletedSet> markers = movePositions(own.markers(), rewrite, loader);
           if (markers != null) {
             changes.set(
-                i, new Change.WriteRows(own.tableId(), own.schemaVersion(), own.addedFiles(), markers));
+                i,
+                new Change.WriteRows(
+                    own.tableId(), own.schemaVersion(), own.addedFiles(), markers));
             isMoved = true;
           }
         }
-        case Change.Rewrite own
-            when own.inputFileIds().stream().anyMatch(rewrite::hasInput) ->
+        case Change.Rewrite own when own.inputFileIds().stream().anyMatch(rewrite::hasInput) ->
             throw createConflict(otherId, "rewrote one of its input files");
         default -> {}
       }
@@ -157,7 +162,8 @@ final class Rebase {
       markerDigest = MarkerDigest.of(changes);
     }
     for (int i = 0; i < reads.size(); i++) {
-      Map<Long, DeletedSet> moved = movePositions(reads.get(i).unchangedPositions(), rewrite, loader);
+      Map<Long, DeletedSet> moved =
+          movePositions(reads.get(i).unchangedPositions(), rewrite, loader);
       if (moved != null) {
         reads.set(i, reads.get(i).withUnchangedPositions(moved));
       }
@@ -193,7 +199,10 @@ final class Rebase {
   }
 
   private void requireDisjoint(
-      UUID otherId, Map<Long, DeletedSet> left, Map<Long, DeletedSet> right, PositionLoader loader) {
+      UUID otherId,
+      Map<Long, DeletedSet> left,
+      Map<Long, DeletedSet> right,
+      PositionLoader loader) {
     if (left.size() > right.size()) {
       requireDisjoint(otherId, right, left, loader);
       return;

@@ -1,15 +1,16 @@
 package io.wharf.table.commit;
 
-import java.util.ArrayList;
-import io.wharf.table.Change;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
-import java.util.List;
-import java.util.function.LongFunction;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import io.wharf.table.Change;
 import io.wharf.table.ScanRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A question that statistics and bitmaps leave open: does any of these rows match {@code read}?
  *
@@ -64,8 +65,7 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
       for (FileRows rows : check.rows) {
         DeletedSet positions = rows.positions();
         cost +=
-            FILE_COST_ROWS
-                + (positions == null ? rows.file().rowCount() : positions.cardinality());
+            FILE_COST_ROWS + (positions == null ? rows.file().rowCount() : positions.cardinality());
       }
     }
     return cost;

@@ -1,23 +1,25 @@
 package io.wharf.table.commit;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.WharfException;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
-import java.util.concurrent.Executor;
 import io.wharf.storage.FileVersion;
+import io.wharf.table.ScanRead;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import io.wharf.table.ScanRead;
-import java.util.stream.Stream;
-import io.wharf.error.WharfException;
-import static java.util.Objects.requireNonNull;
+
 /** Answers {@link RowCheck}s with one evaluator call for each distinct read, in parallel. */
 final class RowChecker {
   private record ReadKey(long tableId, int schemaVersion, ByteBuffer predicate) {}
@@ -63,7 +65,9 @@ final class RowChecker {
     while (candidates.size() > 1) {
       List<RowCheck> firstHalf = candidates.subList(0, candidates.size() / 2);
       candidates =
-          awaitMatch(firstHalf) ? firstHalf : candidates.subList(firstHalf.size(), candidates.size());
+          awaitMatch(firstHalf)
+              ? firstHalf
+              : candidates.subList(firstHalf.size(), candidates.size());
     }
     return candidates.getFirst();
   }
@@ -79,8 +83,7 @@ final class RowChecker {
   private boolean evaluate(List<RowCheck> checks) {
     List<RowCheck.FileRows> allRows =
         checks.stream().flatMap(check -> check.rows().stream()).toList();
-    loader.prefetch(
-        allRows.stream().flatMap(rows -> Stream.ofNullable(rows.positions())).toList());
+    loader.prefetch(allRows.stream().flatMap(rows -> Stream.ofNullable(rows.positions())).toList());
     Map<Long, DataFile> files = new LinkedHashMap<>();
     Map<Long, RoaringBitmap> skippedPositions = new HashMap<>();
     for (RowCheck.FileRows rows : allRows) {

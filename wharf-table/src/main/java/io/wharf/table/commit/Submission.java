@@ -1,27 +1,27 @@
 package io.wharf.table.commit;
 
-import java.util.ArrayList;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
-import io.wharf.storage.FileVersion;
+import io.wharf.table.ObjectReferences;
+import io.wharf.table.Reservation;
+import io.wharf.table.ScanRead;
+import io.wharf.table.Snapshot;
+import io.wharf.table.StatementSummary;
+import io.wharf.table.TableState;
+import io.wharf.table.format.Stored;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.wharf.storage.ObjectNames;
-import io.wharf.table.ObjectReferences;
-import io.wharf.table.Reservation;
-import io.wharf.table.ScanRead;
 import java.util.Set;
-import io.wharf.table.Snapshot;
-import io.wharf.error.SqlState;
-import io.wharf.table.StatementSummary;
-import io.wharf.table.TableState;
 import java.util.UUID;
-import io.wharf.error.WharfException;
-import io.wharf.table.format.Stored;
+import org.jspecify.annotations.Nullable;
 
 /** One copy of a request on its way through a {@link Committer}. One thread uses it at a time. */
 public final class Submission {
@@ -138,7 +138,11 @@ public final class Submission {
   }
 
   private static void collectReservationCheck(
-      UUID ownerId, ScanRead read, TableState table, Change.TableChange own, List<RowCheck> checks) {
+      UUID ownerId,
+      ScanRead read,
+      TableState table,
+      Change.TableChange own,
+      List<RowCheck> checks) {
     switch (own) {
       case Change.WriteRows write ->
           RowCheck.collect(
@@ -151,7 +155,8 @@ public final class Submission {
               },
               checks);
       case Change.AlterTable _, Change.DropTable _, Change.Truncate _ ->
-          checks.add(new RowCheck(ScanRead.ofWholeTable(table.getDefinition()), ownerId, List.of()));
+          checks.add(
+              new RowCheck(ScanRead.ofWholeTable(table.getDefinition()), ownerId, List.of()));
       case Change.Rewrite _, Change.Fold _ -> {}
     }
   }

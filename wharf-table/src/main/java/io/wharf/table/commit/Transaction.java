@@ -1,18 +1,20 @@
 package io.wharf.table.commit;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.WharfException;
 import io.wharf.table.Change;
 import io.wharf.table.CommitRecord;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.StatementSummary;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import io.wharf.error.WharfException;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The reads and uncommitted changes of one transaction. One thread uses it at a time.
  *
@@ -64,7 +66,8 @@ public final class Transaction {
   /**
    * Returns what the next statement reads, given the newest snapshot.
    *
-   * @throws WharfException 40001 if an earlier statement conflicts with a commit up to {@code newest}
+   * @throws WharfException 40001 if an earlier statement conflicts with a commit up to {@code
+   *     newest}
    */
   public Snapshot beginStatement(Snapshot newest) {
     if (base == null || (!pinsSnapshot && newest.getSequence() > base.getSequence())) {
@@ -78,8 +81,8 @@ public final class Transaction {
   }
 
   /**
-   * Records what the current statement read and changed. The reads of a query are needed only if the
-   * snapshot is pinned.
+   * Records what the current statement read and changed. The reads of a query are needed only if
+   * the snapshot is pinned.
    *
    * @throws WharfException if a change to the catalog is invalid; nothing is recorded then
    */
@@ -127,7 +130,8 @@ public final class Transaction {
    *
    * @param idempotencyKey null if the client set none
    */
-  public CommitRequest toRequest(String commandTag, long rowCount, @Nullable String idempotencyKey) {
+  public CommitRequest toRequest(
+      String commandTag, long rowCount, @Nullable String idempotencyKey) {
     return new CommitRequest(
         new StatementSummary(id, commandTag, rowCount, idempotencyKey),
         (base != null ? base : validator.log.getLatest()).getSequence(),

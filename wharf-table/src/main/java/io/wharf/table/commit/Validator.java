@@ -1,22 +1,22 @@
 package io.wharf.table.commit;
 
-import java.nio.ByteBuffer;
-import io.wharf.table.Change;
-import io.wharf.table.format.ChangeCodec;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.CommitRecord;
-import java.util.function.Consumer;
-import io.wharf.table.format.Envelope;
-import io.wharf.table.Environment;
-import java.io.IOException;
-import java.util.List;
-import io.wharf.storage.ObjectNames;
-import io.wharf.table.Reservation;
-import io.wharf.table.Snapshot;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectNames;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.CommitRecord;
+import io.wharf.table.Environment;
+import io.wharf.table.Reservation;
+import io.wharf.table.Snapshot;
+import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.log.CommitLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** The part of validation that may block or take long. Any number of threads may call it. */
 public final class Validator {
@@ -171,7 +171,10 @@ public final class Validator {
   }
 
   private void loadAndEncode(Submission submission) throws IOException {
-    submission.rebase.getReads().forEach(read -> loader.prefetch(read.unchangedPositions().values()));
+    submission
+        .rebase
+        .getReads()
+        .forEach(read -> loader.prefetch(read.unchangedPositions().values()));
     for (Change change : submission.rebase.getChanges()) {
       switch (change) {
         case Change.WriteRows write -> loader.prefetch(write.markers().values());

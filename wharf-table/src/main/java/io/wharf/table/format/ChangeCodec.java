@@ -1,16 +1,17 @@
 package io.wharf.table.format;
 
+import static io.wharf.table.format.ValueCodec.convertAll;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.table.Change;
 import io.wharf.table.Coordinators;
 import io.wharf.table.Fence;
-import java.util.List;
 import io.wharf.table.Reservation;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
+import java.util.List;
 import java.util.UUID;
-import io.wharf.schema.ViewDefinition;
-import io.wharf.error.WharfException;
-import static io.wharf.table.format.ValueCodec.convertAll;
 
 /** The stored form of a {@link Change}. */
 public final class ChangeCodec {
@@ -58,7 +59,8 @@ public final class ChangeCodec {
           case Change.Release(UUID ownerId) -> stored.setRelease(ValueCodec.encodeUuid(ownerId));
           case Change.RaiseFence raise -> stored.setRaiseFence(encodeFence(raise));
           case Change.ProposeCoordinators(List<String> proposed) ->
-              stored.setProposeCoordinators(Stored.Coordinators.newBuilder().addAllProposed(proposed));
+              stored.setProposeCoordinators(
+                  Stored.Coordinators.newBuilder().addAllProposed(proposed));
           case Change.ActivateCoordinators(Coordinators expected) ->
               stored.setActivateCoordinators(encodeCoordinators(expected));
         })
@@ -72,7 +74,8 @@ public final class ChangeCodec {
       case DROP_SCHEMA -> new Change.DropSchema(stored.getDropSchema());
       case CREATE_TABLE ->
           new Change.CreateTable(DefinitionCodec.decodeTable(stored.getCreateTable()));
-      case ALTER_TABLE -> new Change.AlterTable(DefinitionCodec.decodeTable(stored.getAlterTable()));
+      case ALTER_TABLE ->
+          new Change.AlterTable(DefinitionCodec.decodeTable(stored.getAlterTable()));
       case DROP_TABLE -> new Change.DropTable(stored.getDropTable());
       case CREATE_VIEW -> new Change.CreateView(DefinitionCodec.decodeView(stored.getCreateView()));
       case DROP_VIEW ->
@@ -113,7 +116,9 @@ public final class ChangeCodec {
           new Change.ActivateCoordinators(decodeCoordinators(stored.getActivateCoordinators()));
       case MANIFEST_NAME, KIND_NOT_SET ->
           throw WharfException.format(
-              SqlState.DATA_CORRUPTED, "stored change has unexpected kind %s", stored.getKindCase());
+              SqlState.DATA_CORRUPTED,
+              "stored change has unexpected kind %s",
+              stored.getKindCase());
     };
   }
 
@@ -142,6 +147,7 @@ public final class ChangeCodec {
   }
 
   public static Coordinators decodeCoordinators(Stored.Coordinators stored) {
-    return new Coordinators(List.copyOf(stored.getActiveList()), List.copyOf(stored.getProposedList()));
+    return new Coordinators(
+        List.copyOf(stored.getActiveList()), List.copyOf(stored.getProposedList()));
   }
 }

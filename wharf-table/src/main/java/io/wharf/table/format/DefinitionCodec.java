@@ -1,18 +1,19 @@
 package io.wharf.table.format;
 
-import java.util.stream.Collectors;
-import io.wharf.type.Domain;
+import static io.wharf.table.format.ValueCodec.convertAll;
+
+import com.google.protobuf.ByteString;
 import io.wharf.schema.Field;
-import java.util.List;
-import java.util.Map;
 import io.wharf.schema.PartitionField;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.table.Reservation;
 import io.wharf.table.ScanRead;
-import io.wharf.schema.TableDefinition;
+import io.wharf.type.Domain;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-import io.wharf.schema.ViewDefinition;
-import static io.wharf.table.format.ValueCodec.convertAll;
-import com.google.protobuf.ByteString;
+import java.util.stream.Collectors;
 
 /** The stored form of tables, views and reservations. */
 public final class DefinitionCodec {

@@ -1,12 +1,13 @@
 package io.wharf.table.format;
 
-import java.nio.ByteBuffer;
-import io.wharf.error.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.wharf.error.WharfException;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** The frame of every stored message: magic, format version, message, CRC-32C of all before it. */

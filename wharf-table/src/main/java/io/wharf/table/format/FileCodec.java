@@ -1,5 +1,7 @@
 package io.wharf.table.format;
 
+import static io.wharf.table.format.ValueCodec.convertAll;
+
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
@@ -7,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
-import static io.wharf.table.format.ValueCodec.convertAll;
 
 /** The stored form of data files and sets of positions. */
 public final class FileCodec {
@@ -60,7 +61,8 @@ public final class FileCodec {
   }
 
   static List<Stored.Positions> encodeMarkers(Map<Long, DeletedSet> markers) {
-    return convertAll(markers.entrySet(), entry -> encodePositions(entry.getKey(), entry.getValue()));
+    return convertAll(
+        markers.entrySet(), entry -> encodePositions(entry.getKey(), entry.getValue()));
   }
 
   static Map<Long, DeletedSet> decodeMarkers(List<Stored.Positions> stored) {

@@ -1,21 +1,21 @@
 package io.wharf.table.format;
 
-import java.util.ArrayList;
-import io.wharf.type.ColumnStatistics;
-import java.io.IOException;
-import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.wharf.error.SqlState;
-import java.io.UncheckedIOException;
-import io.wharf.error.WharfException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.type.ColumnStatistics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.ListIterator;
 import java.util.Spliterator;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file's column statistics in their stored form, decoded on access. It takes about a fifth of the

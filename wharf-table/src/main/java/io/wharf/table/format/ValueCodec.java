@@ -1,21 +1,21 @@
 package io.wharf.table.format;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.Collection;
-import io.wharf.storage.DeletedSet;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.List;
-import org.roaringbitmap.RoaringBitmap;
-import io.wharf.error.SqlState;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import java.util.UUID;
-import io.wharf.type.Value;
-import io.wharf.error.WharfException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.DeletedSet;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The stored form of scalars, types and bitmaps. */
 public final class ValueCodec {

@@ -1,8 +1,9 @@
 package io.wharf.table.gc;
 
+import io.wharf.storage.ObjectStore;
 import io.wharf.table.Fence;
 import java.util.List;
-import io.wharf.storage.ObjectStore;
+
 /**
  * The objects that one collection deleted, or would delete in a dry run.
  *

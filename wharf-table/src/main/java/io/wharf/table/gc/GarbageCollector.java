@@ -1,30 +1,31 @@
 package io.wharf.table.gc;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
 import io.wharf.table.Change;
-import io.wharf.table.log.CommitLog;
 import io.wharf.table.CommitRecord;
-import io.wharf.table.commit.CommitRequest;
-import java.util.function.Consumer;
-import java.time.Duration;
 import io.wharf.table.Environment;
 import io.wharf.table.Fence;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.wharf.table.log.LogStore;
-import java.util.Map;
-import io.wharf.storage.ObjectNames;
 import io.wharf.table.ObjectReferences;
-import io.wharf.storage.ObjectStore;
-import java.util.OptionalLong;
 import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
-import io.wharf.error.SqlState;
 import io.wharf.table.StatementSummary;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import io.wharf.error.WharfException;
+
 /**
  * Deletes the objects that no retained snapshot and no future commit can name. Any number may run.
  *
@@ -90,6 +91,7 @@ public final class GarbageCollector {
     if (!dryRun) {
       expireLog(fenced.getWarehouseFence().snapshotSequence(), tableId.isEmpty());
       environment.runInParallel(garbage, object -> environment.store().delete(object.name()));
+      environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
     }
     return new CollectionReport(getFence(fenced, tableId), garbage);
   }
@@ -127,7 +129,8 @@ public final class GarbageCollector {
                     ? ObjectNames.getTablePrefix(tableId.getAsLong())
                     : ObjectNames.DATA_PREFIX)) {
       ObjectNames.ParsedName name = ObjectNames.parse(object.name());
-      if (name != null && name.startSequence() < fenced.getFence(name.tableId()).statementSequence()) {
+      if (name != null
+          && name.startSequence() < fenced.getFence(name.tableId()).statementSequence()) {
         candidates.put(object.name(), new Candidate(object, name));
       }
     }
@@ -162,7 +165,11 @@ public final class GarbageCollector {
         };
     Snapshot start =
         log.loadSnapshot(
-            candidates.values().stream().map(Candidate::name).mapToLong(getHorizon).min().orElseThrow());
+            candidates.values().stream()
+                .map(Candidate::name)
+                .mapToLong(getHorizon)
+                .min()
+                .orElseThrow());
     visitSnapshot.accept(start);
     logStore.replay(
         start,

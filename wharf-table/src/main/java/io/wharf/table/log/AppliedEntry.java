@@ -1,8 +1,9 @@
 package io.wharf.table.log;
 
 import io.wharf.table.CommitRecord;
-import java.util.List;
 import io.wharf.table.Snapshot;
+import java.util.List;
+
 /**
  * A log entry and its effect.
  *

@@ -1,20 +1,21 @@
 package io.wharf.table.log;
 
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.table.CommitRecord;
-import java.util.function.Consumer;
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.wharf.table.Environment;
+import io.wharf.table.Snapshot;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import io.wharf.table.Snapshot;
-import io.wharf.error.SqlState;
 import java.util.TreeMap;
-import io.wharf.error.WharfException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
 /**
  * One node's copy of the log's tail: the newest snapshot that it knows, and the commits that led to
  * it. Thread-safe.
@@ -115,7 +116,9 @@ public final class CommitLog {
     Snapshot checkpoint = logStore.loadCheckpoint(Long.MAX_VALUE);
     if (checkpoint.getSequence() < sequence) {
       throw WharfException.format(
-          SqlState.DATA_CORRUPTED, "log entry %d has expired, but no checkpoint covers it", sequence);
+          SqlState.DATA_CORRUPTED,
+          "log entry %d has expired, but no checkpoint covers it",
+          sequence);
     }
     install(new AppliedEntry(checkpoint, List.of(), List.of(), new byte[0]));
   }
@@ -125,6 +128,7 @@ public final class CommitLog {
    *
    * @return false if another entry won the slot
    * @throws IOException if the outcome is unknown
+   * @throws WharfException 53100 if the store is full; the entry was not written then
    */
   public boolean append(AppliedEntry entry) throws IOException {
     long sequence = entry.snapshot().getSequence();
@@ -139,6 +143,10 @@ public final class CommitLog {
                 : logStore.readSlot(sequence);
       } catch (IOException e) {
         failure = e;
+      } catch (WharfException e) {
+        if (failure == null) {
+          throw e;
+        }
       }
     }
     if (winner == null) {
@@ -172,8 +180,7 @@ public final class CommitLog {
       return retained;
     }
     List<CommitRecord> commits = new ArrayList<>();
-    logStore.replay(
-        rebuildSnapshot(start), storedEnd, entry -> commits.addAll(entry.commits()));
+    logStore.replay(rebuildSnapshot(start), storedEnd, entry -> commits.addAll(entry.commits()));
     commits.addAll(retained);
     return commits;
   }

@@ -1,18 +1,18 @@
 package io.wharf.table.log;
 
-import java.util.ArrayList;
 import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.CommitRecord;
-import io.wharf.table.format.Envelope;
 import io.wharf.table.Environment;
-import java.util.function.Function;
-import java.util.List;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.StatementSummary;
-import io.wharf.table.format.ValueCodec;
+import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /** Collects the statements of the next log entry, and the state that they lead to. */
 public final class EntryBuilder {
@@ -23,7 +23,8 @@ public final class EntryBuilder {
 
   public EntryBuilder(Environment environment, Snapshot previous, String committer) {
     snapshot =
-        SnapshotEditor.beginEntry(previous, environment.clockMillis().getAsLong(), committer).build();
+        SnapshotEditor.beginEntry(previous, environment.clockMillis().getAsLong(), committer)
+            .build();
     entry =
         Stored.Entry.newBuilder()
             .setWarehouseId(ValueCodec.encodeUuid(snapshot.getWarehouseId()))

@@ -1,36 +1,37 @@
 package io.wharf.table.log;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectStore;
 import io.wharf.table.Change;
-import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.CheckpointCodec;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.CommitRecord;
-import java.util.function.Consumer;
-import io.wharf.table.format.Envelope;
 import io.wharf.table.Environment;
-import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import io.wharf.storage.ObjectStore;
-import java.util.function.Predicate;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
-import io.wharf.error.SqlState;
 import io.wharf.table.StatementSummary;
+import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.UUID;
-import io.wharf.table.format.ValueCodec;
-import io.wharf.error.WharfException;
-import static java.util.Objects.requireNonNull;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import io.wharf.table.format.Stored;
-import java.nio.file.NoSuchFileException;
-import java.util.NavigableSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's objects: entries, checkpoints and change manifests. Thread-safe.
@@ -135,7 +136,8 @@ public final class LogStore {
     Snapshot snapshot = start;
     while (snapshot.getSequence() < endSequence) {
       long first = snapshot.getSequence() + 1;
-      byte[][] slots = new byte[(int) Math.min(Environment.PARALLEL_CALLS, endSequence - first + 1)][];
+      byte[][] slots =
+          new byte[(int) Math.min(Environment.PARALLEL_CALLS, endSequence - first + 1)][];
       environment.runInParallel(
           IntStream.range(0, slots.length).boxed().toList(),
           index -> slots[index] = readObject(getSlotName(first + index)));

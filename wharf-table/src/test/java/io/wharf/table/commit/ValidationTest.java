@@ -1,33 +1,34 @@
 package io.wharf.table.commit;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
-import io.wharf.storage.DeletedSet;
-import java.time.Duration;
-import io.wharf.table.testing.FakeEngine;
-import io.wharf.storage.FileVersion;
-import io.wharf.table.testing.Filter;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.table.Reservation;
-import io.wharf.table.testing.Row;
-import io.wharf.table.Snapshot;
-import io.wharf.error.SqlState;
-import io.wharf.table.StatementSummary;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
-import io.wharf.table.testing.TestNode;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.wharf.table.testing.TestNode.TABLE_ID;
 import static io.wharf.table.testing.TestNode.assertRefused;
 import static io.wharf.table.testing.TestNode.assertThrows;
 import static io.wharf.table.testing.TestNode.createRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
 import io.wharf.table.CommitOutcome.Blocked;
 import io.wharf.table.CommitOutcome.Committed;
+import io.wharf.table.Reservation;
+import io.wharf.table.Snapshot;
+import io.wharf.table.StatementSummary;
+import io.wharf.table.testing.FakeEngine;
+import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.InterceptingStore.Operation;
+import io.wharf.table.testing.Row;
+import io.wharf.table.testing.TestNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class ValidationTest {
   private TestNode node;
@@ -55,7 +56,8 @@ class ValidationTest {
     CommitRequest delete = node.prepareDelete(Filter.ofId(7));
     CommitRequest phantom = node.prepareInsert(createRows(6, 8));
 
-    List<CommitOutcome> outcomes = node.commitTogether(prepareInsertAround(7), phantom, prepareInsertAround(7), delete);
+    List<CommitOutcome> outcomes =
+        node.commitTogether(prepareInsertAround(7), phantom, prepareInsertAround(7), delete);
 
     assertRefused(outcomes.getLast(), SqlState.SERIALIZATION_FAILURE);
     assertThat(outcomes.getLast().toString()).contains(phantom.summary().id().toString());
@@ -122,7 +124,10 @@ class ValidationTest {
   void foldKeepsLaterMarkersAndAppliesOnce() throws IOException {
     node.commitOrThrow(node.prepareDelete(Filter.ofIds(1, 10)));
     Supplier<CommitRequest> fold =
-        () -> node.prepareChanges(node.engine.fold(node.log.getLatest(), TABLE_ID, node.getTable().getFiles().getFirst()));
+        () ->
+            node.prepareChanges(
+                node.engine.fold(
+                    node.log.getLatest(), TABLE_ID, node.getTable().getFiles().getFirst()));
     CommitRequest first = fold.get();
     CommitRequest second = fold.get();
 
@@ -146,7 +151,8 @@ class ValidationTest {
       CommitRequest compaction = node.prepareCompaction(false);
       node.commitOrThrow(node.prepareChanges(change));
 
-      node.commitTogether(delete, compaction).forEach(outcome -> assertRefused(outcome, SqlState.SERIALIZATION_FAILURE));
+      node.commitTogether(delete, compaction)
+          .forEach(outcome -> assertRefused(outcome, SqlState.SERIALIZATION_FAILURE));
     }
   }
 
@@ -170,7 +176,8 @@ class ValidationTest {
     assertThat(node.commitTogether(first, concurrent)).containsOnly(expected);
     node.log.getLogStore().writeCheckpoint(node.log.getLatest());
 
-    assertThat(node.startPeer().commit(withKey(node.prepareIncrement(Filter.ofId(1)), 7))).isEqualTo(expected);
+    assertThat(node.startPeer().commit(withKey(node.prepareIncrement(Filter.ofId(1)), 7)))
+        .isEqualTo(expected);
     assertThat(node.readRows().getFirst()).isEqualTo(new Row(1, 1));
   }
 
@@ -178,11 +185,13 @@ class ValidationTest {
   void loggedRefusalStopsPausedCommitter() throws IOException {
     TestNode peer = node.startPeer();
     CommitRequest delete = node.prepareDelete(Filter.ofId(1));
-    CommitOutcome.Refused timeout = new CommitOutcome.Refused(SqlState.LOCK_NOT_AVAILABLE, "lock timeout");
+    CommitOutcome.Refused timeout =
+        new CommitOutcome.Refused(SqlState.LOCK_NOT_AVAILABLE, "lock timeout");
     node.store.interceptOnce(
         Operation.PUT_IF_ABSENT,
         (_, _, call) -> {
-          assertThat(peer.submit(List.of(new Submission(delete, true, timeout)))).containsOnly(timeout);
+          assertThat(peer.submit(List.of(new Submission(delete, true, timeout))))
+              .containsOnly(timeout);
           return call.run();
         });
 
@@ -199,9 +208,14 @@ class ValidationTest {
 
     node.commitOrThrow(node.prepareDelete(Filter.ofId(9)));
     for (CommitRequest blocked :
-        List.of(younger, node.prepareDelete(Filter.ofId(10)), node.prepareChanges(new Change.Truncate(TABLE_ID)))) {
+        List.of(
+            younger,
+            node.prepareDelete(Filter.ofId(10)),
+            node.prepareChanges(new Change.Truncate(TABLE_ID)))) {
       assertThat(node.commit(blocked))
-          .isInstanceOfSatisfying(Blocked.class, outcome -> assertThat(outcome.ownerId()).isEqualTo(older.summary().id()));
+          .isInstanceOfSatisfying(
+              Blocked.class,
+              outcome -> assertThat(outcome.ownerId()).isEqualTo(older.summary().id()));
     }
     node.commitOrThrow(node.prepareCompaction(true));
     node.commitOrThrow(older);
@@ -226,7 +240,10 @@ class ValidationTest {
   void transactionSeesOwnWritesOnceAfterCompaction() throws IOException {
     Transaction transaction = new Transaction(node.validator, false);
     for (int i = 0; i < 3; i++) {
-      node.execute(transaction, snapshot -> node.modify(snapshot, Filter.ofIds(1, 2), row -> new Row(row.id(), row.value() + 1)));
+      node.execute(
+          transaction,
+          snapshot ->
+              node.modify(snapshot, Filter.ofIds(1, 2), row -> new Row(row.id(), row.value() + 1)));
       node.commitOrThrow(node.prepareCompaction(i == 1));
     }
     node.commitOrThrow(node.prepareDelete(Filter.ofIds(3, 99)));
@@ -235,7 +252,9 @@ class ValidationTest {
     Snapshot overlay = transaction.beginStatement(node.log.getLatest());
 
     assertThat(node.engine.readTable(overlay, TABLE_ID)).isEqualTo(expected);
-    assertThat(overlay.findTable(TABLE_ID).prune(Filter.ofId(1).toDomains())).isNotEmpty().noneMatch(FileVersion::committed);
+    assertThat(overlay.findTable(TABLE_ID).prune(Filter.ofId(1).toDomains()))
+        .isNotEmpty()
+        .noneMatch(FileVersion::committed);
     node.commitOrThrow(transaction.toRequest("COMMIT", 0, null));
     node.assertRows(expected);
   }
@@ -249,15 +268,21 @@ class ValidationTest {
     }
     node.commitOrThrow(node.prepareDelete(Filter.ofIds(1, 10)));
 
-    assertThrows(SqlState.SERIALIZATION_FAILURE, () -> following.beginStatement(node.log.getLatest()));
-    assertThat(node.engine.readTable(pinned.beginStatement(node.log.getLatest()), TABLE_ID)).hasSize(99);
+    assertThrows(
+        SqlState.SERIALIZATION_FAILURE, () -> following.beginStatement(node.log.getLatest()));
+    assertThat(node.engine.readTable(pinned.beginStatement(node.log.getLatest()), TABLE_ID))
+        .hasSize(99);
     assertRefused(node.commit(pinned.toRequest("COMMIT", 0, null)), SqlState.SERIALIZATION_FAILURE);
   }
 
   @Test
   void commitsNewTableWithRowsAndDropsWorkAfterSavepoint() throws IOException {
     Transaction transaction = new Transaction(node.validator, false);
-    node.execute(transaction, _ -> new FakeEngine.Effects(List.of(), List.of(new Change.CreateTable(FakeEngine.defineTable(8, "u", 1)))));
+    node.execute(
+        transaction,
+        _ ->
+            new FakeEngine.Effects(
+                List.of(), List.of(new Change.CreateTable(FakeEngine.defineTable(8, "u", 1)))));
     node.execute(transaction, snapshot -> node.engine.insert(snapshot, 8, createRows(1, 3)));
     Transaction.Savepoint savepoint = transaction.createSavepoint();
     node.execute(transaction, snapshot -> node.modify(snapshot, Filter.ofId(1), _ -> null));
@@ -265,7 +290,8 @@ class ValidationTest {
 
     node.commitOrThrow(transaction.toRequest("COMMIT", 0, null));
 
-    assertThat(node.engine.readTable(node.startPeer().log.getLatest(), 8)).isEqualTo(createRows(1, 3));
+    assertThat(node.engine.readTable(node.startPeer().log.getLatest(), 8))
+        .isEqualTo(createRows(1, 3));
     node.assertRows(createRows(1, 100));
   }
 
@@ -276,7 +302,12 @@ class ValidationTest {
   private void reserve(CommitRequest request) {
     node.commitOrThrow(
         node.prepareChanges(
-            new Change.Reserve(new Reservation(request.summary().id(), request.snapshotSequence(), TABLE_ID, request.reads()))));
+            new Change.Reserve(
+                new Reservation(
+                    request.summary().id(),
+                    request.snapshotSequence(),
+                    TABLE_ID,
+                    request.reads()))));
   }
 
   private static CommitRequest withKey(CommitRequest request, long rowCount) {

@@ -1,31 +1,32 @@
 package io.wharf.table.gc;
 
-import io.wharf.table.testing.InterceptingStore;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.wharf.table.Change;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.commit.CommitRequest;
-import io.wharf.storage.DataFile;
-import java.time.Duration;
-import io.wharf.table.testing.FakeEngine;
-import io.wharf.table.testing.Filter;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.wharf.storage.ObjectNames;
-import io.wharf.storage.ObjectStore;
-import java.util.OptionalLong;
-import io.wharf.error.SqlState;
-import io.wharf.table.TableState;
-import org.junit.jupiter.api.Test;
-import io.wharf.table.testing.TestNode;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.wharf.table.testing.TestNode.TABLE_ID;
 import static io.wharf.table.testing.TestNode.assertThrows;
 import static io.wharf.table.testing.TestNode.createRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Change;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.testing.FakeEngine;
+import io.wharf.table.testing.Filter;
+import io.wharf.table.testing.InterceptingStore;
+import io.wharf.table.testing.TestNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class GarbageCollectorTest {
   private TestNode node;
@@ -65,7 +66,8 @@ class GarbageCollectorTest {
 
     CommitLog log = node.startPeer().log;
     for (int day = 3; day <= 10; day++) {
-      assertThat(node.engine.readTable(log.loadSnapshot(times.get(day - 1)), TABLE_ID)).isEqualTo(createRows(day + 1, 100));
+      assertThat(node.engine.readTable(log.loadSnapshot(times.get(day - 1)), TABLE_ID))
+          .isEqualTo(createRows(day + 1, 100));
     }
     assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> log.loadSnapshot(times.get(1)));
     assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> log.loadSnapshot(3));
@@ -93,22 +95,26 @@ class GarbageCollectorTest {
   void collectionOfOneTableKeepsManifestsAndOtherTables() throws IOException {
     List<DataFile> files =
         LongStream.rangeClosed(101, 1100)
-            .mapToObj(id -> node.engine.writeFile(node.log.getLatest(), TABLE_ID, createRows(id, id)))
+            .mapToObj(
+                id -> node.engine.writeFile(node.log.getLatest(), TABLE_ID, createRows(id, id)))
             .toList();
     node.commitOrThrow(
         node.prepareChanges(
             new Change.WriteRows(TABLE_ID, 1, files, Map.of()),
             new Change.CreateTable(FakeEngine.defineTable(8, "u", 1))));
     assertThat(node.store.list("log/").getLast().size()).isLessThan(1000);
-    CommitRequest otherInsert = node.prepare(snapshot -> node.engine.insert(snapshot, 8, createRows(1, 1)));
+    CommitRequest otherInsert =
+        node.prepare(snapshot -> node.engine.insert(snapshot, 8, createRows(1, 1)));
     node.commitOrThrow(node.prepareCompaction(false));
 
-    new GarbageCollector(node.log, node::commitOrThrow).collect(OptionalLong.of(TABLE_ID), Duration.ZERO, false);
+    new GarbageCollector(node.log, node::commitOrThrow)
+        .collect(OptionalLong.of(TABLE_ID), Duration.ZERO, false);
 
     assertThat(node.store.list(ObjectNames.getTablePrefix(TABLE_ID))).hasSizeLessThan(6);
     node.commitOrThrow(otherInsert);
     node.log.getLatest().requireRetained(8, 4);
-    assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> node.log.getLatest().requireRetained(TABLE_ID, 4));
+    assertThrows(
+        SqlState.SNAPSHOT_TOO_OLD, () -> node.log.getLatest().requireRetained(TABLE_ID, 4));
     node.assertRows(createRows(1, 1100));
   }
 
@@ -122,6 +128,7 @@ class GarbageCollectorTest {
     TableState table = node.startPeer().getTable();
 
     assertThat(table.listFilesToPurge(deadlineMillis - 1)).isEmpty();
-    assertThat(table.listFilesToPurge(deadlineMillis)).containsExactly(node.getTable().getFiles().getFirst());
+    assertThat(table.listFilesToPurge(deadlineMillis))
+        .containsExactly(node.getTable().getFiles().getFirst());
   }
 }

@@ -3,6 +3,7 @@ package io.wharf.table.simulation;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Semaphore;
+
 /** Runs blocking code on threads of which only one is awake, in an order that a seed determines. */
 final class Fibers {
   private static final long MAX_TICKS = 1_000_000;

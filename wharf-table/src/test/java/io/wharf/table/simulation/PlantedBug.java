@@ -1,6 +1,8 @@
 package io.wharf.table.simulation;
 
-/** Faults that the simulation must catch. Each breaks a dependency of the unchanged product code. */
+/**
+ * Faults that the simulation must catch. Each breaks a dependency of the unchanged product code.
+ */
 enum PlantedBug {
   NONE,
   /** The predicate evaluator finds no row. */

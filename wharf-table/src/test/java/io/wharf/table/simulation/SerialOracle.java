@@ -1,26 +1,29 @@
 package io.wharf.table.simulation;
 
-import io.wharf.table.log.AppliedEntry;
-import java.util.ArrayList;
-import io.wharf.table.log.CommitLog;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
-import io.wharf.table.testing.FakeEngine;
-import io.wharf.table.testing.Filter;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.wharf.table.testing.Row;
 import io.wharf.table.Snapshot;
 import io.wharf.table.StatementSummary;
-import java.util.stream.Stream;
+import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.testing.FakeEngine;
+import io.wharf.table.testing.Filter;
+import io.wharf.table.testing.Row;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Stream;
+
 /**
  * Executes each logged transaction again, alone and on lists of rows, at the moment its entry is
- * written. The transaction must have read the same rows, and the stored tables must equal the lists.
+ * written. The transaction must have read the same rows, and the stored tables must equal the
+ * lists.
  */
 final class SerialOracle {
   static final List<Long> TABLE_IDS = List.of(1L, 2L);
@@ -29,7 +32,8 @@ final class SerialOracle {
    * A statement: it read {@code observed} through {@code filter}, and replaced {@code removed} by
    * {@code added}. The filter is null for an insert, and {@code removed} is null for a TRUNCATE.
    */
-  record Step(long tableId, Filter filter, List<Row> observed, List<Row> removed, List<Row> added) {}
+  record Step(
+      long tableId, Filter filter, List<Row> observed, List<Row> removed, List<Row> added) {}
 
   private record LoggedStep(long sequence, Step step) {}
 
@@ -65,7 +69,9 @@ final class SerialOracle {
 
   void handleSlotFilled(String name) throws IOException {
     long sequence = Long.parseLong(name.substring("log/".length()));
-    assertThat(sequence).as("the slot that was filled").isEqualTo(log.getLatest().getSequence() + 1);
+    assertThat(sequence)
+        .as("the slot that was filled")
+        .isEqualTo(log.getLatest().getSequence() + 1);
     log.readToTail();
   }
 
@@ -73,7 +79,8 @@ final class SerialOracle {
     List<Row> expected = tablesBySequence.get((int) sequence).getOrDefault(tableId, List.of());
     if (!rows.equals(expected)) {
       throw new AssertionError(
-          "table %d at sequence %d has %s, expected %s".formatted(tableId, sequence, rows, expected));
+          "table %d at sequence %d has %s, expected %s"
+              .formatted(tableId, sequence, rows, expected));
     }
   }
 
@@ -141,7 +148,8 @@ final class SerialOracle {
   private void checkKeyIsUnused(CommitRecord commit, Snapshot snapshot) {
     List<CommitOutcome.Committed> uses =
         outcomesByKey.computeIfAbsent(commit.summary().idempotencyKey(), _ -> new ArrayList<>());
-    assertThat(uses).allMatch(use -> use.sequence() < snapshot.getWarehouseFence().snapshotSequence());
+    assertThat(uses)
+        .allMatch(use -> use.sequence() < snapshot.getWarehouseFence().snapshotSequence());
     uses.add((CommitOutcome.Committed) commit.getOutcome());
   }
 

@@ -1,40 +1,41 @@
 package io.wharf.table.simulation;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.DeletionVectors;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
-import io.wharf.table.log.CommitLog;
 import io.wharf.table.CommitOutcome;
+import io.wharf.table.Environment;
+import io.wharf.table.PositionMap;
+import io.wharf.table.Reservation;
+import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Committer;
-import io.wharf.storage.DeletionVectors;
-import java.time.Duration;
-import io.wharf.table.Environment;
-import io.wharf.table.testing.FakeEngine;
-import io.wharf.storage.FileVersion;
-import io.wharf.table.testing.Filter;
+import io.wharf.table.commit.Submission;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.commit.Validator;
 import io.wharf.table.gc.GarbageCollector;
-import java.io.IOException;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.simulation.SerialOracle.Step;
+import io.wharf.table.testing.FakeEngine;
+import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.InterceptingStore;
+import io.wharf.table.testing.Row;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.wharf.storage.ObjectNames;
 import java.util.Objects;
 import java.util.OptionalLong;
-import io.wharf.table.PositionMap;
-import io.wharf.table.Reservation;
-import io.wharf.table.testing.Row;
-import io.wharf.table.Snapshot;
 import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import io.wharf.table.commit.Submission;
-import io.wharf.table.commit.Transaction;
 import java.util.function.UnaryOperator;
-import io.wharf.table.commit.Validator;
-import io.wharf.error.WharfException;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.wharf.table.simulation.SerialOracle.Step;
 
 /** Runs random transactions, queries and maintenance, and reports what it sees to the oracle. */
 final class SimulatedClient {
@@ -81,15 +82,16 @@ final class SimulatedClient {
               ? new CommitOutcome.Refused(SqlState.LOCK_NOT_AVAILABLE, "withdrawn")
               : null;
       Submission submission =
-          new Submission(request, resubmitted && simulation.bug != PlantedBug.UNLOGGED_REFUSAL, withdrawal);
+          new Submission(
+              request, resubmitted && simulation.bug != PlantedBug.UNLOGGED_REFUSAL, withdrawal);
       outcome =
           withdrawal != null && simulation.bug == PlantedBug.UNLOGGED_REFUSAL
               ? withdrawal
               : simulation.pickNode().submit(submission, simulation.drawCommitTimeout());
-    simulation.count(
-        outcome instanceof CommitOutcome.Refused refused
-            ? refused.sqlState().name()
-            : outcome.getClass().getSimpleName());
+      simulation.count(
+          outcome instanceof CommitOutcome.Refused refused
+              ? refused.sqlState().name()
+              : outcome.getClass().getSimpleName());
       if (outcome instanceof CommitOutcome.Committed || outcome instanceof CommitOutcome.Refused) {
         break;
       }
@@ -106,7 +108,8 @@ final class SimulatedClient {
       long sequence = random.nextLong(1, snapshot.getSequence() + 1);
       snapshot.requireRetained(tableId, sequence);
       try {
-        oracle.checkRows(sequence, tableId, node.engine.readTable(node.log.loadSnapshot(sequence), tableId));
+        oracle.checkRows(
+            sequence, tableId, node.engine.readTable(node.log.loadSnapshot(sequence), tableId));
       } catch (IOException | WharfException e) {
         checkFailure(WharfException.from(e), sequence);
       }
@@ -130,14 +133,18 @@ final class SimulatedClient {
               node,
               new Change.Reserve(
                   new Reservation(
-                      transaction.getId(), firstSequence, tableId, List.of(filter.toRead(tableId, false, Map.of())))));
+                      transaction.getId(),
+                      firstSequence,
+                      tableId,
+                      List.of(filter.toRead(tableId, false, Map.of())))));
         }
         Snapshot snapshot = transaction.beginStatement(getFreshSnapshot(node));
         FakeEngine.Effects effects = execute(node.engine, snapshot, tableId, filter, steps);
         transaction.record(effects.reads(), effects.changes());
       }
       String key = random.nextInt(10) == 0 ? "job" + random.nextInt(2) : null;
-      if (commit(transaction.toRequest("TEST", random.nextInt(100), key)) instanceof CommitOutcome.Refused refused) {
+      if (commit(transaction.toRequest("TEST", random.nextInt(100), key))
+          instanceof CommitOutcome.Refused refused) {
         throw refused.toException();
       }
     } catch (WharfException e) {
@@ -177,7 +184,12 @@ final class SimulatedClient {
     List<Row> observed = matches.stream().map(FakeEngine.LocatedRow::row).toList();
     List<Row> removed = observed.stream().filter(row -> !row.equals(update.apply(row))).toList();
     steps.add(
-        new Step(tableId, filter, observed, removed, removed.stream().map(update).filter(Objects::nonNull).toList()));
+        new Step(
+            tableId,
+            filter,
+            observed,
+            removed,
+            removed.stream().map(update).filter(Objects::nonNull).toList()));
     return engine.modify(snapshot, tableId, filter, matches, update, random.nextBoolean());
   }
 
@@ -186,21 +198,27 @@ final class SimulatedClient {
     List<FileVersion> inputs =
         snapshot.findTable(tableId).getFiles().stream().filter(_ -> random.nextInt(4) > 0).toList();
     int outputRowCount = random.nextInt(8, 40);
-    Change.Rewrite rewrite = node.engine.rewrite(snapshot, tableId, inputs, random.nextBoolean(), outputRowCount);
+    Change.Rewrite rewrite =
+        node.engine.rewrite(snapshot, tableId, inputs, random.nextBoolean(), outputRowCount);
     if (simulation.bug == PlantedBug.WRONG_POSITION_MAP) {
       List<PositionMap.Input> mapInputs = new ArrayList<>();
       for (FileVersion input : inputs) {
         mapInputs.add(
             new PositionMap.Input(
-                input.file().id(), input.file().rowCount(), DeletionVectors.read(simulation.store, input.deleted())));
+                input.file().id(),
+                input.file().rowCount(),
+                DeletionVectors.read(simulation.store, input.deleted())));
       }
       PositionMap map =
           PositionMap.ofOrder(
               mapInputs,
-              rewrite.outputs().stream().map(file -> new PositionMap.Output(file.id(), file.rowCount())).toList());
+              rewrite.outputs().stream()
+                  .map(file -> new PositionMap.Output(file.id(), file.rowCount()))
+                  .toList());
       simulation.store.put(rewrite.positionMapName(), List.of(ByteBuffer.wrap(map.serialize())));
     }
-    Snapshot claimed = simulation.bug == PlantedBug.NO_TRANSLATION ? getFreshSnapshot(node) : snapshot;
+    Snapshot claimed =
+        simulation.bug == PlantedBug.NO_TRANSLATION ? getFreshSnapshot(node) : snapshot;
     CommitOutcome outcome = commit(simulation.createRequest(claimed, rewrite));
     if (outcome instanceof CommitOutcome.Refused refused) {
       if (refused.sqlState() != SqlState.SERIALIZATION_FAILURE) {
@@ -236,7 +254,8 @@ final class SimulatedClient {
                 node.log,
                 request -> {
                   if (!(commit(request) instanceof CommitOutcome.Committed committed)) {
-                    throw new WharfException(SqlState.IO_ERROR, "injected: the fence was not logged");
+                    throw new WharfException(
+                        SqlState.IO_ERROR, "injected: the fence was not logged");
                   }
                   try {
                     node.log.readUpTo(committed.sequence());
@@ -245,7 +264,8 @@ final class SimulatedClient {
                   }
                 });
     // The retention of an unfenced collector keeps all history, so only prepared files are at risk.
-    int retentionHours = simulation.bug == PlantedBug.NO_FENCE ? 10_000 : List.of(0, 6, 30).get(random.nextInt(3));
+    int retentionHours =
+        simulation.bug == PlantedBug.NO_FENCE ? 10_000 : List.of(0, 6, 30).get(random.nextInt(3));
     Duration retention = Duration.ofHours(retentionHours);
     OptionalLong scope = random.nextInt(3) == 0 ? OptionalLong.of(tableId) : OptionalLong.empty();
     try {
@@ -272,20 +292,26 @@ final class SimulatedClient {
     CommitLog log =
         CommitLog.open(new Environment(store, random, () -> nowMillis, Runnable::run), 0);
     log.addListener(
-        entry -> privateEntries.put("log/%020d".formatted(entry.snapshot().getSequence()), entry.bytes()));
+        entry ->
+            privateEntries.put(
+                "log/%020d".formatted(entry.snapshot().getSequence()), entry.bytes()));
     Committer committer = new Committer(new Validator(log, node.engine, _ -> {}), "collector");
-    return new GarbageCollector(log, request -> committer.commit(List.of(new Submission(request, false, null))));
+    return new GarbageCollector(
+        log, request -> committer.commit(List.of(new Submission(request, false, null))));
   }
 
   /** A failure must be injected, or the result of a fence that has passed {@code startSequence}. */
   private void checkFailure(WharfException failure, long startSequence) {
     boolean isFenced =
         SerialOracle.TABLE_IDS.stream()
-            .anyMatch(tableId -> oracle.getLatest().getFence(tableId).statementSequence() > startSequence);
+            .anyMatch(
+                tableId ->
+                    oracle.getLatest().getFence(tableId).statementSequence() > startSequence);
     boolean isExpected =
         switch (failure.getSqlState()) {
           case IO_ERROR -> failure.getMessage().contains("injected") || isFenced;
-          case SNAPSHOT_TOO_OLD -> isFenced || failure.getMessage().contains("oldest retained version");
+          case SNAPSHOT_TOO_OLD ->
+              isFenced || failure.getMessage().contains("oldest retained version");
           case LOCK_NOT_AVAILABLE -> true;
           default -> false;
         };
@@ -297,7 +323,9 @@ final class SimulatedClient {
   private Snapshot getFreshSnapshot(SimulatedNode node) throws IOException {
     long acknowledgedSequence = oracle.getAcknowledgedSequence();
     Snapshot snapshot = node.log.readToTail();
-    assertThat(snapshot.getSequence()).as("a fresh sequence").isGreaterThanOrEqualTo(acknowledgedSequence);
+    assertThat(snapshot.getSequence())
+        .as("a fresh sequence")
+        .isGreaterThanOrEqualTo(acknowledgedSequence);
     return snapshot;
   }
 

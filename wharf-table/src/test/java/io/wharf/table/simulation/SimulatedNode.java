@@ -1,26 +1,28 @@
 package io.wharf.table.simulation;
 
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.Environment;
+import io.wharf.table.commit.Committer;
+import io.wharf.table.commit.Submission;
+import io.wharf.table.commit.Validator;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.testing.FakeEngine;
+import io.wharf.table.testing.InterceptingStore;
+import io.wharf.table.testing.InterceptingStore.Call;
+import io.wharf.table.testing.InterceptingStore.Operation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.commit.Committer;
-import java.time.Duration;
-import io.wharf.table.Environment;
-import io.wharf.table.testing.FakeEngine;
-import java.io.IOException;
 import java.util.IdentityHashMap;
-import io.wharf.table.testing.InterceptingStore;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import io.wharf.table.commit.Submission;
-import java.io.UncheckedIOException;
-import io.wharf.table.commit.Validator;
-import io.wharf.table.testing.InterceptingStore.Call;
-import io.wharf.table.testing.InterceptingStore.Operation;
 
-/** One life of a coordinator process, with a faulty connection to the store and its own committer. */
+/**
+ * One life of a coordinator process, with a faulty connection to the store and its own committer.
+ */
 final class SimulatedNode {
   private static final long MILLIS_PER_TICK = Duration.ofMinutes(2).toMillis();
 
@@ -50,7 +52,8 @@ final class SimulatedNode {
     log = CommitLog.open(environment, 1L << random.nextInt(8, 18));
     engine = new FakeEngine(environment, random.nextInt(4));
     validator =
-        new Validator(log, simulation.bug == PlantedBug.NO_PHANTOM_CHECK ? (_, _) -> false : engine, _ -> {});
+        new Validator(
+            log, simulation.bug == PlantedBug.NO_PHANTOM_CHECK ? (_, _) -> false : engine, _ -> {});
     committer = new Committer(validator, "node");
   }
 

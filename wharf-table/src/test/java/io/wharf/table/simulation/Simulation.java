@@ -1,41 +1,42 @@
 package io.wharf.table.simulation;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.Callable;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.commit.CommitRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.storage.DataFile;
-import java.time.Duration;
-import java.util.EnumMap;
-import io.wharf.table.Environment;
-import io.wharf.table.testing.FakeEngine;
 import io.wharf.storage.FileVersion;
-import io.wharf.table.gc.GarbageCollector;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.wharf.table.testing.InterceptingStore;
-import java.util.List;
-import java.util.Map;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import java.util.Objects;
-import java.util.OptionalLong;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.Environment;
 import io.wharf.table.Reservation;
-import io.wharf.table.testing.Row;
-import java.util.Set;
 import io.wharf.table.Snapshot;
-import java.util.SplittableRandom;
 import io.wharf.table.StatementSummary;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.testing.FakeEngine;
+import io.wharf.table.testing.InterceptingStore;
+import io.wharf.table.testing.InterceptingStore.Call;
+import io.wharf.table.testing.InterceptingStore.Operation;
+import io.wharf.table.testing.Row;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.wharf.table.testing.InterceptingStore.Call;
-import io.wharf.table.testing.InterceptingStore.Operation;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 
 /**
  * One seeded run: clients and maintenance on two nodes that both commit, under a random subset of
@@ -195,7 +196,10 @@ final class Simulation {
     long oldestSequence = Math.max(1, latest.getWarehouseFence().snapshotSequence());
     FakeEngine engine = new FakeEngine(new Environment(objects, random, () -> 0, Runnable::run), 0);
     List<Snapshot> snapshots = new ArrayList<>(List.of(node.log.loadSnapshot(oldestSequence)));
-    node.log.getLogStore().replay(snapshots.getFirst(), latest.getSequence(), entry -> snapshots.add(entry.snapshot()));
+    node.log
+        .getLogStore()
+        .replay(
+            snapshots.getFirst(), latest.getSequence(), entry -> snapshots.add(entry.snapshot()));
     for (Snapshot snapshot : snapshots) {
       for (long tableId : SerialOracle.TABLE_IDS) {
         if (snapshot.getSequence() >= latest.getFence(tableId).snapshotSequence()) {
@@ -208,7 +212,8 @@ final class Simulation {
     for (Reservation reservation : latest.getReservations()) {
       commitOrThrow(createRequest(latest, new Change.Release(reservation.ownerId())));
     }
-    new GarbageCollector(node.log, this::commitOrThrow).collect(OptionalLong.empty(), Duration.ZERO, false);
+    new GarbageCollector(node.log, this::commitOrThrow)
+        .collect(OptionalLong.empty(), Duration.ZERO, false);
     Set<String> reachable = new TreeSet<>();
     for (TableState table : oracle.getLatest().getTables()) {
       for (FileVersion file : table.getFiles()) {
@@ -216,13 +221,17 @@ final class Simulation {
         file.deleted().storedVectors().forEach(vector -> reachable.add(vector.objectName()));
       }
     }
-    assertThat(objects.list(ObjectNames.DATA_PREFIX).stream().map(ObjectStore.ObjectInfo::name).toList())
+    assertThat(
+            objects.list(ObjectNames.DATA_PREFIX).stream()
+                .map(ObjectStore.ObjectInfo::name)
+                .toList())
         .isEqualTo(List.copyOf(reachable));
     return null;
   }
 
   private void commitOrThrow(CommitRequest request) {
-    assertThat(new SimulatedClient(this).commit(request)).isInstanceOf(CommitOutcome.Committed.class);
+    assertThat(new SimulatedClient(this).commit(request))
+        .isInstanceOf(CommitOutcome.Committed.class);
   }
 
   private Object observeCall(Operation operation, String name, Call call) throws IOException {

@@ -1,13 +1,14 @@
 package io.wharf.table.simulation;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -31,7 +32,9 @@ class SimulationTest {
               try {
                 Simulation simulation = new Simulation(seed, PlantedBug.NONE);
                 simulation.run();
-                simulation.getEventCounts().forEach((event, count) -> eventCounts.merge(event, count, Long::sum));
+                simulation
+                    .getEventCounts()
+                    .forEach((event, count) -> eventCounts.merge(event, count, Long::sum));
               } catch (IOException | AssertionError e) {
                 throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
               }
@@ -40,7 +43,15 @@ class SimulationTest {
     System.out.println("simulated events: " + new TreeMap<>(eventCounts));
     if (SEED_COUNT >= 100) {
       assertThat(eventCounts)
-          .containsKeys("Committed", "SERIALIZATION_FAILURE", "SNAPSHOT_TOO_OLD", "Blocked", "Unknown", "Rewrite", "Collection", "Crash");
+          .containsKeys(
+              "Committed",
+              "SERIALIZATION_FAILURE",
+              "SNAPSHOT_TOO_OLD",
+              "Blocked",
+              "Unknown",
+              "Rewrite",
+              "Collection",
+              "Crash");
     }
   }
 

@@ -1,36 +1,36 @@
 package io.wharf.table.testing;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.wharf.table.Change;
-import io.wharf.type.ColumnStatistics;
-import java.util.Comparator;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
-import io.wharf.table.Environment;
-import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import io.wharf.storage.ObjectNames;
+import io.wharf.table.Change;
+import io.wharf.table.Environment;
 import io.wharf.table.PositionMap;
-import io.wharf.table.commit.PredicateEvaluator;
-import org.roaringbitmap.RoaringBitmap;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
-import io.wharf.schema.TableDefinition;
-import java.util.TreeMap;
+import io.wharf.table.commit.PredicateEvaluator;
+import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Type;
-import java.util.function.UnaryOperator;
 import io.wharf.type.Value;
-import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Stands in for scans and writers. Its data files are real objects that hold pairs of longs. */
 public final class FakeEngine implements PredicateEvaluator {
@@ -116,16 +116,23 @@ public final class FakeEngine implements PredicateEvaluator {
     return new Effects(
         List.of(
             filter.toRead(
-                tableId, covered, covered ? writePositions(snapshot, tableId, unchanged) : Map.of())),
+                tableId,
+                covered,
+                covered ? writePositions(snapshot, tableId, unchanged) : Map.of())),
         List.of(writeRows(snapshot, tableId, added, marked)));
   }
 
   public Change.Rewrite rewrite(
-      Snapshot snapshot, long tableId, List<FileVersion> inputs, boolean sorts, int outputRowCount) {
+      Snapshot snapshot,
+      long tableId,
+      List<FileVersion> inputs,
+      boolean sorts,
+      int outputRowCount) {
     List<Row> rows = readFiles(inputs).stream().map(LocatedRow::row).toList();
     Comparator<Integer> order =
         sorts ? Comparator.comparing(rows::get, Row.ORDER.reversed()) : Comparator.naturalOrder();
-    int[] sourceRanks = IntStream.range(0, rows.size()).boxed().sorted(order).mapToInt(i -> i).toArray();
+    int[] sourceRanks =
+        IntStream.range(0, rows.size()).boxed().sorted(order).mapToInt(i -> i).toArray();
     List<DataFile> outputs = new ArrayList<>();
     for (int start = 0; start < rows.size(); start += outputRowCount) {
       outputs.add(
@@ -159,7 +166,10 @@ public final class FakeEngine implements PredicateEvaluator {
 
   public Change.Fold fold(Snapshot snapshot, long tableId, FileVersion file) {
     return new Change.Fold(
-        tableId, file.file().id(), file.deleted(), writeVector(snapshot, tableId, readDeleted(file)));
+        tableId,
+        file.file().id(),
+        file.deleted(),
+        writeVector(snapshot, tableId, readDeleted(file)));
   }
 
   public DataFile writeFile(Snapshot snapshot, long tableId, List<Row> rows) {
@@ -169,7 +179,8 @@ public final class FakeEngine implements PredicateEvaluator {
     for (int fieldId : List.of(Row.ID_FIELD, Row.VALUE_FIELD)) {
       var summary = rows.stream().mapToLong(row -> row.getField(fieldId)).summaryStatistics();
       statistics.add(
-          new ColumnStatistics(fieldId, Value.of(summary.getMin()), Value.of(summary.getMax()), 0, 0));
+          new ColumnStatistics(
+              fieldId, Value.of(summary.getMin()), Value.of(summary.getMax()), 0, 0));
     }
     return new DataFile(
         environment.random().nextLong(1, Long.MAX_VALUE),
@@ -181,7 +192,8 @@ public final class FakeEngine implements PredicateEvaluator {
         List.of());
   }
 
-  private Change writeRows(Snapshot snapshot, long tableId, List<Row> added, List<LocatedRow> marked) {
+  private Change writeRows(
+      Snapshot snapshot, long tableId, List<Row> added, List<LocatedRow> marked) {
     return new Change.WriteRows(
         tableId,
         snapshot.findTable(tableId).getDefinition().schemaVersion(),
@@ -189,9 +201,11 @@ public final class FakeEngine implements PredicateEvaluator {
         writePositions(snapshot, tableId, marked));
   }
 
-  private Map<Long, DeletedSet> writePositions(Snapshot snapshot, long tableId, List<LocatedRow> rows) {
+  private Map<Long, DeletedSet> writePositions(
+      Snapshot snapshot, long tableId, List<LocatedRow> rows) {
     Map<Long, RoaringBitmap> bitmaps = new TreeMap<>();
-    rows.forEach(row -> bitmaps.computeIfAbsent(row.fileId(), _ -> new RoaringBitmap()).add(row.position()));
+    rows.forEach(
+        row -> bitmaps.computeIfAbsent(row.fileId(), _ -> new RoaringBitmap()).add(row.position()));
     Map<Long, DeletedSet> sets = new HashMap<>();
     bitmaps.forEach(
         (fileId, bitmap) ->
@@ -203,7 +217,8 @@ public final class FakeEngine implements PredicateEvaluator {
     return sets;
   }
 
-  private DeletionVectorReference writeVector(Snapshot snapshot, long tableId, RoaringBitmap positions) {
+  private DeletionVectorReference writeVector(
+      Snapshot snapshot, long tableId, RoaringBitmap positions) {
     try {
       return DeletionVectors.write(
               environment.store(),

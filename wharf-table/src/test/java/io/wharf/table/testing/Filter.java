@@ -1,13 +1,14 @@
 package io.wharf.table.testing;
 
-import java.nio.ByteBuffer;
 import io.wharf.storage.DeletedSet;
-import io.wharf.type.Domain;
-import java.util.List;
-import java.util.Map;
 import io.wharf.table.ScanRead;
+import io.wharf.type.Domain;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+
 /** {@code field BETWEEN low AND high}. */
 public record Filter(int fieldId, long low, long high) {
   public static Filter ofIds(long low, long high) {
@@ -30,7 +31,8 @@ public record Filter(int fieldId, long low, long high) {
   public Map<Integer, Domain> toDomains() {
     return Map.of(
         fieldId,
-        new Domain(Type.BIGINT, List.of(Domain.Range.between(Value.of(low), Value.of(high))), false));
+        new Domain(
+            Type.BIGINT, List.of(Domain.Range.between(Value.of(low), Value.of(high))), false));
   }
 
   public ScanRead toRead(long tableId, boolean covered, Map<Long, DeletedSet> unchanged) {

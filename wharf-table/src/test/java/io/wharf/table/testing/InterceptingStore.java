@@ -1,9 +1,10 @@
 package io.wharf.table.testing;
 
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import java.util.List;
 import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
 /** Passes every call through an interceptor, which may delay, repeat or fail it. */
 public final class InterceptingStore implements ObjectStore {
   /** The method that was called. */
@@ -68,7 +69,8 @@ public final class InterceptingStore implements ObjectStore {
   @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     return (Boolean)
-        interceptor.intercept(Operation.PUT_IF_ABSENT, name, () -> delegate.putIfAbsent(name, content));
+        interceptor.intercept(
+            Operation.PUT_IF_ABSENT, name, () -> delegate.putIfAbsent(name, content));
   }
 
   @Override
@@ -84,7 +86,8 @@ public final class InterceptingStore implements ObjectStore {
 
   @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
-    List<?> objects = (List<?>) interceptor.intercept(Operation.LIST, prefix, () -> delegate.list(prefix));
+    List<?> objects =
+        (List<?>) interceptor.intercept(Operation.LIST, prefix, () -> delegate.list(prefix));
     return objects.stream().map(ObjectInfo.class::cast).toList();
   }
 

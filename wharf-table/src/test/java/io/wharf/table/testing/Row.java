@@ -1,6 +1,7 @@
 package io.wharf.table.testing;
 
 import java.util.Comparator;
+
 /** A row of the test table {@code t (id, v)}. */
 public record Row(long id, long value) {
   public static final int ID_FIELD = 1;

@@ -1,36 +1,38 @@
 package io.wharf.table.testing;
 
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import io.wharf.table.Change;
-import io.wharf.table.gc.CollectionReport;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.commit.CommitRequest;
-import io.wharf.table.commit.Committer;
-import java.time.Duration;
-import io.wharf.table.Environment;
-import java.util.function.Function;
-import io.wharf.table.gc.GarbageCollector;
-import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.wharf.storage.MemoryObjectStore;
-import io.wharf.storage.ObjectStore;
-import java.util.OptionalLong;
-import io.wharf.table.Snapshot;
-import java.util.SplittableRandom;
-import io.wharf.error.SqlState;
-import io.wharf.table.commit.Submission;
-import io.wharf.table.TableState;
-import io.wharf.table.commit.Transaction;
-import java.util.function.UnaryOperator;
-import io.wharf.table.commit.Validator;
-import io.wharf.error.WharfException;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.Environment;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.Committer;
+import io.wharf.table.commit.Submission;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.commit.Validator;
+import io.wharf.table.gc.CollectionReport;
+import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.log.CommitLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
 /** A single-threaded coordinator with table {@code t}, whose tests fix the interleaving. */
 public final class TestNode {
   public static final long TABLE_ID = 7;
@@ -71,8 +73,10 @@ public final class TestNode {
 
   /** Creates a warehouse whose table holds ids 1 to {@code rowCount} with v = 0, in two files. */
   public static TestNode create(int rowCount) throws IOException {
-    TestNode node = new TestNode(new MemoryObjectStore(), new SplittableRandom(1), new AtomicLong(1000));
-    node.commitOrThrow(node.prepareChanges(new Change.CreateTable(FakeEngine.defineTable(TABLE_ID, "t", 1))));
+    TestNode node =
+        new TestNode(new MemoryObjectStore(), new SplittableRandom(1), new AtomicLong(1000));
+    node.commitOrThrow(
+        node.prepareChanges(new Change.CreateTable(FakeEngine.defineTable(TABLE_ID, "t", 1))));
     node.commitOrThrow(node.prepareInsert(createRows(1, rowCount / 2)));
     node.commitOrThrow(node.prepareInsert(createRows(rowCount / 2 + 1, rowCount)));
     return node;
@@ -116,7 +120,8 @@ public final class TestNode {
   }
 
   public FakeEngine.Effects modify(Snapshot snapshot, Filter filter, UnaryOperator<Row> update) {
-    return engine.modify(snapshot, TABLE_ID, filter, engine.scan(snapshot, TABLE_ID, filter), update, true);
+    return engine.modify(
+        snapshot, TABLE_ID, filter, engine.scan(snapshot, TABLE_ID, filter), update, true);
   }
 
   /** Rewrites all files into three. */
@@ -124,7 +129,11 @@ public final class TestNode {
     TableState table = getTable();
     return prepareChanges(
         engine.rewrite(
-            log.getLatest(), TABLE_ID, table.getFiles(), sorts, (int) table.getLiveRowCount() / 3 + 1));
+            log.getLatest(),
+            TABLE_ID,
+            table.getFiles(),
+            sorts,
+            (int) table.getLiveRowCount() / 3 + 1));
   }
 
   public CommitRequest prepare(Function<Snapshot, FakeEngine.Effects> statement) {
@@ -148,13 +157,17 @@ public final class TestNode {
 
   /** Offers all of {@code requests} to one log entry. */
   public List<CommitOutcome> commitTogether(CommitRequest... requests) {
-    return submit(Arrays.stream(requests).map(request -> new Submission(request, false, null)).toList());
+    return submit(
+        Arrays.stream(requests).map(request -> new Submission(request, false, null)).toList());
   }
 
   public List<CommitOutcome> submit(List<Submission> submissions) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
-      submissions.stream().filter(submission -> submission.getOutcome() == null).forEach(validator::prepare);
-      committer.commit(submissions.stream().filter(submission -> submission.getOutcome() == null).toList());
+      submissions.stream()
+          .filter(submission -> submission.getOutcome() == null)
+          .forEach(validator::prepare);
+      committer.commit(
+          submissions.stream().filter(submission -> submission.getOutcome() == null).toList());
     }
     return submissions.stream().map(submission -> requireNonNull(submission.getOutcome())).toList();
   }
@@ -164,7 +177,8 @@ public final class TestNode {
   }
 
   public CollectionReport collect(Duration retention, boolean dryRun) throws IOException {
-    return new GarbageCollector(log, this::commitOrThrow).collect(OptionalLong.empty(), retention, dryRun);
+    return new GarbageCollector(log, this::commitOrThrow)
+        .collect(OptionalLong.empty(), retention, dryRun);
   }
 
   /** Checks the rows now, after a compaction, and on a restarted node. */
@@ -180,11 +194,13 @@ public final class TestNode {
   public static void assertRefused(CommitOutcome outcome, SqlState expected) {
     assertThat(outcome)
         .isInstanceOfSatisfying(
-            CommitOutcome.Refused.class, refused -> assertThat(refused.sqlState()).isEqualTo(expected));
+            CommitOutcome.Refused.class,
+            refused -> assertThat(refused.sqlState()).isEqualTo(expected));
   }
 
   public static void assertThrows(SqlState expected, ThrowingCallable action) {
     assertThatThrownBy(action)
-        .isInstanceOfSatisfying(WharfException.class, e -> assertThat(e.getSqlState()).isEqualTo(expected));
+        .isInstanceOfSatisfying(
+            WharfException.class, e -> assertThat(e.getSqlState()).isEqualTo(expected));
   }
 }

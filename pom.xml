@@ -24,6 +24,7 @@
     <module>wharf-coordinator</module>
     <module>wharf-server</module>
     <module>wharf-bench</module>
+    <module>wharf-simulator</module>
     <module>wharf-tests</module>
   </modules>
 
@@ -87,6 +88,11 @@
       <dependency>
         <groupId>io.wharf</groupId>
         <artifactId>wharf-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.wharf</groupId>
+        <artifactId>wharf-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
       <artifactId>wharf-bench</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-simulator</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
     </dependency>

@@ -1,0 +1,173 @@
+package io.wharf.simulator;
+
+import static io.wharf.simulator.S3Reply.formatElement;
+
+import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectStore;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Executes S3 requests on an object store. Unlike S3, every bucket exists, a listing has one page,
+ * a range must lie inside its object, and unfinished multipart uploads are lost in a restart.
+ */
+final class S3Service {
+  private static final Pattern RANGE = Pattern.compile("bytes=(\\d+)-(\\d+)");
+
+  private final ObjectStore store;
+  private final Function<S3Request, String> getObjectName;
+  private final Map<String, Upload> uploadsById = new ConcurrentHashMap<>();
+
+  private record Upload(
+      String bucket, String key, Instant startTime, Map<Integer, ByteBuffer> partsByNumber) {}
+
+  S3Service(ObjectStore store, Function<S3Request, String> getObjectName) {
+    this.store = store;
+    this.getObjectName = getObjectName;
+  }
+
+  S3Reply execute(S3Request request) {
+    try {
+      String uploadId = request.parameters().get("uploadId");
+      if (uploadId != null) {
+        return continueUpload(request, uploadId);
+      }
+      boolean hasUploads = request.parameters().containsKey("uploads");
+      return switch (request.method()) {
+        case "GET" ->
+            hasUploads
+                ? listUploads(request)
+                : request.key().isEmpty() ? listObjects(request) : getObject(request);
+        case "PUT" -> putObject(request);
+        case "POST" -> hasUploads ? startUpload(request) : refuseUnsupported(request);
+        case "DELETE" -> {
+          store.delete(getObjectName.apply(request));
+          yield S3Reply.ofStatus(204);
+        }
+        default -> refuseUnsupported(request);
+      };
+    } catch (NoSuchFileException _) {
+      return S3Reply.ofError(404, "NoSuchKey", request.key());
+    } catch (EOFException e) {
+      return S3Reply.ofError(416, "InvalidRange", e.toString());
+    } catch (IllegalArgumentException e) {
+      return S3Reply.ofError(400, "InvalidArgument", e.toString());
+    } catch (IOException | WharfException e) {
+      return S3Reply.ofError(500, "InternalError", e.toString());
+    }
+  }
+
+  private static S3Reply refuseUnsupported(S3Request request) {
+    return S3Reply.ofError(
+        501, "NotImplemented", request.method() + " " + request.key() + " is not simulated");
+  }
+
+  private S3Reply getObject(S3Request request) throws IOException {
+    String range = request.headers().getFirst("Range");
+    if (range == null) {
+      byte[] content = store.get(getObjectName.apply(request));
+      if (content == null) {
+        throw new NoSuchFileException(request.key());
+      }
+      return S3Reply.ofBytes(200, content);
+    }
+    Matcher bounds = RANGE.matcher(range);
+    if (!bounds.matches()) {
+      return refuseUnsupported(request);
+    }
+    long first = Long.parseLong(bounds.group(1));
+    long last = Long.parseLong(bounds.group(2));
+    byte[] content =
+        store.getRange(getObjectName.apply(request), first, Math.toIntExact(last - first + 1));
+    return new S3Reply(
+        206,
+        Map.of("Content-Range", "bytes " + first + "-" + last + "/*"),
+        ByteBuffer.wrap(content));
+  }
+
+  private S3Reply putObject(S3Request request) throws IOException {
+    if (!request.headers().containsKey("If-None-Match")) {
+      store.put(getObjectName.apply(request), List.of(request.body()));
+    } else if (!store.putIfAbsent(getObjectName.apply(request), request.body().array())) {
+      return S3Reply.ofError(412, "PreconditionFailed", request.key());
+    }
+    return S3Reply.ofStatus(200);
+  }
+
+  private S3Reply listObjects(S3Request request) throws IOException {
+    String bucketPrefix = getObjectName.apply(request);
+    StringBuilder children = new StringBuilder(formatElement("IsTruncated", false));
+    for (ObjectStore.ObjectInfo object :
+        store.list(bucketPrefix + request.parameters().getOrDefault("prefix", ""))) {
+      children
+          .append("<Contents>")
+          .append(formatElement("Key", object.name().substring(bucketPrefix.length())))
+          .append(formatElement("Size", object.size()))
+          .append("</Contents>");
+    }
+    return S3Reply.ofXml(200, "ListBucketResult", children);
+  }
+
+  private S3Reply startUpload(S3Request request) {
+    String uploadId = UUID.randomUUID().toString();
+    uploadsById.put(
+        uploadId,
+        new Upload(request.bucket(), request.key(), Instant.now(), new ConcurrentSkipListMap<>()));
+    return S3Reply.ofXml(200, "InitiateMultipartUploadResult", formatElement("UploadId", uploadId));
+  }
+
+  private S3Reply continueUpload(S3Request request, String uploadId) throws IOException {
+    Upload upload = uploadsById.get(uploadId);
+    if (upload == null) {
+      return S3Reply.ofError(404, "NoSuchUpload", uploadId);
+    }
+    switch (request.method()) {
+      case "PUT" -> {
+        int partNumber = Integer.parseInt(request.parameters().getOrDefault("partNumber", ""));
+        upload.partsByNumber().put(partNumber, request.body());
+        return new S3Reply(200, Map.of("ETag", "\"" + partNumber + "\""), ByteBuffer.allocate(0));
+      }
+      case "POST" -> {
+        store.put(getObjectName.apply(request), List.copyOf(upload.partsByNumber().values()));
+        uploadsById.remove(uploadId);
+        return S3Reply.ofXml(
+            200, "CompleteMultipartUploadResult", formatElement("Key", upload.key()));
+      }
+      case "DELETE" -> {
+        uploadsById.remove(uploadId);
+        return S3Reply.ofStatus(204);
+      }
+      default -> {
+        return refuseUnsupported(request);
+      }
+    }
+  }
+
+  private S3Reply listUploads(S3Request request) {
+    StringBuilder children = new StringBuilder(formatElement("IsTruncated", false));
+    uploadsById.forEach(
+        (uploadId, upload) -> {
+          if (upload.bucket().equals(request.bucket())
+              && upload.key().startsWith(request.parameters().getOrDefault("prefix", ""))) {
+            children
+                .append("<Upload>")
+                .append(formatElement("Key", upload.key()))
+                .append(formatElement("UploadId", uploadId))
+                .append(formatElement("Initiated", upload.startTime()))
+                .append("</Upload>");
+          }
+        });
+    return S3Reply.ofXml(200, "ListMultipartUploadsResult", children);
+  }
+}

@@ -1,0 +1,59 @@
+package io.wharf.simulator;
+
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One name space over several stores. A name's hash picks its only shard, so put-if-absent stays
+ * atomic.
+ */
+record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
+  @Override
+  public void put(String name, List<ByteBuffer> parts) throws IOException {
+    getShard(name).put(name, parts);
+  }
+
+  @Override
+  public boolean putIfAbsent(String name, byte[] content) throws IOException {
+    return getShard(name).putIfAbsent(name, content);
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) throws IOException {
+    return getShard(name).get(name);
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    return getShard(name).getRange(name, offset, length);
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) throws IOException {
+    List<ObjectInfo> objects = new ArrayList<>();
+    for (ObjectStore shard : shards) {
+      objects.addAll(shard.list(prefix));
+    }
+    objects.sort(Comparator.comparing(ObjectInfo::name));
+    return objects;
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    getShard(name).delete(name);
+  }
+
+  @Override
+  public void close() {
+    shards.forEach(ObjectStore::close);
+  }
+
+  private ObjectStore getShard(String name) {
+    return shards.get(Math.floorMod(name.hashCode(), shards.size()));
+  }
+}

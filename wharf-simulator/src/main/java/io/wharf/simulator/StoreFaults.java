@@ -1,0 +1,37 @@
+package io.wharf.simulator;
+
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * What a server does wrong. Each request draws its faults independently.
+ *
+ * @param latencyMillis added to every request
+ * @param errorPercent of requests are refused with status 503
+ * @param lostReplyPercent of requests are executed, and their connection is closed without a reply
+ * @param delayPercent of requests wait {@code delayMillis} before they are executed, and as many
+ *     before their reply
+ */
+public record StoreFaults(
+    long latencyMillis,
+    double errorPercent,
+    double lostReplyPercent,
+    double delayPercent,
+    long delayMillis) {
+  public static final StoreFaults NONE = new StoreFaults(0, 0, 0, 0, 0);
+
+  boolean drawError() {
+    return draw(errorPercent);
+  }
+
+  boolean drawLostReply() {
+    return draw(lostReplyPercent);
+  }
+
+  long drawDelayMillis() {
+    return draw(delayPercent) ? delayMillis : 0;
+  }
+
+  private static boolean draw(double percent) {
+    return ThreadLocalRandom.current().nextDouble(100) < percent;
+  }
+}

@@ -1,0 +1,115 @@
+package io.wharf.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.S3ObjectStore;
+import io.wharf.storage.S3Options;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+
+final class StoreServerTest {
+  private final List<StoreServer> servers = new ArrayList<>();
+  private final List<ObjectStore> clients = new ArrayList<>();
+  @TempDir Path directory;
+
+  @BeforeEach
+  void startTwoShards() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    List<URI> urls;
+    try (var first = new ServerSocket(0, 1, loopback);
+        var second = new ServerSocket(0, 1, loopback)) {
+      urls =
+          Stream.of(first, second)
+              .map(socket -> URI.create("http://127.0.0.1:" + socket.getLocalPort()))
+              .toList();
+    }
+    for (URI url : urls) {
+      servers.add(
+          new StoreServer(
+              new InetSocketAddress(loopback, url.getPort()),
+              directory.resolve("shard-" + servers.size()),
+              urls,
+              servers.size()));
+      clients.add(
+          new S3ObjectStore(
+              "lake",
+              "wharf/",
+              new S3Options(
+                  url,
+                  "simulated",
+                  true,
+                  StaticCredentialsProvider.create(AwsBasicCredentials.create("test", "test")))));
+    }
+  }
+
+  @AfterEach
+  void stopShards() {
+    clients.forEach(ObjectStore::close);
+    servers.forEach(StoreServer::close);
+  }
+
+  @Test
+  void everyServerAnswersForTheObjectsOfAllShards() throws IOException {
+    ObjectStore writer = clients.getFirst();
+    ObjectStore reader = clients.getLast();
+    List<String> names = List.of("log/0", "log/1", "log/2", "log/3");
+    for (String name : names) {
+      assertThat(writer.putIfAbsent(name, name.getBytes(UTF_8))).isTrue();
+      assertThat(reader.putIfAbsent(name, new byte[1])).isFalse();
+      assertThat(reader.get(name)).asString(UTF_8).isEqualTo(name);
+      assertThat(reader.getRange(name, 1, 2)).asString(UTF_8).isEqualTo("og");
+      assertThatThrownBy(() -> reader.getRange(name, 4, 2)).isInstanceOf(EOFException.class);
+    }
+    assertThat(reader.list("log/")).extracting(ObjectStore.ObjectInfo::name).isEqualTo(names);
+    assertThat(directory.resolve("shard-1/lake/wharf/log").toFile().list()).hasSize(2);
+    for (String name : names) {
+      writer.delete(name);
+      assertThat(reader.get(name)).isNull();
+      assertThatThrownBy(() -> reader.getRange(name, 0, 1)).isInstanceOf(NoSuchFileException.class);
+    }
+  }
+
+  @Test
+  void assemblesAMultipartUpload() throws IOException {
+    byte[] content = new byte[17 << 20];
+    new Random(1).nextBytes(content);
+    clients.getFirst().put("large", List.of(ByteBuffer.wrap(content)));
+    clients.getFirst().removeAbandonedWrites(Duration.ZERO);
+    assertThat(Arrays.equals(clients.getLast().get("large"), content)).isTrue();
+  }
+
+  @Test
+  void aLostReplyHidesAnAppliedWriteAndARefusalAppliesNothing() throws IOException {
+    servers.getFirst().setFaults(new StoreFaults(0, 0, 100, 0, 0));
+    assertThatThrownBy(() -> clients.getFirst().putIfAbsent("lost", new byte[1]))
+        .isInstanceOf(IOException.class);
+    servers.getFirst().setFaults(new StoreFaults(0, 100, 0, 0, 0));
+    assertThatThrownBy(() -> clients.getFirst().putIfAbsent("refused", new byte[1]))
+        .hasMessageContaining("503");
+    assertThat(clients.getLast().list(""))
+        .extracting(ObjectStore.ObjectInfo::name)
+        .containsExactly("lost");
+  }
+}

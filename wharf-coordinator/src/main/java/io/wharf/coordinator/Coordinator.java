@@ -15,7 +15,6 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
-import java.io.IOException;
 import java.util.Map;
 
 /** Starts and connects the services of a coordinator process. */
@@ -26,7 +25,7 @@ public final class Coordinator implements AutoCloseable {
   private final PeriodicTask maintenance;
   private final SessionServices services;
 
-  private Coordinator(NodeConfiguration configuration, Node node) {
+  private Coordinator(NodeConfiguration configuration, Node node, boolean previousListIsStopped) {
     this.node = node;
     this.membership = new Membership(node.rpc());
     Scheduler scheduler = new Scheduler(node, membership);
@@ -34,7 +33,11 @@ public final class Coordinator implements AutoCloseable {
     node.rpc().listen(configuration.bindAddress());
     this.commits =
         CommitService.start(
-            node.store(), node.rpc(), configuration.coordinators(), false, readPredicates);
+            node.store(),
+            node.rpc(),
+            configuration.coordinators(),
+            previousListIsStopped,
+            readPredicates);
     Compactor compactor = new Compactor(commits, scheduler);
     this.maintenance = MaintenanceLoop.start(commits, compactor);
     QueryRegistry queries = new QueryRegistry();
@@ -52,9 +55,14 @@ public final class Coordinator implements AutoCloseable {
             node.tasks().getMemoryPool());
   }
 
-  /** Returns once the coordinator has read the log to its tail and can serve sessions. */
-  public static Coordinator start(NodeConfiguration configuration) throws IOException {
-    return new Coordinator(configuration, Node.open(configuration));
+  /**
+   * Returns once the coordinator has read the log to its tail and can serve sessions.
+   *
+   * @param previousListIsStopped see {@link CommitService#start}
+   */
+  public static Coordinator start(
+      NodeConfiguration configuration, Node node, boolean previousListIsStopped) {
+    return new Coordinator(configuration, node, previousListIsStopped);
   }
 
   public ClientSession openSession(

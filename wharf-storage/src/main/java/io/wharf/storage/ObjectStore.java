@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The only durable state: named byte strings with atomic, durable, read-after-write consistent
  * writes. Names are relative and separated by '/'. Calls block and are thread-safe.
  *
- * <p>A write that throws has an unknown outcome: it may have completed, or may complete later.
+ * <p>A write that throws has an unknown outcome: it may have completed, or may complete later. The
+ * exception is SQLSTATE 53100, a full disk, which means that it had no effect.
  */
 public interface ObjectStore extends AutoCloseable {
   /** An entry of a listing. */

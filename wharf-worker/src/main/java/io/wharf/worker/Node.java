@@ -17,7 +17,12 @@ public record Node(ObjectStore store, ExternalFiles externalFiles, RpcNode rpc, 
     implements AutoCloseable {
   /** Opens and checks the store. The caller registers its own handlers, and then listens. */
   public static Node open(NodeConfiguration configuration) throws IOException {
-    ObjectStore store = ObjectStores.open(configuration.storeUri(), configuration.s3Options());
+    return open(
+        configuration, ObjectStores.open(configuration.storeUri(), configuration.s3Options()));
+  }
+
+  /** Uses {@code store}, which the node closes, for the configuration's store URI. */
+  public static Node open(NodeConfiguration configuration, ObjectStore store) throws IOException {
     ObjectStores.verifyPutIfAbsent(store);
     Path spillDirectory = Files.createDirectories(configuration.localDirectory().resolve("spill"));
     try (Stream<Path> staleFiles = Files.list(spillDirectory)) {

@@ -15,7 +15,10 @@ public final class Worker implements AutoCloseable {
   }
 
   public static Worker start(NodeConfiguration configuration) throws IOException {
-    Node node = Node.open(configuration);
+    return start(configuration, Node.open(configuration));
+  }
+
+  public static Worker start(NodeConfiguration configuration, Node node) {
     node.rpc().listen(configuration.bindAddress());
     return new Worker(
         node,

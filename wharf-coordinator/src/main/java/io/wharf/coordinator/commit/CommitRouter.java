@@ -47,7 +47,13 @@ final class CommitRouter {
   }
 
   /** Returns once the commit is durable and applied to the local log. */
-  CommitOutcome.Committed commit(CommitRequest request, Duration lockTimeout) {
+  CommitOutcome.Committed commit(CommitRequest request) {
+    return commit(request, Duration.ZERO, () -> {});
+  }
+
+  /** Bounds the waits for reservations by {@code lockTimeout} and {@code cancellationCheck}. */
+  CommitOutcome.Committed commit(
+      CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
     Deadline lockDeadline = null;
     Deadline resolutionDeadline = null;
     CommitOutcome.Refused withdrawal = null;
@@ -61,7 +67,7 @@ final class CommitRouter {
         case CommitOutcome.Blocked blocked -> {
           lockDeadline = lockDeadline != null ? lockDeadline : Deadline.after(lockTimeout);
           try {
-            reservationWaiters.requireEnd(blocked.ownerId(), lockDeadline);
+            reservationWaiters.requireEnd(blocked.ownerId(), lockDeadline, cancellationCheck);
           } catch (WharfException e) {
             if (resolutionDeadline == null) {
               throw e;

@@ -71,7 +71,7 @@ public final class CommitService implements AutoCloseable {
     log.addListener(waiters::handleEntry);
     router = new CommitRouter(log, rpc, follower, waiters);
     reservations = new ReservationKeeper(log, rpc, follower, router, waiters);
-    collector = new GarbageCollector(log, request -> router.commit(request, Duration.ZERO));
+    collector = new GarbageCollector(log, router::commit);
     oldSnapshots = Caffeine.newBuilder().maximumSize(CACHED_OLD_SNAPSHOTS).build(log::loadSnapshot);
   }
 
@@ -162,13 +162,22 @@ public final class CommitService implements AutoCloseable {
   }
 
   /**
-   * Commits {@code request}. An interrupt ends only a wait for a reservation.
+   * Commits {@code request}.
    *
    * @param lockTimeout the longest wait for reservations, or zero for no limit
    * @throws WharfException 08007 if the outcome is unknown; with any other SQLSTATE, such as 40001,
    *     55P03 or 72000, nothing was or will be applied
    */
   public CommitOutcome.Committed commit(CommitRequest request, Duration lockTimeout) {
+    return commit(request, lockTimeout, () -> {});
+  }
+
+  /**
+   * Also runs {@code cancellationCheck} while it waits for a reservation, which a {@link
+   * WharfException} ends.
+   */
+  public CommitOutcome.Committed commit(
+      CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
     StatementSummary summary = request.summary();
     if (request.changes().isEmpty() && summary.idempotencyKey() == null) {
       return new CommitOutcome.Committed(
@@ -180,7 +189,7 @@ public final class CommitService implements AutoCloseable {
           "node %s cannot commit: it was removed from the coordinator list",
           follower.getAddress());
     }
-    CommitOutcome.Committed committed = router.commit(request, lockTimeout);
+    CommitOutcome.Committed committed = router.commit(request, lockTimeout, cancellationCheck);
     if (!isListed()) {
       throw CommitRouter.createUnknownError(
           request, "this node was removed from the coordinator list");
@@ -199,9 +208,12 @@ public final class CommitService implements AutoCloseable {
       long startSequence,
       long targetTableId,
       List<ScanRead> reads,
-      Duration lockTimeout) {
+      Duration lockTimeout,
+      Runnable cancellationCheck) {
     return reservations.reserve(
-        new Reservation(transactionId, startSequence, targetTableId, reads), lockTimeout);
+        new Reservation(transactionId, startSequence, targetTableId, reads),
+        lockTimeout,
+        cancellationCheck);
   }
 
   /** See {@link CommitLog#addListener}. */

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -59,8 +58,7 @@ final class CoordinatorList {
         }
         change = new Change.ActivateCoordinators(current);
       }
-      router.commit(
-          CommitRequest.of(known.getSequence(), "SET COORDINATORS", change), Duration.ZERO);
+      router.commit(CommitRequest.of(known.getSequence(), "SET COORDINATORS", change));
     }
   }
 

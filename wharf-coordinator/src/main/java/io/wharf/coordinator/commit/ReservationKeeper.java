@@ -53,7 +53,8 @@ final class ReservationKeeper {
     this.waiters = waiters;
   }
 
-  ReservationLease reserve(Reservation reservation, Duration lockTimeout) {
+  ReservationLease reserve(
+      Reservation reservation, Duration lockTimeout, Runnable cancellationCheck) {
     UUID ownerId = reservation.ownerId();
     setRenewed(ownerId, true);
     try {
@@ -61,7 +62,8 @@ final class ReservationKeeper {
       Deadline deadline = Deadline.after(lockTimeout);
       // The overlap is only probable, so a timeout is no error: the commit checks rows.
       UUID predecessorId = findPredecessor(reservation);
-      while (predecessorId != null && waiters.awaitEnd(predecessorId, deadline)) {
+      while (predecessorId != null
+          && waiters.awaitEnd(predecessorId, deadline, cancellationCheck)) {
         predecessorId = findPredecessor(reservation);
       }
       return new ReservationLease(this, ownerId);
@@ -130,7 +132,6 @@ final class ReservationKeeper {
   }
 
   private void commit(String commandTag, Change change) {
-    router.commit(
-        CommitRequest.of(log.getLatest().getSequence(), commandTag, change), Duration.ZERO);
+    router.commit(CommitRequest.of(log.getLatest().getSequence(), commandTag, change));
   }
 }

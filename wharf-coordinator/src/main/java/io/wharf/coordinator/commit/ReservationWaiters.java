@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Wakes the threads that wait for a reservation when the log shows its end, and no others. */
 final class ReservationWaiters {
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final CommitLog log;
   private final Map<UUID, CountDownLatch> endings = new ConcurrentHashMap<>();
 
@@ -32,14 +34,24 @@ final class ReservationWaiters {
     }
   }
 
-  /** Returns whether the reservation ended in time. An interrupt cancels the statement. */
-  boolean awaitEnd(UUID ownerId, Deadline deadline) {
+  /**
+   * Returns whether the reservation ended in time. {@code cancellationCheck} throws to end the
+   * wait.
+   */
+  boolean awaitEnd(UUID ownerId, Deadline deadline, Runnable cancellationCheck) {
     CountDownLatch ending = endings.computeIfAbsent(ownerId, _ -> new CountDownLatch(1));
     if (log.getLatest().findReservation(ownerId) == null) {
       signalEnd(ownerId);
     }
     try {
-      return ending.await(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS);
+      while (!ending.await(
+          Math.min(deadline.getRemainingNanos(), POLL_NANOS), TimeUnit.NANOSECONDS)) {
+        cancellationCheck.run();
+        if (deadline.getRemainingNanos() <= 0) {
+          return false;
+        }
+      }
+      return true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw WharfException.from(e);
@@ -47,8 +59,8 @@ final class ReservationWaiters {
   }
 
   /** Throws 55P03 unless the reservation ends in time. */
-  void requireEnd(UUID ownerId, Deadline deadline) {
-    if (!awaitEnd(ownerId, deadline)) {
+  void requireEnd(UUID ownerId, Deadline deadline, Runnable cancellationCheck) {
+    if (!awaitEnd(ownerId, deadline, cancellationCheck)) {
       throw WharfException.format(
           SqlState.LOCK_NOT_AVAILABLE,
           "canceling statement due to lock timeout: its rows are reserved by statement %s",

@@ -26,6 +26,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,26 +56,20 @@ public final class Compactor {
       TableState table = commits.getFreshSnapshot().findTable(tableId);
       if (table == null
           || rewriteGroups(
-              tableId,
               CompactionPolicy.chooseAllGroups(table),
               OPTIMIZE_REWRITES_PER_WORKER,
-              cancellation)) {
+              group -> rewriteGroup(tableId, group, cancellation))) {
         return;
       }
     }
   }
 
-  /** Rewrites each group, and returns whether all of them committed. */
+  /** Applies {@code rewrite} to the groups concurrently, and returns whether it held for all. */
   boolean rewriteGroups(
-      long tableId,
-      List<List<FileVersion>> groups,
-      int rewritesPerWorker,
-      Cancellation cancellation) {
+      List<List<FileVersion>> groups, int rewritesPerWorker, Predicate<List<FileVersion>> rewrite) {
     int parallelism = rewritesPerWorker * Math.max(1, scheduler.getWorkerCount());
     return groups.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                parallelism, group -> rewriteGroup(tableId, group, cancellation)))
+        .gather(Gatherers.mapConcurrent(parallelism, rewrite::test))
         .toList()
         .stream()
         .allMatch(committed -> committed);
@@ -110,8 +105,7 @@ public final class Compactor {
    * Rewrites the files of {@code plannedFiles} as they are now, so that few deletes remain to be
    * carried over.
    */
-  private boolean rewriteGroup(
-      long tableId, List<FileVersion> plannedFiles, Cancellation cancellation) {
+  boolean rewriteGroup(long tableId, List<FileVersion> plannedFiles, Cancellation cancellation) {
     cancellation.throwIfRequested();
     Snapshot snapshot = commits.getLastKnownSnapshot();
     TableState table = snapshot.findTable(tableId);
@@ -126,13 +120,8 @@ public final class Compactor {
       return false;
     }
     boolean sorting = inputs.size() > 1 && !table.getDefinition().sortFieldIds().isEmpty();
-    StatementContext context = createContext(snapshot);
     RewriteResult result =
-        scheduler.callOwner(
-            inputs.getLast().file().id(),
-            context,
-            new RewriteFiles(context, 0, table.getDefinition(), inputs, sorting),
-            cancellation);
+        rewriteFiles(snapshot, table.getDefinition(), inputs, sorting, cancellation);
     List<FileVersion> largeOutputs =
         result.outputs().stream()
             .filter(file -> file.rowCount() >= MIN_ROWS_TO_WARM)
@@ -152,6 +141,33 @@ public final class Compactor {
         "OPTIMIZE",
         new Change.Rewrite(
             tableId, inputIds, result.outputs(), result.positionMapName(), Map.of()));
+  }
+
+  /** Keeps the order of the rows if they cannot be sorted in the worker's memory. */
+  private RewriteResult rewriteFiles(
+      Snapshot snapshot,
+      TableDefinition table,
+      List<FileVersion> inputs,
+      boolean sorting,
+      Cancellation cancellation) {
+    StatementContext context = createContext(snapshot);
+    try {
+      return scheduler.callOwner(
+          inputs.getLast().file().id(),
+          context,
+          new RewriteFiles(context, 0, table, inputs, sorting),
+          cancellation);
+    } catch (WharfException e) {
+      if (!sorting || e.getSqlState() != SqlState.OUT_OF_MEMORY) {
+        throw e;
+      }
+      LOGGER.info(
+          "merging {} files of table {} without sorting: {}",
+          inputs.size(),
+          table.name(),
+          e.getMessage());
+      return rewriteFiles(snapshot, table, inputs, false, cancellation);
+    }
   }
 
   /** Returns false if another commit has made the changes inapplicable. */

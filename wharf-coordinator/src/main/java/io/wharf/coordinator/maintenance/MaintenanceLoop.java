@@ -2,6 +2,7 @@ package io.wharf.coordinator.maintenance;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.error.WharfException;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -11,9 +12,12 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Automatic maintenance, on whichever coordinator is the committer. */
 public final class MaintenanceLoop {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceLoop.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   /** A partition that gets no file for this many rounds counts as quiet. */
@@ -55,16 +59,32 @@ public final class MaintenanceLoop {
       return;
     }
     for (TableState table : snapshot.getTables()) {
-      compactor.foldDeletedSets(snapshot, table);
+      runStep(table, () -> compactor.foldDeletedSets(snapshot, table));
       Set<Long> overdueFiles =
           table.listFilesToPurge(System.currentTimeMillis()).stream()
               .map(version -> version.file().id())
               .collect(Collectors.toSet());
       compactor.rewriteGroups(
-          table.getDefinition().id(),
           CompactionPolicy.chooseAutomaticGroups(table, quietSequence, overdueFiles),
           REWRITES_PER_WORKER,
-          new Cancellation(Duration.ZERO));
+          group ->
+              runStep(
+                  table,
+                  () ->
+                      compactor.rewriteGroup(
+                          table.getDefinition().id(), group, new Cancellation(Duration.ZERO))));
+    }
+  }
+
+  /** Logs a failure and returns false, so that it does not stop the other groups and tables. */
+  private static boolean runStep(TableState table, Runnable step) {
+    try {
+      step.run();
+      return true;
+    } catch (WharfException e) {
+      LOGGER.warn(
+          "maintenance of table {} failed: {}", table.getDefinition().name(), e.getMessage());
+      return false;
     }
   }
 }

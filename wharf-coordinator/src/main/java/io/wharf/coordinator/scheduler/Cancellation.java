@@ -37,11 +37,17 @@ public final class Cancellation {
 
   /** Waits for {@code future}, unless the statement is canceled first. */
   public <T> T await(Future<T> future) {
+    return await(future, () -> {});
+  }
+
+  /** Also runs {@code check}, which may throw, at each poll. */
+  <T> T await(Future<T> future, Runnable check) {
     while (true) {
       try {
         return future.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
         throwIfRequested();
+        check.run();
       } catch (ExecutionException | InterruptedException e) {
         throw WharfException.from(e);
       }

@@ -14,7 +14,6 @@ import io.wharf.worker.protocol.StatementContext;
 import io.wharf.worker.protocol.TaskOutput;
 import io.wharf.worker.protocol.TaskReply;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,19 +36,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Execution implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Execution.class);
-  private static final int MAX_WORKERS_PER_TASK = 3;
+
   private static final int MAX_ATTEMPTS_PER_TASK = 12;
   private static final int STRAGGLER_FACTOR = 4;
   private static final long MIN_STRAGGLER_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  /** Errors of a node or its connections, which another node may not have. */
-  private static final Set<SqlState> RETRYABLE_STATES =
-      EnumSet.of(
-          SqlState.CONNECTION_FAILURE,
-          SqlState.CANNOT_CONNECT_NOW,
-          SqlState.IO_ERROR,
-          SqlState.DISK_FULL,
-          SqlState.QUERY_CANCELED);
 
   /** The end of an attempt: exactly one of {@code reply} and {@code failure} is null. */
   private record Completion(
@@ -196,7 +186,7 @@ public final class Execution implements AutoCloseable {
           stage.consumers.forEach(this::resetStage);
         }
         task.outputLost = false;
-        startAttempt(task, chooseNode(task));
+        startAttempt(task, scheduler.chooseNode(task.share.preferredNode(), task.failedNodes));
       }
     }
     return false;
@@ -207,22 +197,6 @@ public final class Execution implements AutoCloseable {
     stage.tasks = List.of();
     stage.forgetKeySets();
     stage.consumers.forEach(this::resetStage);
-  }
-
-  /**
-   * Returns the preferred node, then other workers in rendezvous order, and at last this
-   * coordinator.
-   */
-  private NodeAddress chooseNode(Task task) {
-    NodeAddress preferred = task.share.preferredNode();
-    if (scheduler.isReachable(preferred) && !task.failedNodes.contains(preferred)) {
-      return preferred;
-    }
-    NodeAddress worker =
-        task.failedNodes.size() < MAX_WORKERS_PER_TASK
-            ? scheduler.getPlacement().findWorker(preferred.hashCode(), task.failedNodes)
-            : null;
-    return worker == null ? scheduler.getLocalAddress() : worker;
   }
 
   private void startAttempt(Task task, NodeAddress node) {
@@ -267,8 +241,13 @@ public final class Execution implements AutoCloseable {
                   "node %s could not read exchange output from coordinator %s",
                   attempt.node(),
                   producer));
-      case TaskReply.InputLost(NodeAddress producer) ->
-          task.stage.producers.forEach(stage -> discardOutput(stage, producer::equals));
+      case TaskReply.InputLost(NodeAddress producer) -> {
+        // A reader that loses input again may be the node that is cut off.
+        if (++task.inputLossCount > 1) {
+          task.failedNodes.add(attempt.node());
+        }
+        task.stage.producers.forEach(stage -> discardOutput(stage, producer::equals));
+      }
       case TaskReply.Succeeded reply -> {
         attempt
             .request()
@@ -297,7 +276,7 @@ public final class Execution implements AutoCloseable {
     Task task = attempt.task();
     boolean wasLastResort =
         attempt.node().equals(scheduler.getLocalAddress()) && task.runningAttempts.isEmpty();
-    if (wasLastResort || !RETRYABLE_STATES.contains(failure.getSqlState())) {
+    if (wasLastResort || !Scheduler.isRetryable(failure)) {
       throw failure;
     }
     LOGGER.info(
@@ -328,10 +307,7 @@ public final class Execution implements AutoCloseable {
   private void discardOutput(Stage stage, Predicate<NodeAddress> isLost) {
     for (Task task : stage.tasks) {
       Task.Result result = task.result;
-      if (result != null
-          && !stage.consumers.isEmpty()
-          && result.reply().output().isRetained()
-          && isLost.test(result.node())) {
+      if (result != null && result.reply().output().isRetained() && isLost.test(result.node())) {
         releaseTasks(List.of(task));
         task.outputLost = true;
         task.failedNodes.add(result.node());

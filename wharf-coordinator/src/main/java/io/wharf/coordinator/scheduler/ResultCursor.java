@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that the accepted attempts of a plan send to the client, one attempt after another. Once
- * rows are delivered an attempt cannot be replaced, so the loss of its node fails the statement.
+ * rows are delivered an attempt cannot be replaced, so the loss of its node fails the statement
+ * with 58030.
  */
 public final class ResultCursor {
   private final RpcNode rpc;

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.Priority;
 import io.wharf.rpc.Acknowledgement;
@@ -20,6 +21,8 @@ import io.wharf.worker.protocol.TaskReply;
 import io.wharf.worker.protocol.WarmFiles;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +30,25 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One coordinator's view of the workers, shared by the executions that it starts. Thread-safe. */
 public final class Scheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
+  private static final int MAX_WORKERS_PER_TASK = 3;
+
+  /** Errors of a node or its connections, which another node may not have. */
+  private static final Set<SqlState> RETRYABLE_STATES =
+      EnumSet.of(
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.IO_ERROR,
+          SqlState.DISK_FULL,
+          SqlState.QUERY_CANCELED);
+
   private final Node node;
   private final Membership membership;
   private final Set<UUID> liveStatementIds = ConcurrentHashMap.newKeySet();
@@ -87,14 +104,29 @@ public final class Scheduler {
   }
 
   /**
-   * Sends a maintenance request to the node that caches {@code fileId}, and waits for the reply.
+   * Sends a maintenance request to the node that caches {@code fileId}, and waits for the reply. If
+   * that node fails or stops answering probes, another one gets the request.
    */
   public <R> R callOwner(
       long fileId, StatementContext context, Request<R> request, Cancellation cancellation) {
     NodeAddress owner = getOwner(fileId);
     liveStatementIds.add(context.statementId());
     try {
-      return cancellation.await(node.rpc().call(owner, request));
+      Set<NodeAddress> failedNodes = new HashSet<>();
+      while (true) {
+        NodeAddress target = chooseNode(owner, failedNodes);
+        try {
+          return awaitReply(target, node.rpc().call(target, request), cancellation);
+        } catch (WharfException e) {
+          cancellation.throwIfRequested();
+          if (target.equals(getLocalAddress()) || !isRetryable(e)) {
+            throw e;
+          }
+          LOGGER.info(
+              "retrying a maintenance request that failed on {}: {}", target, e.getMessage());
+          failedNodes.add(target);
+        }
+      }
     } finally {
       liveStatementIds.remove(context.statementId());
     }
@@ -155,6 +187,36 @@ public final class Scheduler {
       }
     }
     return placement;
+  }
+
+  static boolean isRetryable(WharfException failure) {
+    return RETRYABLE_STATES.contains(failure.getSqlState());
+  }
+
+  /**
+   * Returns {@code preferred}, then other workers in rendezvous order, and at last this
+   * coordinator.
+   */
+  NodeAddress chooseNode(NodeAddress preferred, Set<NodeAddress> failedNodes) {
+    if (isReachable(preferred) && !failedNodes.contains(preferred)) {
+      return preferred;
+    }
+    NodeAddress worker =
+        failedNodes.size() < MAX_WORKERS_PER_TASK
+            ? getPlacement().findWorker(preferred.hashCode(), failedNodes)
+            : null;
+    return worker == null ? getLocalAddress() : worker;
+  }
+
+  /** A paused or cut-off node sends no error, so the wait ends when membership excludes it. */
+  private <R> R awaitReply(NodeAddress target, Future<R> reply, Cancellation cancellation) {
+    return cancellation.await(
+        reply,
+        () -> {
+          if (!isReachable(target)) {
+            throw new NodeUnreachableException(target, "it does not answer probes");
+          }
+        });
   }
 
   NodeAddress getLocalAddress() {

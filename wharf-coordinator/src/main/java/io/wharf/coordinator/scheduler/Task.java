@@ -60,6 +60,7 @@ final class Task {
   boolean speculated;
   boolean omitKnownFiles = true;
   int attemptCount;
+  int inputLossCount;
 
   Task(Stage stage, int index, Share share) {
     this.stage = stage;

@@ -54,7 +54,11 @@ public final class Session implements ClientSession {
     this.user = user;
     this.channel = channel;
     this.state =
-        new SessionState(services.commits(), channel, Settings.fromStartup(startupParameters));
+        new SessionState(
+            services.commits(),
+            channel,
+            Settings.fromStartup(startupParameters),
+            () -> cancellation.throwIfRequested());
     this.commands = new SessionCommandRunner(state, channel, preparedStatements);
   }
 
@@ -65,6 +69,7 @@ public final class Session implements ClientSession {
       return new Prepared(statement, text, List.of(), SessionCommandRunner.describe(command));
     }
     BoundStatement bound = bindOnAvailableSnapshot(statement, declaredTypes, List.of()).statement();
+    state.endStatement();
     return new Prepared(
         statement,
         text,
@@ -90,10 +95,10 @@ public final class Session implements ClientSession {
       List<Expression.Constant> parameters,
       @Nullable List<ResultColumn> expectedColumns) {
     requireUsableTransaction(statement);
+    cancellation = new Cancellation(state.getSettings().statementTimeout);
     if (statement instanceof SessionCommand command) {
       return commands.run(command);
     }
-    cancellation = new Cancellation(state.getSettings().statementTimeout);
     QueryRegistry.Query query = services.queries().start(processId, user, text);
     try {
       ScopedStatement bound =

@@ -11,7 +11,6 @@ import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +50,9 @@ final class SessionState {
   private final ClientChannel channel;
   private final Settings startupSettings;
 
+  /** Throws if the current statement was canceled or has timed out. */
+  private final Runnable cancellationCheck;
+
   /** What remains of {@link #settings} after a commit: it lacks the effect of SET LOCAL. */
   private Settings sessionSettings;
 
@@ -58,7 +60,12 @@ final class SessionState {
   private @Nullable Block block;
   private boolean retryingAfterConflict;
 
-  SessionState(CommitService commits, ClientChannel channel, Settings startupSettings) {
+  SessionState(
+      CommitService commits,
+      ClientChannel channel,
+      Settings startupSettings,
+      Runnable cancellationCheck) {
+    this.cancellationCheck = cancellationCheck;
     this.commits = commits;
     this.channel = channel;
     this.startupSettings = startupSettings;
@@ -141,8 +148,9 @@ final class SessionState {
                     fresh ? commits.getFreshSnapshot() : commits.getLastKnownSnapshot()));
   }
 
+  /** Lets the reservations expire if the client sends nothing more. */
   void endStatement() {
-    if (block != null && block.explicit) {
+    if (block != null) {
       block.leases.forEach(lease -> lease.setIdle(true));
     }
   }
@@ -159,11 +167,17 @@ final class SessionState {
 
   /** Reserves {@code reads} until the transaction ends. */
   void reserve(long startSequence, long targetTableId, List<ScanRead> reads) {
+    getTransaction().unpinIfUnused();
     getBlock()
         .leases
         .add(
             commits.reserve(
-                getTransaction().getId(), startSequence, targetTableId, reads, getLockTimeout()));
+                getTransaction().getId(),
+                startSequence,
+                targetTableId,
+                reads,
+                settings.lockTimeout,
+                cancellationCheck));
   }
 
   void recordWrite(List<ScanRead> reads, List<Change> changes, String commandTag, long rowCount) {
@@ -200,6 +214,7 @@ final class SessionState {
 
   /** Handles an error of the current statement. */
   void abort() {
+    endStatement();
     if (block != null && block.explicit) {
       block.failed = true;
     } else {
@@ -247,16 +262,18 @@ final class SessionState {
   private CommitOutcome.@Nullable Committed commitChanges(Block current) {
     Transaction transaction = current.transaction;
     String key = settings.get(Setting.IDEMPOTENCY_KEY);
-    boolean hasKeyedWrite = !key.isEmpty() && !current.commandTag.equals("COMMIT");
-    if (transaction == null || !(transaction.hasChanges() || hasKeyedWrite)) {
+    boolean hasWritten = !current.commandTag.equals("COMMIT");
+    retryingAfterConflict &= !hasWritten;
+    if (transaction == null || !(transaction.hasChanges() || (hasWritten && !key.isEmpty()))) {
       return null;
     }
+    current.leases.forEach(lease -> lease.setIdle(false));
+    boolean wasKeyUsed = !key.isEmpty() && commits.getLastKnownSnapshot().findResult(key) != null;
     CommitRequest request =
         transaction.toRequest(current.commandTag, current.rowCount, key.isEmpty() ? null : key);
     CommitOutcome.Committed outcome =
-        trackConflict(() -> commits.commit(request, getLockTimeout()));
-    retryingAfterConflict = false;
-    consumeIdempotencyKey(false);
+        trackConflict(() -> commits.commit(request, settings.lockTimeout, cancellationCheck));
+    consumeIdempotencyKey(wasKeyUsed);
     return outcome;
   }
 
@@ -267,10 +284,6 @@ final class SessionState {
       retryingAfterConflict |= e.getSqlState() == SqlState.SERIALIZATION_FAILURE;
       throw e;
     }
-  }
-
-  private Duration getLockTimeout() {
-    return settings.lockTimeout.isZero() ? settings.statementTimeout : settings.lockTimeout;
   }
 
   private Block getBlock() {

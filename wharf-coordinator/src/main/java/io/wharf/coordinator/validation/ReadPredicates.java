@@ -38,6 +38,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,12 +48,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes read predicates, and evaluates them with the executor's own scan. Thread-safe. */
 public final class ReadPredicates implements PredicateEvaluator {
+  /** Increase this when a record that {@link ReadPredicate} contains changes. */
+  private static final int FORMAT_VERSION = 1;
+
   private static final int MAX_INLINE_KEY_SET_BYTES = 32 << 10;
   private static final long KEY_SET_CACHE_BYTES = 256 << 20;
   private static final Expression ONE_ROW = new Expression.Constant(Type.BIGINT, Value.of(1));
   private static final Expression NO_OFFSET = new Expression.Constant(Type.BIGINT, Value.NULL);
 
-  /** The content of {@link ScanRead#predicate}. */
+  /** The content of {@link ScanRead#predicate}, after one byte with the format version. */
   record ReadPredicate(
       PlanNode.Scan scan,
       EvaluationContext evaluation,
@@ -109,7 +113,7 @@ public final class ReadPredicates implements PredicateEvaluator {
     byte[] predicate =
         keyFilters.isEmpty() && scan.filter().equals(Expression.TRUE)
             ? new byte[0]
-            : MessageCodec.encode(
+            : encodePredicate(
                 new ReadPredicate(
                     reduceToPredicate(scan, keyFilters),
                     context.evaluation(),
@@ -128,10 +132,13 @@ public final class ReadPredicates implements PredicateEvaluator {
 
   @Override
   public boolean matchesAnyRow(ScanRead read, List<FileVersion> files) {
-    if (read.predicate().length == 0) {
+    // Another release's predicate is taken to match every row, which can only add conflicts.
+    if (read.predicate().length == 0 || read.predicate()[0] != FORMAT_VERSION) {
       return files.stream().anyMatch(version -> version.getLiveRowCount() > 0);
     }
-    ReadPredicate predicate = MessageCodec.decode(read.predicate(), ReadPredicate.class);
+    ReadPredicate predicate =
+        MessageCodec.decode(
+            Arrays.copyOfRange(read.predicate(), 1, read.predicate().length), ReadPredicate.class);
     Map<Integer, byte[]> keySets = new HashMap<>(predicate.inlineKeySets());
     predicate
         .keySetObjectNames()
@@ -160,6 +167,11 @@ public final class ReadPredicates implements PredicateEvaluator {
       }
       throw e;
     }
+  }
+
+  private static byte[] encodePredicate(ReadPredicate predicate) {
+    byte[] message = MessageCodec.encode(predicate);
+    return ByteBuffer.allocate(1 + message.length).put((byte) FORMAT_VERSION).put(message).array();
   }
 
   private static PlanNode.Scan reduceToPredicate(

@@ -192,7 +192,8 @@ class CommitServiceTest {
         node.service.getLastKnownSnapshot().getSequence(),
         TABLE_ID,
         List.of(TestCluster.createRead(key)),
-        Duration.ZERO);
+        Duration.ZERO,
+        () -> {});
   }
 
   private void runWriters(int count, BiConsumer<Node, Integer> writer) {

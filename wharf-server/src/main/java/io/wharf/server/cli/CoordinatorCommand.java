@@ -7,6 +7,8 @@ import io.wharf.server.http.HttpServer;
 import io.wharf.server.http.Route;
 import io.wharf.server.protocol.PostgresServer;
 import io.wharf.server.protocol.ServerOptions;
+import io.wharf.worker.Node;
+import io.wharf.worker.NodeConfiguration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,12 @@ final class CoordinatorCommand extends NodeCommand {
       description = "Serves HTTP on this port. Default: --port plus " + HTTP_PORT_OFFSET + ".")
   Optional<Integer> httpPort = Optional.empty();
 
+  @Option(
+      names = "--previous-coordinators-stopped",
+      description =
+          "Declares that no coordinator of the previous --coordinators list runs. Needed only if none of their hosts answers.")
+  boolean previousListIsStopped;
+
   @Mixin ClientOptions clientOptions = new ClientOptions();
 
   @Override
@@ -49,7 +57,9 @@ final class CoordinatorCommand extends NodeCommand {
           address);
     }
     ServerOptions serverOptions = clientOptions.toServerOptions(port);
-    Coordinator coordinator = Coordinator.start(createConfiguration(DEFAULT_CACHE_PERCENT));
+    NodeConfiguration configuration = createConfiguration(DEFAULT_CACHE_PERCENT);
+    Coordinator coordinator =
+        Coordinator.start(configuration, Node.open(configuration), previousListIsStopped);
     HttpServer httpServer =
         new HttpServer(
             clientOptions.toServerOptions(httpPort.orElse(port + HTTP_PORT_OFFSET)), listRoutes());

@@ -103,6 +103,13 @@ public final class Transaction {
     changes.addAll(effective);
   }
 
+  /** Lets the next statement pin a newer snapshot, if nothing was read or written in this one. */
+  public void unpinIfUnused() {
+    if (reads.isEmpty() && changes.isEmpty()) {
+      base = null;
+    }
+  }
+
   public Savepoint createSavepoint() {
     return new Savepoint(reads.size(), changes.size());
   }

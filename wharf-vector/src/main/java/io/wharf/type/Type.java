@@ -60,6 +60,14 @@ public record Type(TypeKind kind, int precision, int scale) {
     return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT;
   }
 
+  /**
+   * Returns whether values that compare as equal can be told apart, such as 0 and -0, or 1 day and
+   * 24 hours.
+   */
+  public boolean hasUnequalEquivalents() {
+    return getPhysicalType() == PhysicalType.DOUBLE || kind == TypeKind.INTERVAL;
+  }
+
   public boolean isString() {
     return kind == TypeKind.VARCHAR || kind == TypeKind.TEXT;
   }

@@ -86,6 +86,11 @@ final class Attempt implements TaskContext {
   }
 
   @Override
+  public boolean usesResultCache() {
+    return statement.useResultCache();
+  }
+
+  @Override
   public int getTaskIndex() {
     return taskIndex;
   }

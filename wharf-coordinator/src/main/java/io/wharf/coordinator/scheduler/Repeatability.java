@@ -7,9 +7,6 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.type.PhysicalType;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -33,6 +30,9 @@ final class Repeatability {
             fragment.root(), node -> dependsOnOrder(node) || isVolatile(node));
   }
 
+  /**
+   * Floating-point sums depend on their order, and a group may be shown by any of its equal keys.
+   */
   private static boolean dependsOnOrder(PlanNode node) {
     return switch (node) {
       case PlanNode.Limit _, PlanNode.Window _, PlanNode.ExternalInput _ -> true;
@@ -40,16 +40,9 @@ final class Repeatability {
           !aggregate.calls().stream()
                   .allMatch(call -> ORDER_INDEPENDENT_FUNCTIONS.contains(call.function()))
               || aggregate.input().outputs().stream()
-                  .anyMatch(variable -> hasUnequalEquivalents(variable.type()));
+                  .anyMatch(variable -> variable.type().hasUnequalEquivalents());
       default -> false;
     };
-  }
-
-  /**
-   * Floating-point sums depend on their order, and a group may be shown by any of its equal keys.
-   */
-  private static boolean hasUnequalEquivalents(Type type) {
-    return type.getPhysicalType() == PhysicalType.DOUBLE || type.kind() == TypeKind.INTERVAL;
   }
 
   private static boolean isVolatile(PlanNode node) {

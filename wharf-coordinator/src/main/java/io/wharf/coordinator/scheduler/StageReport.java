@@ -48,6 +48,11 @@ final class StageReport {
                   scan.scannedRowCount(),
                   scan.outputRowCount(),
                   scan.storeBytes()));
+      if (scan.cachedFileCount() > 0) {
+        lines.add(
+            "result cache hits: %d files, updated for deletes: %d"
+                .formatted(scan.cachedFileCount(), scan.updatedFileCount()));
+      }
     }
     return lines;
   }

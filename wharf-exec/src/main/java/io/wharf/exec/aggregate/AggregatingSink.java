@@ -2,7 +2,6 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -46,16 +45,10 @@ abstract class AggregatingSink implements BatchSink {
       }
       AggregatingSink other = mergeSlot.getAndSet(null);
       if (other != null) {
-        other.aggregator.prepareOutput();
-        other.aggregator.openStates().emitAll(this::mergeStates);
+        aggregator.addStatesOf(other.aggregator);
         other.finishMerged();
       }
     }
     finishAlone();
-  }
-
-  private boolean mergeStates(Batch states) {
-    aggregator.addStates(states);
-    return true;
   }
 }

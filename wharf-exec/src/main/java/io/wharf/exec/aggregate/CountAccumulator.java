@@ -4,9 +4,10 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
 
 /** {@code count} and {@code regr_count}. */
-final class CountAccumulator implements Accumulator {
+final class CountAccumulator implements InvertibleAccumulator {
   private long[] counts = {};
 
   @Override
@@ -40,6 +41,11 @@ final class CountAccumulator implements Accumulator {
     for (int row = 0; row < groups.getRowCount(); row++) {
       counts[ids[row]] += values[row];
     }
+  }
+
+  @Override
+  public void negateStates() {
+    Arrays.setAll(counts, group -> -counts[group]);
   }
 
   @Override

@@ -16,7 +16,7 @@ import io.wharf.vector.LongColumn;
  * <p>Invariant: a group's sum is {@code high * 2^64 + low} with a signed {@code low}, so adding a
  * 64-bit value touches the high word only on overflow.
  */
-final class ExactSumAccumulator implements Accumulator {
+final class ExactSumAccumulator implements InvertibleAccumulator {
   private static final int LOW = 0;
   private static final int COUNT = 1;
   private static final int HIGH = 2;
@@ -75,6 +75,17 @@ final class ExactSumAccumulator implements Accumulator {
           States.readWord(bytes, row, HIGH),
           States.readWord(bytes, row, LOW),
           States.readWord(bytes, row, COUNT));
+    }
+  }
+
+  @Override
+  public void negateStates() {
+    for (int offset = 0; offset + WIDTH <= words.length; offset += WIDTH) {
+      // The negation of the least low word is 2^64 plus that word.
+      words[offset + HIGH] =
+          -words[offset + HIGH] + (words[offset + LOW] == Long.MIN_VALUE ? 1 : 0);
+      words[offset + LOW] = -words[offset + LOW];
+      words[offset + COUNT] = -words[offset + COUNT];
     }
   }
 

@@ -83,6 +83,33 @@ public final class GroupedAggregator {
     }
   }
 
+  public void addStatesOf(GroupedAggregator other) {
+    other.prepareOutput();
+    other
+        .openStates()
+        .emitAll(
+            states -> {
+              addStates(states);
+              return true;
+            });
+  }
+
+  /**
+   * Returns whether {@link #negateStates} removes rows exactly. A group whose key has several
+   * forms, such as 0 and -0, would keep the form of a removed row.
+   */
+  public boolean isInvertible() {
+    return Arrays.stream(accumulators).allMatch(InvertibleAccumulator.class::isInstance)
+        && keyTypes.stream().noneMatch(Type::hasUnequalEquivalents);
+  }
+
+  /** Makes the rows that were added so far cancel the same rows in states that are merged later. */
+  public void negateStates() {
+    for (Accumulator accumulator : accumulators) {
+      ((InvertibleAccumulator) accumulator).negateStates();
+    }
+  }
+
   /** Creates the one group of an aggregation without keys, which exists even without input. */
   public void addGlobalGroup() {
     GroupIds _ = table.assignGroups(new Batch(1));

@@ -9,6 +9,7 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,27 @@ public final class PartialAggregation implements Producer {
   private final PlanNode.Aggregate node;
   private final Producer input;
 
+  private final BiConsumer<GroupedAggregator, Batch> adder;
+
   public PartialAggregation(TaskRuntime runtime, PlanNode.Aggregate node, Producer input) {
+    this(runtime, node, input, GroupedAggregator::addInput);
+  }
+
+  private PartialAggregation(
+      TaskRuntime runtime,
+      PlanNode.Aggregate node,
+      Producer input,
+      BiConsumer<GroupedAggregator, Batch> adder) {
     this.runtime = runtime;
     this.node = node;
     this.input = input;
+    this.adder = adder;
+  }
+
+  /** Returns a step whose input is keys and states of {@code node}, instead of its rows. */
+  public static PartialAggregation createMerger(
+      TaskRuntime runtime, PlanNode.Aggregate node, Producer states) {
+    return new PartialAggregation(runtime, node, states, GroupedAggregator::addStates);
   }
 
   @Override
@@ -62,7 +80,7 @@ public final class PartialAggregation implements Producer {
 
     @Override
     public boolean accept(Batch batch) {
-      aggregator.addInput(batch);
+      adder.accept(aggregator, batch);
       bufferedRowCount += batch.rowCount();
       int groupCount = aggregator.getGroupCount();
       if (bypassRowCount > 0) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Concurrent loads of a key are shared. A load runs on its first caller's thread and outside the
  * cache's locks, so its I/O delays no other key.
  */
-final class ByteBoundedCache {
+public final class ByteBoundedCache {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
   /** Identifies a value of type {@code V}. */
-  interface Key<V> {
+  public interface Key<V> {
     Class<V> getValueClass();
 
     long computeRetainedBytes(V value);
@@ -47,7 +48,7 @@ final class ByteBoundedCache {
         Integer.MAX_VALUE);
   }
 
-  long getMaxBytes() {
+  public long getMaxBytes() {
     return maxBytes;
   }
 
@@ -56,11 +57,25 @@ final class ByteBoundedCache {
   }
 
   /** Returns null if {@code key} is not cached. */
-  <V> @Nullable V find(Key<V> key) {
+  public <V> @Nullable V find(Key<V> key) {
     return key.getValueClass().cast(entries.getIfPresent(key));
   }
 
-  <V> V get(Key<V> key, Supplier<V> loader) {
+  public <V> void put(Key<V> key, V value) {
+    entries.put(key, value);
+  }
+
+  /**
+   * Stores {@code value}, or atomically what {@code chooser} returns for the cached value and
+   * {@code value}.
+   */
+  public <V> void merge(Key<V> key, V value, BinaryOperator<V> chooser) {
+    entries
+        .asMap()
+        .merge(key, value, (cached, _) -> chooser.apply(key.getValueClass().cast(cached), value));
+  }
+
+  public <V> V get(Key<V> key, Supplier<V> loader) {
     V cached = find(key);
     return cached != null ? cached : load(key, loader);
   }

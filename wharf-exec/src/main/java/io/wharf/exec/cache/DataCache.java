@@ -39,8 +39,15 @@ public final class DataCache {
   private static final int MAX_TRACKED_KEYS = 200_000;
   private static final Duration COST_RETENTION = Duration.ofMinutes(10);
 
+  /**
+   * Computed results get one in this many bytes, so that they never evict the columns that they
+   * come from.
+   */
+  private static final int RESULT_SHARE_RATIO = 10;
+
   private final StoreReader store;
   private final ByteBoundedCache cache;
+  private final ByteBoundedCache results;
   private final Cache<ByteBoundedCache.Key<?>, AtomicInteger> partialReadCosts =
       Caffeine.newBuilder()
           .maximumSize(MAX_TRACKED_KEYS)
@@ -113,11 +120,17 @@ public final class DataCache {
 
   public DataCache(ObjectStore store, long maxBytes) {
     this.store = new StoreReader(store);
-    this.cache = new ByteBoundedCache(maxBytes);
+    this.results = new ByteBoundedCache(maxBytes / RESULT_SHARE_RATIO);
+    this.cache = new ByteBoundedCache(maxBytes - results.getMaxBytes());
+  }
+
+  /** Returns the cache of join tables and partial results. */
+  public ByteBoundedCache getResults() {
+    return results;
   }
 
   public long getRetainedBytes() {
-    return cache.getRetainedBytes();
+    return cache.getRetainedBytes() + results.getRetainedBytes();
   }
 
   public CachedFile getFile(DataFile file, LongAdder storeBytes) {
@@ -207,13 +220,7 @@ public final class DataCache {
     int cardinality = deleted.inlinePositions().getCardinality();
     for (DeletionVectorReference vector : deleted.storedVectors()) {
       cardinality += vector.cardinality();
-      parts.add(
-          cache.get(
-              new VectorKey(vector.objectName(), vector.offset()),
-              () ->
-                  DeletionVectors.decode(
-                      store.read(vector.objectName(), vector.offset(), vector.length(), storeBytes),
-                      vector)));
+      parts.add(getVector(vector, storeBytes));
     }
     if (cardinality != deleted.cardinality()) {
       throw WharfException.format(
@@ -224,6 +231,41 @@ public final class DataCache {
           deleted.cardinality());
     }
     return parts;
+  }
+
+  /**
+   * Returns the positions of {@code later} that are not in {@code earlier}, a committed deleted set
+   * of the same file. Returns null if that needs a replaced vector that is no longer cached, since
+   * the store may have collected it.
+   */
+  public @Nullable RoaringBitmap findAddedPositions(
+      DeletedSet earlier, DeletedSet later, LongAdder storeBytes) {
+    RoaringBitmap added = later.inlinePositions().clone();
+    for (DeletionVectorReference vector : later.storedVectors()) {
+      if (!earlier.storedVectors().contains(vector)) {
+        added.or(getVector(vector, storeBytes));
+      }
+    }
+    added.andNot(earlier.inlinePositions());
+    for (DeletionVectorReference vector : earlier.storedVectors()) {
+      if (!later.storedVectors().contains(vector)) {
+        RoaringBitmap replaced = cache.find(new VectorKey(vector.objectName(), vector.offset()));
+        if (replaced == null) {
+          return null;
+        }
+        added.andNot(replaced);
+      }
+    }
+    return added.getCardinality() == later.cardinality() - earlier.cardinality() ? added : null;
+  }
+
+  private RoaringBitmap getVector(DeletionVectorReference vector, LongAdder storeBytes) {
+    return cache.get(
+        new VectorKey(vector.objectName(), vector.offset()),
+        () ->
+            DeletionVectors.decode(
+                store.read(vector.objectName(), vector.offset(), vector.length(), storeBytes),
+                vector));
   }
 
   private boolean addCost(ByteBoundedCache.Key<?> key, int readCount) {

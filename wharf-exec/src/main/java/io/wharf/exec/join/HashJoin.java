@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a Join node.
@@ -27,12 +28,14 @@ public final class HashJoin implements Producer {
   private static final long BYTES_PER_SPILLED_BATCH = 1 << 20;
 
   private final TaskRuntime runtime;
+  private final PlanNode.Join node;
   private final JoinLayout layout;
   private final Producer left;
   private final Producer right;
 
   public HashJoin(TaskRuntime runtime, PlanNode.Join node, Producer left, Producer right) {
     this.runtime = runtime;
+    this.node = node;
     this.layout = new JoinLayout(node);
     this.left = left;
     this.right = right;
@@ -40,8 +43,19 @@ public final class HashJoin implements Producer {
 
   @Override
   public CompletableFuture<Void> produce(Supplier<BatchSink> sinks) {
+    CachedBuild cachedBuild = CachedBuild.tryCreate(runtime, node, layout);
+    JoinTable cachedTable = cachedBuild == null ? null : cachedBuild.findTable();
+    if (cachedTable != null) {
+      return probeTable(left, cachedTable, sinks);
+    }
     Producer build = buildSinks -> right.produce(() -> selectBuildColumns(buildSinks.get()));
-    return join(left, build, 0, !layout.keyTypes.isEmpty() || !layout.tracksProbeMatches(), sinks);
+    return join(
+        left,
+        build,
+        0,
+        !layout.keyTypes.isEmpty() || !layout.tracksProbeMatches(),
+        cachedBuild,
+        sinks);
   }
 
   private BatchSink selectBuildColumns(BatchSink sink) {
@@ -53,8 +67,14 @@ public final class HashJoin implements Producer {
     };
   }
 
+  /** Joins two inputs. {@code cachedBuild} is null unless the table may be cached. */
   private CompletableFuture<Void> join(
-      Producer probe, Producer build, int level, boolean spillable, Supplier<BatchSink> sinks) {
+      Producer probe,
+      Producer build,
+      int level,
+      boolean spillable,
+      @Nullable CachedBuild cachedBuild,
+      Supplier<BatchSink> sinks) {
     BuildCollector collector = new BuildCollector(runtime, layout, level, spillable);
     return build
         .produce(collector::createSink)
@@ -63,7 +83,13 @@ public final class HashJoin implements Producer {
                 collector.hasSpilled()
                     ? joinPartitions(probe, collector.takePartitions(), level, sinks)
                     : JoinTable.build(runtime, layout, collector.takePages())
-                        .thenCompose(table -> probeTable(probe, table, sinks)))
+                        .thenCompose(
+                            table -> {
+                              if (cachedBuild != null) {
+                                cachedBuild.offerTable(table);
+                              }
+                              return probeTable(probe, table, sinks);
+                            }))
         .thenRun(collector::close);
   }
 
@@ -125,6 +151,7 @@ public final class HashJoin implements Producer {
                     buildSinks -> runtime.run(slice, buildSinks),
                     level + 1,
                     divisible,
+                    null,
                     outputs));
       }
     }

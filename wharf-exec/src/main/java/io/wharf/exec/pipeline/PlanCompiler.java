@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.CompleteAggregation;
 import io.wharf.exec.aggregate.PartialAggregation;
 import io.wharf.exec.join.HashJoin;
+import io.wharf.exec.result.CachedAggregation;
 import io.wharf.exec.sort.ExternalSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.exec.window.WindowOperator;
@@ -12,8 +13,8 @@ import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Value;
 import io.wharf.vector.BatchSink;
 import java.util.List;
@@ -32,20 +33,16 @@ final class PlanCompiler {
 
   Producer compile(PlanNode node) {
     return switch (node) {
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.ExchangeInput _ ->
+      case PlanNode.Scan scan -> sinks -> runtime.run(runtime.openScan(scan), sinks);
+      case PlanNode.ExternalInput _, PlanNode.ExchangeInput _ ->
           sinks -> runtime.run(runtime.getContext().openSource(node), sinks);
       case PlanNode.Values values ->
           sinks -> runtime.runInOrder(new ValuesSource(values, evaluationContext), sinks);
       case PlanNode.Series series -> new SeriesOperator(runtime, series, compile(series.input()));
-      case PlanNode.Filter filter ->
-          appendOperator(filter.input(), sink -> new FilterSink(filter, evaluationContext, sink));
-      case PlanNode.Project(PlanNode input, List<Assignment> assignments) ->
-          compileProjections(
-              input, List.of(assignments.stream().map(Assignment::expression).toList()));
-      case PlanNode.Expand expand -> compileProjections(expand.input(), expand.projections());
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _ -> compileRowOperator(node);
       case PlanNode.Aggregate aggregate ->
           aggregate.step() == PlanNode.Step.PARTIAL
-              ? new PartialAggregation(runtime, aggregate, compile(aggregate.input()))
+              ? compilePartialAggregation(aggregate)
               : new CompleteAggregation(runtime, aggregate, compile(aggregate.input()));
       case PlanNode.Join join ->
           new HashJoin(runtime, join, compile(join.left()), compile(join.right()));
@@ -60,15 +57,15 @@ final class PlanCompiler {
     };
   }
 
-  private Producer appendOperator(PlanNode input, UnaryOperator<BatchSink> operator) {
-    Producer producer = compile(input);
-    return sinks -> producer.produce(() -> operator.apply(sinks.get()));
+  private Producer compileRowOperator(PlanNode node) {
+    Producer input = compile(PlanNodes.getChildren(node).getFirst());
+    UnaryOperator<BatchSink> operator = RowOperators.compile(node, evaluationContext);
+    return sinks -> input.produce(() -> operator.apply(sinks.get()));
   }
 
-  private Producer compileProjections(PlanNode input, List<List<Expression>> projections) {
-    List<Variable> inputs = input.outputs();
-    return appendOperator(
-        input, sink -> new ProjectionSink(projections, inputs, evaluationContext, sink));
+  private Producer compilePartialAggregation(PlanNode.Aggregate node) {
+    Producer cached = CachedAggregation.tryCreate(runtime, node);
+    return cached != null ? cached : new PartialAggregation(runtime, node, compile(node.input()));
   }
 
   private Producer compileSort(PlanNode.Sort sort, long rowLimit) {

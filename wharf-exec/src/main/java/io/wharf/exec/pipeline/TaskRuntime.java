@@ -3,10 +3,13 @@ package io.wharf.exec.pipeline;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.exec.task.TaskContext;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -23,6 +26,8 @@ public final class TaskRuntime {
   private final TaskContext context;
   private final Queue<Runnable> releaseActions = new ConcurrentLinkedQueue<>();
 
+  private final Map<Integer, BatchSource> scansById = new ConcurrentHashMap<>();
+
   TaskRuntime(MorselScheduler scheduler, Priority priority, TaskContext context) {
     this.scheduler = scheduler;
     this.account = new CpuAccount(priority);
@@ -35,6 +40,11 @@ public final class TaskRuntime {
 
   public TaskContext getContext() {
     return context;
+  }
+
+  /** Returns the task's share of {@code scan}, which is opened once. */
+  public BatchSource openScan(PlanNode.Scan scan) {
+    return scansById.computeIfAbsent(scan.scanId(), _ -> context.openSource(scan));
   }
 
   /** Reads the morsels of {@code source} in parallel. */

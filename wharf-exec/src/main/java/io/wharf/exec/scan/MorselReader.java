@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the morsels of one scan. The rows of a file are output in the order of their positions. */
-final class MorselReader implements BatchSource.Reader {
+public final class MorselReader implements BatchSource.Reader {
   /** In a morsel of several files, results with fewer rows are coalesced into shared batches. */
   private static final int MIN_DIRECT_ROW_COUNT = 64;
 
@@ -33,8 +33,13 @@ final class MorselReader implements BatchSource.Reader {
 
   @Override
   public boolean read(int morselIndex, BatchSink sink) {
+    return read(scan.getMorsel(morselIndex), sink);
+  }
+
+  /** Returns false if {@code sink} needs no more input. */
+  public boolean read(TableScan.Morsel morsel, BatchSink sink) {
     ScanWorkspace workspace = ScanWorkspace.acquire();
-    boolean needsInput = new MorselRead(scan.getMorsel(morselIndex), workspace, sink).readFiles();
+    boolean needsInput = new MorselRead(morsel, workspace, sink).readFiles();
     workspace.release();
     return needsInput;
   }
@@ -54,7 +59,7 @@ final class MorselReader implements BatchSource.Reader {
     boolean readFiles() {
       for (FileVersion version : morsel.files()) {
         scan.context.checkCanceled();
-        if (TinyFile.isTiny(version.file())) {
+        if (morsel.positions() == null && TinyFile.isTiny(version.file())) {
           tinyRows = tinyRows == null ? new TinyFileRows(scan) : tinyRows;
           tinyRows.append(version, workspace.selectedRows);
         } else if (!readFile(version)) {
@@ -65,12 +70,15 @@ final class MorselReader implements BatchSource.Reader {
     }
 
     private boolean readFile(FileVersion version) {
-      RoaringBitmap candidates = findCandidates(version.file());
+      RoaringBitmap positions = morsel.positions();
+      RoaringBitmap candidates = positions != null ? positions : findCandidates(version.file());
       if (candidates != null && candidates.isEmpty()) {
         return true;
       }
       List<RoaringBitmap> deletedParts =
-          scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
+          positions != null
+              ? List.of()
+              : scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
       if (candidates != null) {
         deletedParts.forEach(candidates::andNot);
       }

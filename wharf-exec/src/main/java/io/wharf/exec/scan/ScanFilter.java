@@ -163,6 +163,28 @@ final class ScanFilter {
     return true;
   }
 
+  List<Expression> listUnprovenConjuncts(DataFile file) {
+    List<Expression> predicates = new ArrayList<>();
+    for (Conjunct conjunct : conjuncts) {
+      if (conjunct instanceof ResidualConjunct residual) {
+        predicates.add(residual.predicate());
+      } else if (conjunct instanceof DomainConjunct exact && !isProven(exact, file)) {
+        predicates.add(exact.predicate());
+      }
+    }
+    return predicates;
+  }
+
+  private boolean isProven(DomainConjunct conjunct, DataFile file) {
+    int fieldId = fields.get(conjunct.columnIndexes()[0]).id();
+    for (ColumnStatistics statistics : file.statistics()) {
+      if (statistics.fieldId() == fieldId) {
+        return covers(conjunct.domain(), statistics, file.rowCount());
+      }
+    }
+    return false;
+  }
+
   /** Returns null if scanning {@code file} is cheaper than any probe of its key index. */
   @Nullable IndexProbe findIndexProbe(DataFile file) {
     for (IndexProbe probe : indexProbes) {

@@ -6,16 +6,25 @@ package io.wharf.exec.scan;
  * @param fileCount the files that statistics did not prune
  * @param scannedRowCount the live rows that neither page bounds nor key indexes excluded
  * @param storeBytes the bytes that were read from the store
+ * @param cachedFileCount the files whose partial results came from the cache
+ * @param updatedFileCount those of them from whose results newly deleted rows were removed
  */
 public record ScanStatistics(
-    long fileCount, long scannedRowCount, long outputRowCount, long storeBytes) {
-  public static final ScanStatistics ZERO = new ScanStatistics(0, 0, 0, 0);
+    long fileCount,
+    long scannedRowCount,
+    long outputRowCount,
+    long storeBytes,
+    long cachedFileCount,
+    long updatedFileCount) {
+  public static final ScanStatistics ZERO = new ScanStatistics(0, 0, 0, 0, 0, 0);
 
   public ScanStatistics add(ScanStatistics other) {
     return new ScanStatistics(
         fileCount + other.fileCount,
         scannedRowCount + other.scannedRowCount,
         outputRowCount + other.outputRowCount,
-        storeBytes + other.storeBytes);
+        storeBytes + other.storeBytes,
+        cachedFileCount + other.cachedFileCount,
+        updatedFileCount + other.updatedFileCount);
   }
 }

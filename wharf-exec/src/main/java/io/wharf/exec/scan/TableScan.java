@@ -1,12 +1,16 @@
 package io.wharf.exec.scan;
 
+import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.DataCache;
+import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.task.TaskContext;
 import io.wharf.schema.Field;
+import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
 import io.wharf.type.Type;
 import io.wharf.vector.BatchSource;
@@ -16,6 +20,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One task's share of a scan. Thread-safe.
@@ -31,8 +37,16 @@ public final class TableScan implements BatchSource {
 
   private static final int PROBED_FILE_WEIGHT = MORSEL_ROWS / 8;
 
-  /** The segments of {@code files} that start in [startPosition, endPosition). */
-  record Morsel(List<FileVersion> files, int startPosition, long endPosition) {}
+  /**
+   * The segments of {@code files} that start in [startPosition, endPosition).
+   *
+   * @param positions the rows to read from the only file, deleted or not; null for the live rows
+   */
+  public record Morsel(
+      List<FileVersion> files,
+      int startPosition,
+      long endPosition,
+      @Nullable RoaringBitmap positions) {}
 
   final DataCache cache;
   final TaskContext context;
@@ -43,8 +57,10 @@ public final class TableScan implements BatchSource {
   private final PlanNode.Scan node;
   private final Consumer<Field> hotFieldListener;
   private final boolean[] hotColumns;
-  private final List<Morsel> morsels = new ArrayList<>();
-  private final int fileCount;
+  private final List<FileVersion> files = new ArrayList<>();
+  private final List<Morsel> morsels;
+  private final LongAdder cachedFileCount = new LongAdder();
+  private final LongAdder updatedFileCount = new LongAdder();
   private final LongAdder scannedRowCount = new LongAdder();
   private final LongAdder outputRowCount = new LongAdder();
   private final AtomicInteger lookupAdmissionCount = new AtomicInteger();
@@ -66,39 +82,77 @@ public final class TableScan implements BatchSource {
     this.filter = new ScanFilter(node, keySets);
     this.outputIndexes = filter.getColumnIndexes(node.outputs());
     this.hotColumns = new boolean[node.columns().size()];
-    this.fileCount = planMorsels(files);
+    for (FileVersion version : files) {
+      if (version.getLiveRowCount() > 0 && filter.mayMatch(version.file())) {
+        this.files.add(version);
+      }
+    }
+    this.morsels = planMorsels(this.files);
   }
 
-  /** Returns the number of files that are not pruned. */
-  private int planMorsels(List<FileVersion> files) {
-    int plannedCount = 0;
+  /** Returns the files that statistics did not prune. */
+  public List<FileVersion> getFiles() {
+    return files;
+  }
+
+  public ByteBoundedCache getResultCache() {
+    return cache.getResults();
+  }
+
+  /**
+   * Returns the conjuncts of the filter that the statistics of {@code file} do not prove for all of
+   * its rows.
+   */
+  public List<Expression> listUnprovenConjuncts(DataFile file) {
+    return filter.listUnprovenConjuncts(file);
+  }
+
+  /** Returns the rows of some of {@link #getFiles}. */
+  public BatchSource selectFiles(List<FileVersion> selectedFiles) {
+    List<Morsel> selected = planMorsels(selectedFiles);
+    return new MorselSource(
+        selected.size(),
+        () -> {
+          MorselReader reader = openReader();
+          return (index, sink) -> reader.read(selected.get(index), sink);
+        });
+  }
+
+  /**
+   * Returns the rows of {@code version} that were deleted since {@code earlier}, or null if they
+   * are unknown.
+   */
+  public @Nullable Morsel planDeletedRows(FileVersion version, DeletedSet earlier) {
+    RoaringBitmap positions = cache.findAddedPositions(earlier, version.deleted(), storeBytes);
+    return positions == null ? null : new Morsel(List.of(version), 0, Long.MAX_VALUE, positions);
+  }
+
+  /** Divides some of {@link #getFiles} into morsels. */
+  public List<Morsel> planMorsels(List<FileVersion> plannedFiles) {
+    List<Morsel> planned = new ArrayList<>();
     List<FileVersion> group = new ArrayList<>();
     long groupWeight = 0;
-    for (FileVersion version : files) {
+    for (FileVersion version : plannedFiles) {
       DataFile file = version.file();
-      if (version.getLiveRowCount() == 0 || !filter.mayMatch(file)) {
-        continue;
-      }
-      plannedCount++;
       int weight =
           filter.findIndexProbe(file) != null
               ? PROBED_FILE_WEIGHT
               : Math.max(file.rowCount(), MIN_FILE_WEIGHT);
       if (weight >= MORSEL_ROWS) {
         for (long start = 0; start < file.rowCount(); start += MORSEL_ROWS) {
-          morsels.add(new Morsel(List.of(version), (int) start, start + MORSEL_ROWS));
+          planned.add(new Morsel(List.of(version), (int) start, start + MORSEL_ROWS, null));
         }
         continue;
       }
       if (group.isEmpty() || groupWeight + weight > MORSEL_ROWS) {
         group = new ArrayList<>();
         groupWeight = 0;
-        morsels.add(new Morsel(group, 0, Long.MAX_VALUE));
+        planned.add(new Morsel(group, 0, Long.MAX_VALUE, null));
       }
       group.add(version);
       groupWeight += weight;
     }
-    return plannedCount;
+    return planned;
   }
 
   @Override
@@ -107,14 +161,28 @@ public final class TableScan implements BatchSource {
   }
 
   @Override
-  public Reader openReader() {
+  public MorselReader openReader() {
     return new MorselReader(this);
   }
 
   /** Returns the work of the morsels that have been read. */
   public ScanStatistics getStatistics() {
     return new ScanStatistics(
-        fileCount, scannedRowCount.sum(), outputRowCount.sum(), storeBytes.sum());
+        files.size(),
+        scannedRowCount.sum(),
+        outputRowCount.sum(),
+        storeBytes.sum(),
+        cachedFileCount.sum(),
+        updatedFileCount.sum());
+  }
+
+  /**
+   * Counts a file whose partial result was cached, and {@code updated} if deleted rows were removed
+   * from it.
+   */
+  public void recordCacheHit(boolean updated) {
+    cachedFileCount.increment();
+    updatedFileCount.add(updated ? 1 : 0);
   }
 
   Morsel getMorsel(int morselIndex) {
@@ -143,6 +211,6 @@ public final class TableScan implements BatchSource {
    * a point lookup from paying for all of its columns at once.
    */
   boolean tryAcquireLookupAdmission() {
-    return lookupAdmissionCount.incrementAndGet() <= Math.min(morsels.size(), fileCount);
+    return lookupAdmissionCount.incrementAndGet() <= Math.min(morsels.size(), files.size());
   }
 }

@@ -13,6 +13,11 @@ public interface TaskContext {
   /** Returns the rows of a Scan, ExternalInput or ExchangeInput that belong to this task. */
   BatchSource openSource(PlanNode leaf);
 
+  /** Returns whether aggregations may use and store the partial results of files. */
+  default boolean usesResultCache() {
+    return false;
+  }
+
   int getTaskIndex();
 
   int getTaskCount();

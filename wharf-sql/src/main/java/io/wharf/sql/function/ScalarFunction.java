@@ -200,6 +200,18 @@ public enum ScalarFunction {
     return this == RANDOM || this == CLOCK_TIMESTAMP || this == GEN_RANDOM_UUID || this == PG_SLEEP;
   }
 
+  /**
+   * Returns whether a call with {@code argumentCount} arguments depends on the time of its
+   * transaction.
+   */
+  public boolean readsTransactionTime(int argumentCount) {
+    return this == NOW
+        || this == CURRENT_DATE
+        || this == LOCALTIMESTAMP
+        || this == LOCALTIME
+        || (this == AGE && argumentCount == 1);
+  }
+
   /** Returns whether the result is NULL whenever an argument is. */
   public boolean isStrict() {
     return this != GREATEST

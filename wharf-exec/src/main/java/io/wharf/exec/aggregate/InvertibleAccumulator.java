@@ -1,0 +1,7 @@
+package io.wharf.exec.aggregate;
+
+/** An accumulator from whose states rows can be removed exactly. */
+interface InvertibleAccumulator extends Accumulator {
+  /** Replaces each group's state by the one that cancels it when the two are merged. */
+  void negateStates();
+}

@@ -1,0 +1,133 @@
+package io.wharf.exec.join;
+
+import io.wharf.exec.cache.ByteBoundedCache;
+import io.wharf.exec.cache.PlanKeys;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.RowOperators;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.scan.TableScan;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.storage.FileVersion;
+import io.wharf.vector.BatchSink;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cache slot of a join table that is built from one replicated scan.
+ *
+ * <p>Invariant: an entry serves only a scan of exactly the file versions that it was built from. A
+ * build from other versions replaces it, so a table that changes leaves no stale entries.
+ */
+public final class CachedBuild {
+  /** A table may take at most one in this many bytes of the cache. */
+  private static final int MAX_SHARE_RATIO = 2;
+
+  private static final AtomicLong NEXT_TABLE_ID = new AtomicLong();
+
+  private record Key(
+      PlanNode plan, List<PlanNode.JoinKey> keys, List<Variable> columns, ZoneId timeZone)
+      implements ByteBoundedCache.Key<Entry> {
+    @Override
+    public Class<Entry> getValueClass() {
+      return Entry.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(Entry entry) {
+      return PlanKeys.estimateBytes(plan) + entry.retainedBytes();
+    }
+  }
+
+  private record Version(long fileId, int deletedCount) {}
+
+  private record Entry(long tableId, List<Version> versions, JoinTable table, long retainedBytes) {}
+
+  /**
+   * A join whose table is cached.
+   *
+   * @param tableId identifies the contents of the table on this node
+   * @param operator puts a probe in front of a sink
+   */
+  public record Probe(long tableId, UnaryOperator<BatchSink> operator) {}
+
+  private final ByteBoundedCache cache;
+  private final Key key;
+  private final List<Version> versions;
+
+  private CachedBuild(ByteBoundedCache cache, Key key, List<Version> versions) {
+    this.cache = cache;
+    this.key = key;
+    this.versions = versions;
+  }
+
+  /** Returns null if the build side of {@code node} cannot be cached. */
+  static @Nullable CachedBuild tryCreate(
+      TaskRuntime runtime, PlanNode.Join node, JoinLayout layout) {
+    PlanNode leaf = node.right();
+    while (RowOperators.isRowOperator(leaf)) {
+      leaf = PlanNodes.getChildren(leaf).getFirst();
+    }
+    if (!(leaf instanceof PlanNode.Scan scanNode
+        && scanNode.replicated()
+        && PlanKeys.isReproducible(node.right())
+        && runtime.openScan(scanNode) instanceof TableScan scan)) {
+      return null;
+    }
+    List<Version> versions = new ArrayList<>();
+    for (FileVersion version : scan.getFiles()) {
+      if (!version.committed()) {
+        return null;
+      }
+      versions.add(new Version(version.file().id(), version.deleted().cardinality()));
+    }
+    ZoneId timeZone = runtime.getContext().getEvaluationContext().timeZone();
+    return new CachedBuild(
+        scan.getResultCache(),
+        new Key(node.right(), node.keys(), layout.buildColumns, timeZone),
+        versions);
+  }
+
+  /**
+   * Returns null unless the table of {@code node} is cached and each probe row is joined
+   * independently of the others.
+   */
+  public static @Nullable Probe findProbe(TaskRuntime runtime, PlanNode.Join node) {
+    JoinLayout layout = new JoinLayout(node);
+    CachedBuild build = layout.tracksBuildMatches() ? null : tryCreate(runtime, node, layout);
+    Entry entry = build == null ? null : build.findEntry();
+    return entry == null
+        ? null
+        : new Probe(
+            entry.tableId(),
+            sink -> new ProbeSink(runtime, layout, entry.table(), new boolean[0], sink));
+  }
+
+  /** Returns null if no table of the scan's file versions is cached. */
+  @Nullable JoinTable findTable() {
+    Entry entry = findEntry();
+    return entry == null ? null : entry.table();
+  }
+
+  /** Caches {@code table} unless it is too large. */
+  void offerTable(JoinTable table) {
+    long bytes = (long) JoinIndex.BYTES_PER_ROW * table.pages().getRowCount();
+    for (int page = 0; page < table.pages().getPageCount(); page++) {
+      bytes += Batches.getRetainedBytes(table.pages().getPage(page));
+    }
+    // Replacing an equal table would change its id, and orphan the partial results that name it.
+    if (bytes <= cache.getMaxBytes() / MAX_SHARE_RATIO && findEntry() == null) {
+      cache.put(key, new Entry(NEXT_TABLE_ID.incrementAndGet(), versions, table, bytes));
+    }
+  }
+
+  private @Nullable Entry findEntry() {
+    Entry entry = cache.find(key);
+    return entry != null && entry.versions().equals(versions) ? entry : null;
+  }
+}

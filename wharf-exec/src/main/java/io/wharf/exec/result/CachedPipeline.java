@@ -1,0 +1,97 @@
+package io.wharf.exec.result;
+
+import io.wharf.exec.cache.ByteBoundedCache;
+import io.wharf.exec.cache.PlanKeys;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cache entries of one pipeline, and the record of its use that decides whether it gets more.
+ * Thread-safe.
+ *
+ * <p>A pipeline gets entries from its second use on, so one whose parameters never repeat costs
+ * only this object. It stops getting them when most of its files had too many groups.
+ */
+final class CachedPipeline {
+  /**
+   * Everything besides a file's live rows that determines its states.
+   *
+   * @param plan the aggregation and its input, without the filter of the scan
+   * @param conjuncts those of the scan's filter that the file's statistics do not prove
+   */
+  record Key(PlanNode plan, List<Expression> conjuncts, List<Long> joinTableIds, ZoneId timeZone)
+      implements ByteBoundedCache.Key<CachedPipeline> {
+    @Override
+    public Class<CachedPipeline> getValueClass() {
+      return CachedPipeline.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(CachedPipeline pipeline) {
+      return PlanKeys.estimateBytes(plan) + PlanKeys.estimateBytes(conjuncts);
+    }
+  }
+
+  /** The states of the rows of a file that are not in {@code deleted}. */
+  record Entry(DeletedSet deleted, FileStates states) {}
+
+  private record EntryKey(CachedPipeline pipeline, long fileId)
+      implements ByteBoundedCache.Key<Entry> {
+    @Override
+    public Class<Entry> getValueClass() {
+      return Entry.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(Entry entry) {
+      return entry.states().retainedBytes()
+          + entry.deleted().inlinePositions().getLongSizeInBytes();
+    }
+  }
+
+  private final ByteBoundedCache cache;
+  private final AtomicLong useCount = new AtomicLong();
+
+  /** The files whose states were cached, minus those whose states were too large. */
+  private final AtomicLong admissionBalance = new AtomicLong();
+
+  private CachedPipeline(ByteBoundedCache cache) {
+    this.cache = cache;
+  }
+
+  /** Returns the pipeline of {@code key}, and counts one use of it. */
+  static CachedPipeline acquire(ByteBoundedCache cache, Key key) {
+    CachedPipeline pipeline = cache.get(key, () -> new CachedPipeline(cache));
+    pipeline.useCount.incrementAndGet();
+    return pipeline;
+  }
+
+  boolean admitsEntries() {
+    return useCount.get() > 1 && admissionBalance.get() >= 0;
+  }
+
+  /** Returns null if no version of {@code file} has an entry. */
+  @Nullable Entry findEntry(DataFile file) {
+    return cache.find(new EntryKey(this, file.id()));
+  }
+
+  /** Stores the states of {@code version}, unless those of a later version are cached. */
+  void putEntry(FileVersion version, FileStates states) {
+    cache.merge(
+        new EntryKey(this, version.file().id()),
+        new Entry(version.deleted(), states),
+        (cached, added) ->
+            cached.deleted().cardinality() > added.deleted().cardinality() ? cached : added);
+  }
+
+  void recordAdmission(boolean admitted) {
+    admissionBalance.addAndGet(admitted ? 1 : -1);
+  }
+}

@@ -1,0 +1,75 @@
+package io.wharf.exec.result;
+
+import io.wharf.exec.aggregate.GroupedAggregator;
+import io.wharf.storage.FileVersion;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the states of one file's morsels, and caches them after the last. Thread-safe. */
+final class EntryBuilder {
+  private static final int MAX_GROUP_COUNT = 1 << 14;
+  private static final long MAX_AGGREGATOR_BYTES = 4 << 20;
+
+  /** An entry must be much smaller than the columns that it stands for. */
+  private static final int MAX_BYTES_PER_FILE_ROW = 2;
+
+  /** Beyond this many groups, merging an entry saves time only if its groups have several rows. */
+  private static final int FEW_GROUP_COUNT = 64;
+
+  private static final int MIN_ROWS_PER_GROUP = 4;
+
+  private final CachedPipeline pipeline;
+  private final FileVersion version;
+  private int remainingMorselCount;
+  private boolean rejected;
+
+  /** Null before the first morsel, after the last, and once the entry is rejected. */
+  private @Nullable GroupedAggregator total;
+
+  EntryBuilder(CachedPipeline pipeline, FileVersion version, int morselCount) {
+    this.pipeline = pipeline;
+    this.version = version;
+    this.remainingMorselCount = morselCount;
+  }
+
+  static boolean isTooLarge(GroupedAggregator aggregator) {
+    return aggregator.getGroupCount() > MAX_GROUP_COUNT
+        || aggregator.getRetainedBytes() > MAX_AGGREGATOR_BYTES;
+  }
+
+  /** Takes ownership of the aggregator of one whole morsel. */
+  synchronized void addMorsel(GroupedAggregator morsel) {
+    if (rejected) {
+      return;
+    }
+    GroupedAggregator merged = total == null ? morsel : total;
+    if (total != null) {
+      merged.addStatesOf(morsel);
+    }
+    total = merged;
+    if (isTooLarge(merged)) {
+      reject();
+    } else if (--remainingMorselCount == 0) {
+      total = null;
+      offerStates(FileStates.copyOf(merged));
+    }
+  }
+
+  synchronized void reject() {
+    if (!rejected) {
+      rejected = true;
+      total = null;
+      pipeline.recordAdmission(false);
+    }
+  }
+
+  private void offerStates(FileStates states) {
+    if (states.retainedBytes() > (long) MAX_BYTES_PER_FILE_ROW * version.file().rowCount()
+        || states.groupCount()
+            > Math.max(FEW_GROUP_COUNT, states.rowCount() / MIN_ROWS_PER_GROUP)) {
+      reject();
+    } else {
+      pipeline.recordAdmission(true);
+      pipeline.putEntry(version, states);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.wharf.exec.result;
+
+import io.wharf.exec.aggregate.GroupedAggregator;
+import io.wharf.exec.scan.MorselReader;
+import io.wharf.exec.scan.TableScan;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.FileVersion;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates one morsel at a time, through one copy of the pipeline's operators. Not thread-safe.
+ */
+final class FileAggregator {
+  /** With a larger share of deleted rows, gathering them costs as much as scanning the file. */
+  private static final int MIN_LIVE_ROWS_PER_DELETED_ROW = 8;
+
+  private final PlanNode.Aggregate node;
+  private final TableScan scan;
+  private final MorselReader reader;
+  private final BatchSink operators;
+
+  /** The sink of the current morsel. */
+  private BatchSink target = _ -> true;
+
+  /** Creates an aggregator for a {@code node} of {@link FileStates#extendAggregate}. */
+  FileAggregator(PlanNode.Aggregate node, TableScan scan, UnaryOperator<BatchSink> operators) {
+    this.node = node;
+    this.scan = scan;
+    this.reader = scan.openReader();
+    this.operators = operators.apply(batch -> target.accept(batch));
+  }
+
+  /**
+   * Passes the states of {@code morsel} to both {@code builder} and {@code sink}, and returns false
+   * if the sink needs no more input.
+   */
+  boolean aggregateMorsel(TableScan.Morsel morsel, EntryBuilder builder, BatchSink sink) {
+    class MorselSink implements BatchSink {
+      GroupedAggregator aggregator = new GroupedAggregator(node);
+
+      @Override
+      public boolean accept(Batch batch) {
+        aggregator.addInput(batch);
+        if (!EntryBuilder.isTooLarge(aggregator)) {
+          return true;
+        }
+        builder.reject();
+        boolean needsInput = emitStates();
+        aggregator = new GroupedAggregator(node);
+        return needsInput;
+      }
+
+      boolean emitStates() {
+        aggregator.prepareOutput();
+        return aggregator.openStates().emitAll(sink);
+      }
+    }
+    MorselSink morselSink = new MorselSink();
+    if (!read(morsel, morselSink) || !morselSink.emitStates()) {
+      return false;
+    }
+    builder.addMorsel(morselSink.aggregator);
+    return true;
+  }
+
+  /**
+   * Returns the states of {@code version} from the entry of an earlier one, or null if they must be
+   * recomputed.
+   */
+  @Nullable FileStates subtractDeletedRows(CachedPipeline.Entry entry, FileVersion version) {
+    int deletedCount = version.deleted().cardinality() - entry.deleted().cardinality();
+    if (deletedCount > version.getLiveRowCount() / MIN_LIVE_ROWS_PER_DELETED_ROW) {
+      return null;
+    }
+    TableScan.Morsel deletedRows = scan.planDeletedRows(version, entry.deleted());
+    if (deletedRows == null) {
+      return null;
+    }
+    GroupedAggregator difference = new GroupedAggregator(node);
+    boolean isExact =
+        read(
+            deletedRows,
+            batch -> {
+              difference.addInput(batch);
+              return difference.isInvertible();
+            });
+    if (!isExact) {
+      return null;
+    }
+    if (difference.getGroupCount() == 0) {
+      return entry.states();
+    }
+    difference.negateStates();
+    entry.states().batches().forEach(difference::addStates);
+    return FileStates.copyOf(difference);
+  }
+
+  private boolean read(TableScan.Morsel morsel, BatchSink sink) {
+    target = sink;
+    return reader.read(morsel, operators);
+  }
+}

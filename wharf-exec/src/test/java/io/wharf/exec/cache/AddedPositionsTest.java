@@ -1,0 +1,51 @@
+package io.wharf.exec.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.DeletionVectorReference;
+import io.wharf.storage.DeletionVectors;
+import io.wharf.storage.MemoryObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+class AddedPositionsTest {
+  private final MemoryObjectStore store = new MemoryObjectStore();
+  private final DataCache cache = new DataCache(store, 1 << 20);
+  private final LongAdder storeBytes = new LongAdder();
+
+  @Test
+  void findsPositionsThatWereAddedInlineOrAsVectors() throws IOException {
+    DeletionVectorReference base = writeVector("base", 1, 2);
+    DeletedSet earlier = new DeletedSet(3, List.of(base), RoaringBitmap.bitmapOf(3));
+    DeletedSet later =
+        new DeletedSet(6, List.of(base, writeVector("delta", 4, 5)), RoaringBitmap.bitmapOf(3, 6));
+
+    assertThat(cache.findAddedPositions(earlier, later, storeBytes)).containsExactly(4, 5, 6);
+  }
+
+  @Test
+  void neverReadsAReplacedVectorFromTheStore() throws IOException {
+    DeletedSet earlier =
+        new DeletedSet(3, List.of(writeVector("base", 1, 2)), RoaringBitmap.bitmapOf(3));
+    DeletedSet folded = DeletedSet.of(writeVector("folded", 1, 2, 3, 4));
+    assertThat(cache.findAddedPositions(earlier, folded, storeBytes)).isNull();
+
+    List<RoaringBitmap> _ = cache.getDeletedPositions(earlier, storeBytes);
+    store.delete("base");
+
+    assertThat(cache.findAddedPositions(earlier, folded, storeBytes)).containsExactly(4);
+  }
+
+  private DeletionVectorReference writeVector(String objectName, int... positions)
+      throws IOException {
+    return DeletionVectors.write(
+            store,
+            objectName,
+            List.of(new DeletionVectors.Entry("file", RoaringBitmap.bitmapOf(positions))))
+        .getFirst();
+  }
+}

@@ -26,12 +26,13 @@ public final class BenchCommand implements Callable<Integer> {
     DEBRIS,
     WRITERS,
     MERGE,
+    HISTORY,
     QUERIES
   }
 
   @Parameters(
       paramLabel = "SCENARIO",
-      description = "load, mixed, capacity, debris, writers, merge or queries.")
+      description = "load, mixed, capacity, debris, writers, merge, history or queries.")
   Scenario scenario = Scenario.MIXED;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the results to FILE.")
@@ -62,7 +63,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, InterruptedException, SQLException {
     options.validate();
     try (Session adminSession = new Session(options.getEndpoints(), 0)) {
       adminSession.getConnection();
@@ -74,6 +75,7 @@ public final class BenchCommand implements Callable<Integer> {
         case DEBRIS -> scenarios.runDebris();
         case WRITERS -> scenarios.runWriters();
         case MERGE -> scenarios.runMerge();
+        case HISTORY -> scenarios.runHistory();
         case QUERIES -> scenarios.runQueries();
       }
       Report report = scenarios.report;

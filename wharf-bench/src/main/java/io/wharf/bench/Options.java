@@ -1,5 +1,6 @@
 package io.wharf.bench;
 
+import java.net.URI;
 import io.wharf.bench.driver.Session.Endpoints;
 import io.wharf.bench.workload.Dataset;
 import java.nio.file.Path;
@@ -85,6 +86,15 @@ final class Options {
 
   @Option(names = "--no-load", description = "The tables are freshly loaded: skip the first load.")
   boolean skipsFirstLoad;
+
+  @Option(names = "--store", description = "For history's orphan check: the store's directory, or the URL of a simulated store's bucket.")
+  Optional<URI> storeUri = Optional.empty();
+
+  @Option(names = "--max-read-gap", description = "Seconds for which history lets a coordinator fail reads that it could serve. Default: ${DEFAULT-VALUE}")
+  int maxReadGapSeconds = 5;
+
+  @Option(names = "--calls", paramLabel = "FILE", description = "Writes every call of history to FILE.")
+  Optional<Path> callsFile = Optional.empty();
 
   void validate() {
     requirePositive("--rate", readRate);

@@ -1,5 +1,6 @@
 package io.wharf.bench;
 
+import io.wharf.bench.history.HistoryRun;
 import io.wharf.bench.driver.Dialect;
 import io.wharf.bench.driver.Latencies;
 import io.wharf.bench.driver.OpenLoopRun.Result;
@@ -191,6 +192,21 @@ final class Scenarios {
       report.errors.add("the MERGE from " + corrections.tableName + " was not acknowledged");
     }
     trial.verify(report);
+  }
+
+  void runHistory() throws IOException, InterruptedException, SQLException {
+    try (HistoryRun run = new HistoryRun(options.getEndpoints(), options.getDataset(), options.dataDirectory, options.storeUri, Duration.ofSeconds(options.maxReadGapSeconds))) {
+      run.start();
+      System.out.println("the clients are running: inject faults now");
+      Thread.sleep(options.getDuration(30));
+      try {
+        HistoryRun.Result result = run.finish();
+        report.metrics.putAll(result.metrics());
+        result.violations().forEach(violation -> report.errors.add(violation.toString()));
+      } finally {
+        if (options.callsFile.isPresent()) { run.writeCalls(options.callsFile.get()); }
+      }
+    }
   }
 
   void runQueries() throws IOException, SQLException {

@@ -114,11 +114,11 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void pauseNode(String nodeName) throws IOException, InterruptedException {
-    sendSignal(nodeName, "STOP");
+    sendSignal(getPid(nodeName), "STOP");
   }
 
   public void resumeNode(String nodeName) throws IOException, InterruptedException {
-    sendSignal(nodeName, "CONT");
+    sendSignal(getPid(nodeName), "CONT");
   }
 
   /**
@@ -153,9 +153,9 @@ public final class TestCluster implements AutoCloseable {
     runCommand("stop");
   }
 
-  private void sendSignal(String nodeName, String signal) throws IOException, InterruptedException {
+  public static void sendSignal(long pid, String signal) throws IOException, InterruptedException {
     assertThat(
-            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getPid(nodeName))
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
                 .start()
                 .waitFor())
         .isZero();
@@ -165,7 +165,7 @@ public final class TestCluster implements AutoCloseable {
    * Returns a {@code --port} below the ephemeral range, where outgoing connections cannot take a
    * stopped node's port.
    */
-  private static int findFreePorts(int nodeCount) {
+  public static int findFreePorts(int nodeCount) {
     return ThreadLocalRandom.current()
         .ints(1000, 10_000, 30_000)
         .filter(

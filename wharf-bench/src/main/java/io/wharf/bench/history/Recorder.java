@@ -1,0 +1,20 @@
+package io.wharf.bench.history;
+
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.time.Instant;
+import java.util.Queue;
+import io.wharf.bench.driver.Session.Endpoints;
+/** The clock, the calls and the immediately visible violations of one run. Thread-safe. */
+final class Recorder {
+  final Endpoints endpoints;
+  final Instant startTime = Instant.now();
+  final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+  final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+  private final long startNanos = System.nanoTime();
+
+  Recorder(Endpoints endpoints) { this.endpoints = endpoints; }
+
+  long getElapsedNanos() { return System.nanoTime() - startNanos; }
+
+  int getCoordinatorCount() { return endpoints.urls().size(); }
+}

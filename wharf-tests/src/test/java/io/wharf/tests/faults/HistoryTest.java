@@ -1,0 +1,165 @@
+package io.wharf.tests.faults;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.function.BooleanSupplier;
+import java.util.Comparator;
+import io.wharf.bench.workload.Dataset;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.wharf.tests.faults.PartitionableCluster.NODES;
+import static io.wharf.tests.faults.PartitionableCluster.STORE;
+import io.wharf.bench.driver.Session.Endpoints;
+import io.wharf.bench.history.HistoryRun;
+import io.wharf.simulator.StoreFaults;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+
+import org.junit.jupiter.api.io.CleanupMode;
+/**
+ * Each fault lasts until the cluster has shown the progress that it promises under that fault, so the
+ * test does not depend on the machine's speed. {@code -Dwharf.history.rounds} repeats the faults.
+ */
+final class HistoryTest {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
+  private static final int COMMITS_PER_FAULT = 10;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory;
+  private PartitionableCluster cluster;
+  private HistoryRun run;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new PartitionableCluster(directory);
+    run = new HistoryRun(new Endpoints(List.of(cluster.getUrl(0), cluster.getUrl(1)), Map.of()), new Dataset(1, 20_000, 365), directory.resolve("generated"),
+        Optional.of(cluster.getBucketUrl()), PROGRESS_TIMEOUT);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+    run.writeCalls(directory.resolve("calls.log"));
+  }
+
+  @Test
+  void everyPromiseHoldsWhileNodesAreKilledPausedAndPartitioned() throws Exception {
+    startAllNodes();
+    run.start();
+    awaitCommits("no fault", 0, 1);
+    for (int round = 0; round < Integer.getInteger("wharf.history.rounds", 1); round++) {
+      injectPartitions();
+      injectStoreFaults();
+      injectPauses();
+      injectCrashes();
+    }
+    waitUntil("every kind of statement succeeds", run::isEveryKindExercised);
+    for (String node : NODES) {
+      cluster.killNode(node);
+      deleteDirectory(cluster.getLocalDirectory(node));
+    }
+    startAllNodes();
+    HistoryRun.Result result = run.finish();
+    System.out.println(result.metrics());
+    assertThat(result.violations()).isEmpty();
+  }
+
+  private void injectPartitions() throws Exception {
+    cluster.network.setPartition((sender, receiver) -> sender.startsWith("coordinator") && receiver.startsWith("coordinator"));
+    awaitCommits("a partition between the coordinators", 0, 1);
+    cluster.network.setPartition((sender, _) -> sender.equals("worker-0"));
+    awaitCommits("a worker whose replies are lost", 0, 1);
+    cluster.network.setPartition((sender, receiver) -> sender.equals("coordinator-0") && !receiver.startsWith("worker"));
+    awaitCommits("a coordinator that reaches only workers", 1);
+    waitUntil("that coordinator serves last-known reads", () -> canRead(0, "last_known"));
+    cluster.network.heal();
+    awaitCommits("no partition", 0, 1);
+    cluster.network.setPartition((sender, _) -> sender.equals(STORE));
+    waitUntil("reads continue while the store's replies are lost", () -> canRead(0, "fresh") && canRead(1, "fresh"));
+    cluster.network.heal();
+  }
+
+  private void injectStoreFaults() throws Exception {
+    cluster.store.setFaults(new StoreFaults(1, 5, 5, 2, 500));
+    awaitCommits("a store that fails, and loses or delays replies", 0, 1);
+    cluster.store.setFaults(StoreFaults.NONE);
+  }
+
+  private void injectPauses() throws Exception {
+    for (int index = 0; index < 2; index++) {
+      cluster.sendSignal("coordinator-" + index, "STOP");
+      cluster.sendSignal("worker-" + index, "STOP");
+      awaitCommits("a paused coordinator and worker", 1 - index);
+      cluster.sendSignal("coordinator-" + index, "CONT");
+      cluster.sendSignal("worker-" + index, "CONT");
+    }
+  }
+
+  /** The coordinator comes back with an empty disk, and the worker with one that has missed commits. */
+  private void injectCrashes() throws Exception {
+    cluster.killNode("worker-1");
+    cluster.killNode("coordinator-0");
+    awaitCommits("a killed coordinator and worker", 1);
+    deleteDirectory(cluster.getLocalDirectory("coordinator-0"));
+    cluster.startNode("worker-1");
+    cluster.startNode("coordinator-0");
+    awaitCommits("restarted nodes", 0, 1);
+  }
+
+  private void startAllNodes() throws Exception {
+    for (String node : NODES) { cluster.startNode(node); }
+    for (int index = 0; index < 2; index++) {
+      int coordinatorIndex = index;
+      waitUntil("all nodes are up", () -> queryCount(coordinatorIndex, "fresh", "system.nodes WHERE reachable") == NODES.size());
+    }
+  }
+
+  private void awaitCommits(String fault, int... coordinatorIndexes) throws InterruptedException {
+    long[] initialCounts = Arrays.stream(coordinatorIndexes).mapToLong(run::getCommitCount).toArray();
+    waitUntil("commits and reads continue with " + fault, () -> IntStream.range(0, initialCounts.length)
+        .allMatch(index -> run.getCommitCount(coordinatorIndexes[index]) >= initialCounts[index] + COMMITS_PER_FAULT && canRead(coordinatorIndexes[index], "fresh")));
+  }
+
+  private boolean canRead(int coordinatorIndex, String readMode) { return queryCount(coordinatorIndex, readMode, "history_constant WHERE id % 2 = 0") > 0; }
+
+  /** Returns -1 if the query fails. */
+  private long queryCount(int coordinatorIndex, String readMode, String source) {
+    try (Connection connection = DriverManager.getConnection(cluster.getUrl(coordinatorIndex) + "&socketTimeout=20"); Statement statement = connection.createStatement()) {
+      statement.execute("SET wharf.read_mode = '" + readMode + "'");
+      try (ResultSet resultSet = statement.executeQuery("SELECT count(*) FROM " + source)) {
+        resultSet.next();
+        return resultSet.getLong(1);
+      }
+    } catch (SQLException _) {
+      return -1;
+    }
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("%s (logs are in %s)", description, directory).isLessThan(PROGRESS_TIMEOUT);
+      Thread.sleep(100);
+    }
+    System.out.printf("%5d ms: %s%n", Duration.ofNanos(System.nanoTime() - startNanos).toMillis(), description);
+  }
+
+  private static void deleteDirectory(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) { Files.delete(path); }
+    }
+  }
+}

@@ -1,8 +1,8 @@
 package io.wharf.bench;
 
-import java.net.URI;
 import io.wharf.bench.driver.Session.Endpoints;
 import io.wharf.bench.workload.Dataset;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,13 +87,22 @@ final class Options {
   @Option(names = "--no-load", description = "The tables are freshly loaded: skip the first load.")
   boolean skipsFirstLoad;
 
-  @Option(names = "--store", description = "For history's orphan check: the store's directory, or the URL of a simulated store's bucket.")
+  @Option(
+      names = "--store",
+      description =
+          "For history's orphan check: the store's directory, or the URL of a simulated store's bucket.")
   Optional<URI> storeUri = Optional.empty();
 
-  @Option(names = "--max-read-gap", description = "Seconds for which history lets a coordinator fail reads that it could serve. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--max-read-gap",
+      description =
+          "Seconds for which history lets a coordinator fail reads that it could serve. Default: ${DEFAULT-VALUE}")
   int maxReadGapSeconds = 5;
 
-  @Option(names = "--calls", paramLabel = "FILE", description = "Writes every call of history to FILE.")
+  @Option(
+      names = "--calls",
+      paramLabel = "FILE",
+      description = "Writes every call of history to FILE.")
   Optional<Path> callsFile = Optional.empty();
 
   void validate() {

@@ -1,10 +1,10 @@
 package io.wharf.bench;
 
-import io.wharf.bench.history.HistoryRun;
 import io.wharf.bench.driver.Dialect;
 import io.wharf.bench.driver.Latencies;
 import io.wharf.bench.driver.OpenLoopRun.Result;
 import io.wharf.bench.driver.Session;
+import io.wharf.bench.history.HistoryRun;
 import io.wharf.bench.workload.Dataset;
 import io.wharf.bench.workload.Dataset.Corrections;
 import io.wharf.bench.workload.ParquetGenerator;
@@ -195,7 +195,13 @@ final class Scenarios {
   }
 
   void runHistory() throws IOException, InterruptedException, SQLException {
-    try (HistoryRun run = new HistoryRun(options.getEndpoints(), options.getDataset(), options.dataDirectory, options.storeUri, Duration.ofSeconds(options.maxReadGapSeconds))) {
+    try (HistoryRun run =
+        new HistoryRun(
+            options.getEndpoints(),
+            options.getDataset(),
+            options.dataDirectory,
+            options.storeUri,
+            Duration.ofSeconds(options.maxReadGapSeconds))) {
       run.start();
       System.out.println("the clients are running: inject faults now");
       Thread.sleep(options.getDuration(30));
@@ -204,7 +210,9 @@ final class Scenarios {
         report.metrics.putAll(result.metrics());
         result.violations().forEach(violation -> report.errors.add(violation.toString()));
       } finally {
-        if (options.callsFile.isPresent()) { run.writeCalls(options.callsFile.get()); }
+        if (options.callsFile.isPresent()) {
+          run.writeCalls(options.callsFile.get());
+        }
       }
     }
   }

@@ -5,8 +5,21 @@ package io.wharf.bench.history;
  *
  * @param sqlState empty if the call succeeded
  */
-record Call(String kind, Category category, int coordinatorIndex, long sentNanos, long completedNanos, Outcome outcome, String sqlState, String message) {
-  enum Category { WRITE, FRESH_READ, STALE_READ, OTHER }
+record Call(
+    String kind,
+    Category category,
+    int coordinatorIndex,
+    long sentNanos,
+    long completedNanos,
+    Outcome outcome,
+    String sqlState,
+    String message) {
+  enum Category {
+    WRITE,
+    FRESH_READ,
+    STALE_READ,
+    OTHER
+  }
 
   enum Outcome {
     SUCCEEDED,
@@ -16,14 +29,29 @@ record Call(String kind, Category category, int coordinatorIndex, long sentNanos
     UNKNOWN
   }
 
-  boolean hasSucceeded() { return outcome == Outcome.SUCCEEDED; }
+  boolean hasSucceeded() {
+    return outcome == Outcome.SUCCEEDED;
+  }
 
-  static boolean isConnectionError(String sqlState) { return sqlState.startsWith("08") || sqlState.equals("57P01"); }
+  static boolean isConnectionError(String sqlState) {
+    return sqlState.startsWith("08") || sqlState.equals("57P01");
+  }
 
-  static double toSeconds(long nanos) { return (double) nanos / 1e9; }
+  static double toSeconds(long nanos) {
+    return (double) nanos / 1e9;
+  }
 
   @Override
   public String toString() {
-    return "%s on coordinator %d from %.4f s to %.4f s, %s %s %s".formatted(kind, coordinatorIndex, toSeconds(sentNanos), toSeconds(completedNanos), outcome, sqlState, message).strip();
+    return "%s on coordinator %d from %.4f s to %.4f s, %s %s %s"
+        .formatted(
+            kind,
+            coordinatorIndex,
+            toSeconds(sentNanos),
+            toSeconds(completedNanos),
+            outcome,
+            sqlState,
+            message)
+        .strip();
   }
 }

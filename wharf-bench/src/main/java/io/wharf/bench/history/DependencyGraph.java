@@ -1,20 +1,25 @@
 package io.wharf.bench.history;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+
 /** A directed graph whose edges say "must be serialized before". */
 final class DependencyGraph {
   private final List<IntList> successors;
 
-  DependencyGraph(int nodeCount) { successors = Stream.<IntList>generate(IntArrayList::new).limit(nodeCount).toList(); }
+  DependencyGraph(int nodeCount) {
+    successors = Stream.<IntList>generate(IntArrayList::new).limit(nodeCount).toList();
+  }
 
   /** Ignores an edge from a node to itself. */
   void addEdge(int source, int target) {
-    if (source != target) { successors.get(source).add(target); }
+    if (source != target) {
+      successors.get(source).add(target);
+    }
   }
 
   /** Returns the nodes of one cycle in order, or nothing if a serial order exists. */
@@ -32,7 +37,9 @@ final class DependencyGraph {
           continue;
         }
         int target = successors.get(node).getInt(nextEdgeIndexes[node]++);
-        if (isOnPath.get(target)) { return findShortestCycle(target); }
+        if (isOnPath.get(target)) {
+          return findShortestCycle(target);
+        }
         path.add(target);
       }
     }
@@ -53,7 +60,9 @@ final class DependencyGraph {
       }
     }
     IntList cycle = IntArrayList.of(start);
-    for (int node = parents[start]; node != start; node = parents[node]) { cycle.add(1, node); }
+    for (int node = parents[start]; node != start; node = parents[node]) {
+      cycle.add(1, node);
+    }
     return cycle;
   }
 }

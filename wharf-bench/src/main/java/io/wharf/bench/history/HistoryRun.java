@@ -1,32 +1,37 @@
 package io.wharf.bench.history;
 
+import io.wharf.bench.driver.Session.Endpoints;
+import io.wharf.bench.workload.Dataset;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import io.wharf.bench.workload.Dataset;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.net.URI;
-import io.wharf.bench.driver.Session.Endpoints;
-import java.sql.SQLException;
-/** One run of all workloads. Inject faults between {@link #start} and {@link #finish}, and end them before the latter. */
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One run of all workloads. Inject faults between {@link #start} and {@link #finish}, and end them
+ * before the latter.
+ */
 public final class HistoryRun implements AutoCloseable {
   private final Recorder recorder;
   private final List<Workload> workloads;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
-  private final ExecutorService actorThreads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
+  private final ExecutorService actorThreads =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
   private final List<CompletableFuture<?>> actorResults = new ArrayList<>();
   private long startNanos;
 
@@ -38,36 +43,61 @@ public final class HistoryRun implements AutoCloseable {
    *
    * @param endpoints one URL for each coordinator
    * @param dataDirectory for the generated files, which the nodes must be able to read
-   * @param storeUri the store's directory, or the URL of a simulated store's bucket; if empty, orphans are not checked
+   * @param storeUri the store's directory, or the URL of a simulated store's bucket; if empty,
+   *     orphans are not checked
    * @param maxReadGap the longest time for which a coordinator that could serve a read may fail to
    */
-  public HistoryRun(Endpoints endpoints, Dataset dataset, Path dataDirectory, Optional<URI> storeUri, Duration maxReadGap) {
+  public HistoryRun(
+      Endpoints endpoints,
+      Dataset dataset,
+      Path dataDirectory,
+      Optional<URI> storeUri,
+      Duration maxReadGap) {
     recorder = new Recorder(endpoints);
-    workloads = List.of(new ListWorkload(recorder), new TransferWorkload(recorder), new MixedWorkload(dataset, dataDirectory),
-        new AvailabilityWorkload(recorder, maxReadGap), new MaintenanceWorkload(storeUri));
+    workloads =
+        List.of(
+            new ListWorkload(recorder),
+            new TransferWorkload(recorder),
+            new MixedWorkload(dataset, dataDirectory),
+            new AvailabilityWorkload(recorder, maxReadGap),
+            new MaintenanceWorkload(storeUri));
   }
 
   /** Replaces the tables and starts the clients. */
   public void start() throws IOException, SQLException {
     try (RecordingSession session = new RecordingSession(recorder, 0, Map.of())) {
       session.session.getConnection().setNetworkTimeout(Runnable::run, 0);
-      for (Workload workload : workloads) { workload.createTables(session); }
+      for (Workload workload : workloads) {
+        workload.createTables(session);
+      }
     }
     startNanos = recorder.getElapsedNanos();
     for (Workload workload : workloads) {
       for (Workload.Actor actor : workload.getActors()) {
-        IntStream.range(0, recorder.getCoordinatorCount()).forEach(index -> actorResults.add(CompletableFuture.runAsync(() -> runActor(actor, index), actorThreads)));
+        IntStream.range(0, recorder.getCoordinatorCount())
+            .forEach(
+                index ->
+                    actorResults.add(
+                        CompletableFuture.runAsync(() -> runActor(actor, index), actorThreads)));
       }
     }
   }
 
   /** Returns the number of acknowledged writes that clients sent to a coordinator. */
   public long getCommitCount(int coordinatorIndex) {
-    return recorder.calls.stream().filter(call -> call.category() == Call.Category.WRITE && call.hasSucceeded() && call.coordinatorIndex() == coordinatorIndex).count();
+    return recorder.calls.stream()
+        .filter(
+            call ->
+                call.category() == Call.Category.WRITE
+                    && call.hasSucceeded()
+                    && call.coordinatorIndex() == coordinatorIndex)
+        .count();
   }
 
   /** Returns whether every kind of call that was tried has had its intended result. */
-  public boolean isEveryKindExercised() { return CallChecker.findUnexercisedKinds(recorder.calls).isEmpty(); }
+  public boolean isEveryKindExercised() {
+    return CallChecker.findUnexercisedKinds(recorder.calls).isEmpty();
+  }
 
   /** Stops the clients, reads the final state, and checks the history. */
   public Result finish() throws IOException, InterruptedException, SQLException {
@@ -76,7 +106,9 @@ public final class HistoryRun implements AutoCloseable {
     actorResults.forEach(CompletableFuture::join);
     List<Violation> violations = new ArrayList<>();
     try (RecordingSession session = new RecordingSession(recorder, 0, Map.of())) {
-      for (Workload workload : workloads) { violations.addAll(workload.check(session)); }
+      for (Workload workload : workloads) {
+        violations.addAll(workload.check(session));
+      }
     }
     violations.addAll(recorder.violations);
     violations.addAll(CallChecker.checkOutcomes(recorder.calls));
@@ -86,7 +118,11 @@ public final class HistoryRun implements AutoCloseable {
 
   /** Writes the instant from which times count, and then one line for each call. */
   public void writeCalls(Path file) throws IOException {
-    Files.write(file, Stream.<Object>concat(Stream.of(recorder.startTime), recorder.calls.stream()).map(Object::toString).toList());
+    Files.write(
+        file,
+        Stream.<Object>concat(Stream.of(recorder.startTime), recorder.calls.stream())
+            .map(Object::toString)
+            .toList());
   }
 
   @Override
@@ -96,8 +132,12 @@ public final class HistoryRun implements AutoCloseable {
   }
 
   private void runActor(Workload.Actor actor, int coordinatorIndex) {
-    try (RecordingSession session = new RecordingSession(recorder, coordinatorIndex, actor.settings())) {
-      while (!stopSignal.await(ThreadLocalRandom.current().nextLong(2L * actor.pauseMillis()), TimeUnit.MILLISECONDS)) { actor.step().accept(session); }
+    try (RecordingSession session =
+        new RecordingSession(recorder, coordinatorIndex, actor.settings())) {
+      while (!stopSignal.await(
+          ThreadLocalRandom.current().nextLong(2L * actor.pauseMillis()), TimeUnit.MILLISECONDS)) {
+        actor.step().accept(session);
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -1,24 +1,25 @@
 package io.wharf.bench.history;
 
+import io.wharf.bench.history.Call.Category;
+import io.wharf.bench.history.Call.Outcome;
+import io.wharf.bench.history.ListOperation.ListKey;
+import io.wharf.bench.history.Violation.Promise;
+import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import io.wharf.bench.history.Call.Category;
-import io.wharf.bench.history.Call.Outcome;
-import io.wharf.bench.history.ListOperation.Key;
-import io.wharf.bench.history.Violation.Promise;
-import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Appends unique ids to lists with every kind of DML, and reads the lists in every read mode. A few
  * keys are hot at a time, so statements conflict and lists stay short.
@@ -26,7 +27,8 @@ import java.sql.SQLException;
 final class ListWorkload implements Workload {
   static final String LIST_READ = "list read";
   static final String DUPLICATE_MERGE = "duplicate-source MERGE";
-  private static final List<ListTable> SMALL_TABLES = List.of(ListTable.INDEXED, ListTable.PARTITIONED, ListTable.ENTRIES);
+  private static final List<ListTable> SMALL_TABLES =
+      List.of(ListTable.INDEXED, ListTable.PARTITIONED, ListTable.ENTRIES);
   private static final int HOT_KEY_COUNT = 5;
   private static final int WRITES_PER_KEY = 40;
   private static final int KEY_STRIDE = 7919;
@@ -39,170 +41,351 @@ final class ListWorkload implements Workload {
   /** The version that was last read explicitly, which other clients read again. */
   private final AtomicLong sharedVersion = new AtomicLong();
 
-  ListWorkload(Recorder recorder) { this.recorder = recorder; }
+  ListWorkload(Recorder recorder) {
+    this.recorder = recorder;
+  }
 
   @Override
   public void createTables(RecordingSession session) throws SQLException {
-    for (ListTable table : ListTable.values()) { table.create(session); }
-    session.replaceTable("history_source", "AS SELECT r AS source_index FROM generate_series(0, " + (ListTable.BULK.rowsPerKey - 1) + ") indexes (r)");
+    for (ListTable table : ListTable.values()) {
+      table.create(session);
+    }
+    session.replaceTable(
+        "history_source",
+        "AS SELECT r AS source_index FROM generate_series(0, "
+            + (ListTable.BULK.rowsPerKey - 1)
+            + ") indexes (r)");
   }
 
   @Override
   public List<Actor> getActors() {
     return List.of(
-        Actor.of(60, this::runSingleAppend), Actor.of(120, this::runMerge), Actor.of(500, this::runDuplicateMerge),
-        Actor.of(200, this::runMultiTableTransaction), Actor.of(200, this::runReadThenAppend), Actor.of(300, this::runDeleteAndInsert),
-        Actor.of(300, this::runIdempotentAppend), Actor.of(3000, this::runBulkAppend),
+        Actor.of(60, this::runSingleAppend),
+        Actor.of(120, this::runMerge),
+        Actor.of(500, this::runDuplicateMerge),
+        Actor.of(200, this::runMultiTableTransaction),
+        Actor.of(200, this::runReadThenAppend),
+        Actor.of(300, this::runDeleteAndInsert),
+        Actor.of(300, this::runIdempotentAppend),
+        Actor.of(3000, this::runBulkAppend),
         Actor.of(50, session -> runRead(session, LIST_READ, Category.FRESH_READ, getHotKeys())),
-        Actor.of(500, session -> runRead(session, "bulk read", Category.FRESH_READ, getAllKeys(List.of(ListTable.BULK)))),
-        Actor.ofLastKnown(200, session -> runRead(session, "last-known read", Category.STALE_READ, getHotKeys())),
+        Actor.of(
+            500,
+            session ->
+                runRead(
+                    session,
+                    "bulk read",
+                    Category.FRESH_READ,
+                    getAllKeys(List.of(ListTable.BULK)))),
+        Actor.ofLastKnown(
+            200, session -> runRead(session, "last-known read", Category.STALE_READ, getHotKeys())),
         Actor.of(300, this::runVersionRead));
   }
 
   @Override
   public List<Violation> check(RecordingSession session) {
-    Call finalRead = runRead(session, "final read", Category.FRESH_READ, getAllKeys(List.of(ListTable.values())));
-    return finalRead.hasSucceeded() ? ListChecker.check(operations) : List.of(new Violation(Promise.P1, finalRead.toString()));
+    Call finalRead =
+        runRead(
+            session, "final read", Category.FRESH_READ, getAllKeys(List.of(ListTable.values())));
+    return finalRead.hasSucceeded()
+        ? ListChecker.check(operations)
+        : List.of(new Violation(Promise.P1, finalRead.toString()));
   }
 
   private void runSingleAppend(RecordingSession session) {
-    Key key = drawKey(drawSmallTable());
-    runWrite(session, key.table() == ListTable.ENTRIES ? "INSERT SELECT" : "UPDATE", Set.of(key),
-        (writeId, _) -> requireRowCount(writeId, key.table().getAppendRowCount(), session.commit(key.table().formatAppend(key.value(), writeId))));
+    ListKey key = drawKey(drawSmallTable());
+    runWrite(
+        session,
+        key.table() == ListTable.ENTRIES ? "INSERT SELECT" : "UPDATE",
+        Set.of(key),
+        (writeId, _) ->
+            requireRowCount(
+                writeId,
+                key.table().getAppendRowCount(),
+                session.commit(key.table().formatAppend(key.value(), writeId))));
   }
 
   private void runMerge(RecordingSession session) {
-    List<Key> keys = Stream.generate(() -> drawKey(ListTable.INDEXED)).distinct().limit(2).toList();
-    runWrite(session, "MERGE", Set.copyOf(keys), (writeId, _) -> requireRowCount(writeId, 2L * ListTable.INDEXED.rowsPerKey, session.commit(formatMerge(keys, writeId))));
+    List<ListKey> keys =
+        Stream.generate(() -> drawKey(ListTable.INDEXED)).distinct().limit(2).toList();
+    runWrite(
+        session,
+        "MERGE",
+        Set.copyOf(keys),
+        (writeId, _) ->
+            requireRowCount(
+                writeId,
+                2L * ListTable.INDEXED.rowsPerKey,
+                session.commit(formatMerge(keys, writeId))));
   }
 
   /** It records no appended keys, so its id is a violation in any list. */
   private void runDuplicateMerge(RecordingSession session) {
-    Key repeatedKey = drawKey(ListTable.INDEXED);
-    String sql = formatMerge(List.of(repeatedKey, drawKey(ListTable.INDEXED), repeatedKey), lastWriteId.incrementAndGet());
+    ListKey repeatedKey = drawKey(ListTable.INDEXED);
+    String sql =
+        formatMerge(
+            List.of(repeatedKey, drawKey(ListTable.INDEXED), repeatedKey),
+            lastWriteId.incrementAndGet());
     session.call(DUPLICATE_MERGE, Category.OTHER, () -> session.commit(sql));
   }
 
   private void runMultiTableTransaction(RecordingSession session) {
-    List<Key> keys = SMALL_TABLES.stream().map(this::drawKey).toList();
-    runWrite(session, "multi-table transaction", Set.copyOf(keys), (writeId, _) -> {
-      session.begin("READ COMMITTED");
-      for (Key key : keys) { requireRowCount(writeId, key.table().getAppendRowCount(), session.execute(key.table().formatAppend(key.value(), writeId))); }
-      ListReader.readLists(session, keys, "", recorder.violations::add).forEach((key, ids) -> {
-        if (ids.isEmpty() || ids.getLast() != writeId) { recorder.violations.add(new Violation(Promise.P3, "transaction " + writeId + " read its own " + key + " as " + ids)); }
-      });
-      session.commit("COMMIT");
-    });
+    List<ListKey> keys = SMALL_TABLES.stream().map(this::drawKey).toList();
+    runWrite(
+        session,
+        "multi-table transaction",
+        Set.copyOf(keys),
+        (writeId, _) -> {
+          session.begin("READ COMMITTED");
+          for (ListKey key : keys) {
+            requireRowCount(
+                writeId,
+                key.table().getAppendRowCount(),
+                session.execute(key.table().formatAppend(key.value(), writeId)));
+          }
+          ListReader.readLists(session, keys, "", recorder.violations::add)
+              .forEach(
+                  (key, ids) -> {
+                    if (ids.isEmpty() || ids.getLast() != writeId) {
+                      recorder.violations.add(
+                          new Violation(
+                              Promise.P3,
+                              "transaction " + writeId + " read its own " + key + " as " + ids));
+                    }
+                  });
+          session.commit("COMMIT");
+        });
   }
 
   /** Two of these that each read what the other appends to would be write skew. */
   private void runReadThenAppend(RecordingSession session) {
-    Key key = drawKey(drawSmallTable());
-    runWrite(session, "serializable transaction", Set.of(key), (writeId, reads) -> {
-      session.begin("SERIALIZABLE");
-      reads.putAll(ListReader.readLists(session, List.of(drawKey(drawSmallTable())), "", recorder.violations::add));
-      session.execute(key.table().formatAppend(key.value(), writeId));
-      session.commit("COMMIT");
-    });
+    ListKey key = drawKey(drawSmallTable());
+    runWrite(
+        session,
+        "serializable transaction",
+        Set.of(key),
+        (writeId, reads) -> {
+          session.begin("SERIALIZABLE");
+          reads.putAll(
+              ListReader.readLists(
+                  session, List.of(drawKey(drawSmallTable())), "", recorder.violations::add));
+          session.execute(key.table().formatAppend(key.value(), writeId));
+          session.commit("COMMIT");
+        });
   }
 
   private void runDeleteAndInsert(RecordingSession session) {
-    Key key = drawKey(ListTable.PARTITIONED);
-    runWrite(session, "DELETE and INSERT", Set.of(key), (writeId, _) -> {
-      session.begin("READ COMMITTED");
-      List<List<String>> rows = session.query("DELETE FROM " + key.table().getName() + " WHERE list_key = " + key.value() + " RETURNING row_index, ids, digest");
-      requireRowCount(writeId, key.table().rowsPerKey, rows.size());
-      for (List<String> row : rows) {
-        session.execute("INSERT INTO %s VALUES (%d, %s, '%s', %d)".formatted(key.table().getName(), key.value(), row.get(0),
-            row.get(0).equals("0") ? row.get(1) + " " + writeId : "", ListTable.advanceDigest(Integer.parseInt(row.get(2)), writeId)));
-      }
-      session.commit("COMMIT");
-    });
+    ListKey key = drawKey(ListTable.PARTITIONED);
+    runWrite(
+        session,
+        "DELETE and INSERT",
+        Set.of(key),
+        (writeId, _) -> {
+          session.begin("READ COMMITTED");
+          List<List<String>> rows =
+              session.query(
+                  "DELETE FROM "
+                      + key.table().getName()
+                      + " WHERE list_key = "
+                      + key.value()
+                      + " RETURNING row_index, ids, digest");
+          requireRowCount(writeId, key.table().rowsPerKey, rows.size());
+          for (List<String> row : rows) {
+            session.execute(
+                "INSERT INTO %s VALUES (%d, %s, '%s', %d)"
+                    .formatted(
+                        key.table().getName(),
+                        key.value(),
+                        row.get(0),
+                        row.get(0).equals("0") ? row.get(1) + " " + writeId : "",
+                        ListTable.advanceDigest(Integer.parseInt(row.get(2)), writeId)));
+          }
+          session.commit("COMMIT");
+        });
   }
 
-  /** Drops the connection around the time of the commit, and reruns the statement on each coordinator in turn. */
+  /**
+   * Drops the connection around the time of the commit, and reruns the statement on each
+   * coordinator in turn.
+   */
   private void runIdempotentAppend(RecordingSession firstSession) {
-    Key key = drawKey(ListTable.INDEXED);
+    ListKey key = drawKey(ListTable.INDEXED);
     int writeId = lastWriteId.incrementAndGet();
     String sql = formatMerge(List.of(key), writeId);
-    Map<String, String> settings = Map.of("wharf.idempotency_key", recorder.startTime + "/" + writeId);
+    Map<String, String> settings =
+        Map.of("wharf.idempotency_key", recorder.startTime + "/" + writeId);
     List<Call> attempts = new ArrayList<>();
     do {
-      try (RecordingSession session = new RecordingSession(recorder, (firstSession.coordinatorIndex + attempts.size()) % recorder.getCoordinatorCount(), settings)) {
-        attempts.add(session.call("idempotent MERGE", Category.OTHER, () -> requireRowCount(writeId, key.table().rowsPerKey,
-            attempts.isEmpty() ? session.commit(sql, ThreadLocalRandom.current().nextInt(1, 40)) : session.commit(sql))));
+      try (RecordingSession session =
+          new RecordingSession(
+              recorder,
+              (firstSession.coordinatorIndex + attempts.size()) % recorder.getCoordinatorCount(),
+              settings)) {
+        attempts.add(
+            session.call(
+                "idempotent MERGE",
+                Category.OTHER,
+                () ->
+                    requireRowCount(
+                        writeId,
+                        key.table().rowsPerKey,
+                        attempts.isEmpty()
+                            ? session.commit(sql, ThreadLocalRandom.current().nextInt(1, 40))
+                            : session.commit(sql))));
       }
-    } while (attempts.size() < MAX_IDEMPOTENT_ATTEMPT_COUNT && (attempts.size() < 2 || !attempts.getLast().hasSucceeded()));
-    Call decisive = attempts.stream().filter(Call::hasSucceeded).findFirst().or(() -> attempts.stream().filter(call -> call.outcome() == Outcome.UNKNOWN).findFirst()).orElse(attempts.getLast());
-    Call whole = new Call(decisive.kind(), Category.WRITE, decisive.coordinatorIndex(), attempts.getFirst().sentNanos(), decisive.completedNanos(), decisive.outcome(), decisive.sqlState(), decisive.message());
+    } while (attempts.size() < MAX_IDEMPOTENT_ATTEMPT_COUNT
+        && (attempts.size() < 2 || !attempts.getLast().hasSucceeded()));
+    Call decisive =
+        attempts.stream()
+            .filter(Call::hasSucceeded)
+            .findFirst()
+            .or(
+                () ->
+                    attempts.stream().filter(call -> call.outcome() == Outcome.UNKNOWN).findFirst())
+            .orElse(attempts.getLast());
+    Call whole =
+        new Call(
+            decisive.kind(),
+            Category.WRITE,
+            decisive.coordinatorIndex(),
+            attempts.getFirst().sentNanos(),
+            decisive.completedNanos(),
+            decisive.outcome(),
+            decisive.sqlState(),
+            decisive.message());
     operations.add(new ListOperation(whole, Map.of(), writeId, Set.of(key), OptionalLong.empty()));
   }
 
   private void runBulkAppend(RecordingSession session) {
     ListTable table = ListTable.BULK;
     if (ThreadLocalRandom.current().nextInt(3) == 0) {
-      runWrite(session, "full-table UPDATE", Set.copyOf(getAllKeys(List.of(table))), (writeId, _) -> requireRowCount(writeId, (long) table.keyCount * table.rowsPerKey,
-          session.commit("UPDATE " + table.getName() + " SET " + ListTable.formatAssignments(writeId))));
+      runWrite(
+          session,
+          "full-table UPDATE",
+          Set.copyOf(getAllKeys(List.of(table))),
+          (writeId, _) ->
+              requireRowCount(
+                  writeId,
+                  (long) table.keyCount * table.rowsPerKey,
+                  session.commit(
+                      "UPDATE "
+                          + table.getName()
+                          + " SET "
+                          + ListTable.formatAssignments(writeId))));
     } else {
-      Key key = drawKey(table);
-      runWrite(session, "large MERGE", Set.of(key), (writeId, _) -> requireRowCount(writeId, table.rowsPerKey,
-          session.commit("MERGE INTO %s USING history_source ON list_key = %d AND row_index = source_index WHEN MATCHED THEN UPDATE SET %s".formatted(table.getName(), key.value(), ListTable.formatAssignments(writeId)))));
+      ListKey key = drawKey(table);
+      runWrite(
+          session,
+          "large MERGE",
+          Set.of(key),
+          (writeId, _) ->
+              requireRowCount(
+                  writeId,
+                  table.rowsPerKey,
+                  session.commit(
+                      "MERGE INTO %s USING history_source ON list_key = %d AND row_index = source_index WHEN MATCHED THEN UPDATE SET %s"
+                          .formatted(
+                              table.getName(),
+                              key.value(),
+                              ListTable.formatAssignments(writeId)))));
     }
   }
 
-  private Call runRead(RecordingSession session, String kind, Category category, List<Key> keys) {
-    Map<Key, List<Integer>> reads = new HashMap<>();
-    Call call = session.call(kind, category, () -> reads.putAll(ListReader.readLists(session, keys, "", recorder.violations::add)));
+  private Call runRead(
+      RecordingSession session, String kind, Category category, List<ListKey> keys) {
+    Map<ListKey, List<Integer>> reads = new HashMap<>();
+    Call call =
+        session.call(
+            kind,
+            category,
+            () -> reads.putAll(ListReader.readLists(session, keys, "", recorder.violations::add)));
     operations.add(new ListOperation(call, reads, 0, Set.of(), OptionalLong.empty()));
     return call;
   }
 
   private void runVersionRead(RecordingSession session) {
-    Map<Key, List<Integer>> reads = new HashMap<>();
+    Map<ListKey, List<Integer>> reads = new HashMap<>();
     AtomicLong version = new AtomicLong(sharedVersion.get());
-    Call call = session.call("explicit-version read", Category.STALE_READ, () -> {
-      if (version.get() == 0 || ThreadLocalRandom.current().nextInt(3) == 0) {
-        version.set(Long.parseLong(session.queryValue("SELECT coalesce(max(sequence), 0) FROM system.commits")));
-        sharedVersion.set(version.get());
-      }
-      if (version.get() > 0) { reads.putAll(ListReader.readLists(session, getHotKeys(), " FOR VERSION AS OF " + version, recorder.violations::add)); }
-    });
+    Call call =
+        session.call(
+            "explicit-version read",
+            Category.STALE_READ,
+            () -> {
+              if (version.get() == 0 || ThreadLocalRandom.current().nextInt(3) == 0) {
+                version.set(
+                    Long.parseLong(
+                        session.queryValue(
+                            "SELECT coalesce(max(sequence), 0) FROM system.commits")));
+                sharedVersion.set(version.get());
+              }
+              if (version.get() > 0) {
+                reads.putAll(
+                    ListReader.readLists(
+                        session,
+                        getHotKeys(),
+                        " FOR VERSION AS OF " + version,
+                        recorder.violations::add));
+              }
+            });
     operations.add(new ListOperation(call, reads, 0, Set.of(), OptionalLong.of(version.get())));
   }
 
   private interface WriteBody {
-    void run(int writeId, Map<Key, List<Integer>> reads) throws SQLException;
+    void run(int writeId, Map<ListKey, List<Integer>> reads) throws SQLException;
   }
 
-  private void runWrite(RecordingSession session, String kind, Set<Key> keys, WriteBody body) {
+  private void runWrite(RecordingSession session, String kind, Set<ListKey> keys, WriteBody body) {
     int writeId = lastWriteId.incrementAndGet();
-    Map<Key, List<Integer>> reads = new HashMap<>();
+    Map<ListKey, List<Integer>> reads = new HashMap<>();
     Call call = session.call(kind, Category.WRITE, () -> body.run(writeId, reads));
     operations.add(new ListOperation(call, reads, writeId, keys, OptionalLong.empty()));
   }
 
   private void requireRowCount(int writeId, long expected, long actual) {
-    if (actual != expected) { recorder.violations.add(new Violation(Promise.P3, "write " + writeId + " reported " + actual + " rows, expected " + expected)); }
+    if (actual != expected) {
+      recorder.violations.add(
+          new Violation(
+              Promise.P3,
+              "write " + writeId + " reported " + actual + " rows, expected " + expected));
+    }
   }
 
-  private static String formatMerge(List<Key> keys, int writeId) {
-    return "MERGE INTO %s USING (VALUES %s) source (source_key) ON list_key = source_key WHEN MATCHED THEN UPDATE SET %s".formatted(
-        keys.getFirst().table().getName(), keys.stream().map(key -> "(" + key.value() + ")").collect(Collectors.joining(", ")), ListTable.formatAssignments(writeId));
+  private static String formatMerge(List<ListKey> keys, int writeId) {
+    return "MERGE INTO %s USING (VALUES %s) source (source_key) ON list_key = source_key WHEN MATCHED THEN UPDATE SET %s"
+        .formatted(
+            keys.getFirst().table().getName(),
+            keys.stream().map(key -> "(" + key.value() + ")").collect(Collectors.joining(", ")),
+            ListTable.formatAssignments(writeId));
   }
 
-  private static ListTable drawSmallTable() { return SMALL_TABLES.get(ThreadLocalRandom.current().nextInt(SMALL_TABLES.size())); }
-
-  private Key drawKey(ListTable table) { return getHotKey(table, ThreadLocalRandom.current().nextInt(HOT_KEY_COUNT)); }
-
-  private Key getHotKey(ListTable table, int offset) {
-    return new Key(table, Math.floorMod((long) (lastWriteId.get() / WRITES_PER_KEY + offset) * KEY_STRIDE, table.keyCount));
+  private static ListTable drawSmallTable() {
+    return SMALL_TABLES.get(ThreadLocalRandom.current().nextInt(SMALL_TABLES.size()));
   }
 
-  private List<Key> getHotKeys() {
-    return SMALL_TABLES.stream().flatMap(table -> IntStream.range(-1, HOT_KEY_COUNT).mapToObj(offset -> getHotKey(table, offset))).toList();
+  private ListKey drawKey(ListTable table) {
+    return getHotKey(table, ThreadLocalRandom.current().nextInt(HOT_KEY_COUNT));
   }
 
-  private static List<Key> getAllKeys(List<ListTable> tables) {
-    return tables.stream().flatMap(table -> IntStream.range(0, table.keyCount).mapToObj(value -> new Key(table, value))).toList();
+  private ListKey getHotKey(ListTable table, int offset) {
+    return new ListKey(
+        table,
+        Math.floorMod(
+            (long) (lastWriteId.get() / WRITES_PER_KEY + offset) * KEY_STRIDE, table.keyCount));
+  }
+
+  private List<ListKey> getHotKeys() {
+    return SMALL_TABLES.stream()
+        .flatMap(
+            table ->
+                IntStream.range(-1, HOT_KEY_COUNT).mapToObj(offset -> getHotKey(table, offset)))
+        .toList();
+  }
+
+  private static List<ListKey> getAllKeys(List<ListTable> tables) {
+    return tables.stream()
+        .flatMap(
+            table ->
+                IntStream.range(0, table.keyCount).mapToObj(value -> new ListKey(table, value)))
+        .toList();
   }
 }

@@ -1,29 +1,33 @@
 package io.wharf.bench.history;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.TreeSet;
-import java.net.URI;
 import io.wharf.bench.history.Call.Category;
 import io.wharf.bench.history.Violation.Promise;
+import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
-/** Runs OPTIMIZE and VACUUM beside the other workloads, and at the end compares the store with {@code system.files}. */
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs OPTIMIZE and VACUUM beside the other workloads, and at the end compares the store with
+ * {@code system.files}.
+ */
 final class MaintenanceWorkload implements Workload {
   private static final String FULL_VACUUM = "VACUUM RETAIN '0 seconds'";
   private static final Pattern OBJECT_NAME = Pattern.compile("data/\\d+/\\d+-[0-9a-f]+\\.[a-z]+");
@@ -32,56 +36,99 @@ final class MaintenanceWorkload implements Workload {
 
   private final Optional<URI> storeUri;
 
-  MaintenanceWorkload(Optional<URI> storeUri) { this.storeUri = storeUri; }
+  MaintenanceWorkload(Optional<URI> storeUri) {
+    this.storeUri = storeUri;
+  }
 
   @Override
   public void createTables(RecordingSession session) {}
 
   @Override
   public List<Actor> getActors() {
-    List<String> tableNames = Stream.concat(Arrays.stream(ListTable.values()).map(ListTable::getName), Stream.of("history_accounts", "shipments")).toList();
+    List<String> tableNames =
+        Stream.concat(
+                Arrays.stream(ListTable.values()).map(ListTable::getName),
+                Stream.of("history_accounts", "shipments"))
+            .toList();
     return List.of(
-        Actor.of(1000, session -> session.call("OPTIMIZE", Category.OTHER, () -> session.execute("OPTIMIZE " + tableNames.get(ThreadLocalRandom.current().nextInt(tableNames.size()))))),
-        Actor.of(15_000, session -> session.call("VACUUM", Category.OTHER, () -> session.execute(ThreadLocalRandom.current().nextInt(3) == 0 ? FULL_VACUUM : "VACUUM RETAIN '10 seconds'"))));
+        Actor.of(
+            1000,
+            session ->
+                session.call(
+                    "OPTIMIZE",
+                    Category.OTHER,
+                    () ->
+                        session.execute(
+                            "OPTIMIZE "
+                                + tableNames.get(
+                                    ThreadLocalRandom.current().nextInt(tableNames.size()))))),
+        Actor.of(
+            15_000,
+            session ->
+                session.call(
+                    "VACUUM",
+                    Category.OTHER,
+                    () ->
+                        session.execute(
+                            ThreadLocalRandom.current().nextInt(3) == 0
+                                ? FULL_VACUUM
+                                : "VACUUM RETAIN '10 seconds'"))));
   }
 
-  /** Automatic compaction may still be writing, so a difference counts only if it outlasts several collections. */
+  /**
+   * Automatic compaction may still be writing, so a difference counts only if it outlasts several
+   * collections.
+   */
   @Override
-  public List<Violation> check(RecordingSession session) throws IOException, InterruptedException, SQLException {
-    if (storeUri.isEmpty()) { return List.of(); }
+  public List<Violation> check(RecordingSession session)
+      throws IOException, InterruptedException, SQLException {
+    if (storeUri.isEmpty()) {
+      return List.of();
+    }
     for (int collectionCount = 1; ; collectionCount++) {
       session.execute(FULL_VACUUM);
       Set<String> storedNames = listObjects(storeUri.get());
-      List<List<String>> files = session.query("SELECT object_name, stored_vector_count FROM system.files");
+      List<List<String>> files =
+          session.query("SELECT object_name, stored_vector_count FROM system.files");
       List<Violation> violations = compareListing(storedNames, files);
       if (violations.isEmpty() || collectionCount == MAX_COLLECTION_COUNT) {
-        System.out.printf("store: %d objects for %d data files after %d collections%n", storedNames.size(), files.size(), collectionCount);
+        System.out.printf(
+            "store: %d objects for %d data files after %d collections%n",
+            storedNames.size(), files.size(), collectionCount);
         return violations;
       }
       Thread.sleep(COLLECTION_PAUSE);
     }
   }
 
-  /** {@code system.files} does not name deletion vectors, so only their number in each table is checked. */
+  /**
+   * {@code system.files} does not name deletion vectors, so only their number in each table is
+   * checked.
+   */
   static List<Violation> compareListing(Set<String> storedNames, List<List<String>> files) {
     List<Violation> violations = new ArrayList<>();
     Set<String> unexplainedNames = new TreeSet<>(storedNames);
     Map<String, Long> vectorCountsByTable = new HashMap<>();
     for (List<String> file : files) {
       String name = file.getFirst();
-      if (!unexplainedNames.remove(name)) { violations.add(new Violation(Promise.P1, "the store lacks the live file " + name)); }
+      if (!unexplainedNames.remove(name)) {
+        violations.add(new Violation(Promise.P1, "the store lacks the live file " + name));
+      }
       unexplainedNames.remove(name.replace(".parquet", ".index"));
       vectorCountsByTable.merge(getTablePrefix(name), Long.parseLong(file.getLast()), Long::sum);
     }
     for (String name : unexplainedNames) {
-      if (!name.endsWith(".puffin") || vectorCountsByTable.merge(getTablePrefix(name), -1L, Long::sum) < 0) {
+      if (!name.endsWith(".puffin")
+          || vectorCountsByTable.merge(getTablePrefix(name), -1L, Long::sum) < 0) {
         violations.add(new Violation(Promise.P8, name + " is an orphan"));
       }
     }
     return violations;
   }
 
-  private static String getTablePrefix(String objectName) { return objectName.substring(0, objectName.lastIndexOf('/')); }
+  private static String getTablePrefix(String objectName) {
+    return objectName.substring(0, objectName.lastIndexOf('/'));
+  }
 
   private static Set<String> listObjects(URI uri) throws IOException, InterruptedException {
     String listing;
@@ -90,10 +137,18 @@ final class MaintenanceWorkload implements Workload {
         listing = paths.map(Path::toString).collect(Collectors.joining("\n"));
       }
     } else {
-      try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-        listing = client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString()).body();
+      try (HttpClient client =
+          HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+        listing =
+            client
+                .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+                .body();
       }
     }
-    return OBJECT_NAME.matcher(listing).results().map(match -> match.group()).collect(Collectors.toSet());
+    return OBJECT_NAME
+        .matcher(listing)
+        .results()
+        .map(match -> match.group())
+        .collect(Collectors.toSet());
   }
 }

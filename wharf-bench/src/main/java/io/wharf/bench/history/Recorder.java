@@ -1,9 +1,10 @@
 package io.wharf.bench.history;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
+import io.wharf.bench.driver.Session.Endpoints;
 import java.time.Instant;
 import java.util.Queue;
-import io.wharf.bench.driver.Session.Endpoints;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /** The clock, the calls and the immediately visible violations of one run. Thread-safe. */
 final class Recorder {
   final Endpoints endpoints;
@@ -12,9 +13,15 @@ final class Recorder {
   final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
   private final long startNanos = System.nanoTime();
 
-  Recorder(Endpoints endpoints) { this.endpoints = endpoints; }
+  Recorder(Endpoints endpoints) {
+    this.endpoints = endpoints;
+  }
 
-  long getElapsedNanos() { return System.nanoTime() - startNanos; }
+  long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
 
-  int getCoordinatorCount() { return endpoints.urls().size(); }
+  int getCoordinatorCount() {
+    return endpoints.urls().size();
+  }
 }

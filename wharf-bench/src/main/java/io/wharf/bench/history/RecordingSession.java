@@ -1,10 +1,5 @@
 package io.wharf.bench.history;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import io.wharf.bench.driver.Session;
 import io.wharf.bench.history.Call.Category;
 import io.wharf.bench.history.Call.Outcome;
@@ -13,6 +8,11 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** A connection to one coordinator that records its calls, and reconnects after a failure. */
 final class RecordingSession implements AutoCloseable {
@@ -34,24 +34,49 @@ final class RecordingSession implements AutoCloseable {
     Map<String, String> settings = new LinkedHashMap<>(recorder.endpoints.settings());
     settings.putAll(extraSettings);
     String url = recorder.endpoints.urls().get(coordinatorIndex);
-    url += (url.contains("?") ? "&" : "?") + "connectTimeout=2&socketTimeout=" + REPLY_TIMEOUT_MILLIS / 1000;
+    url +=
+        (url.contains("?") ? "&" : "?")
+            + "connectTimeout=2&socketTimeout="
+            + REPLY_TIMEOUT_MILLIS / 1000;
     session = new Session(new Session.Endpoints(List.of(url), settings), 0);
   }
 
-  /** Runs and records {@code body}. Only a lost connection after {@link #commit} leaves its outcome unknown. */
+  /**
+   * Runs and records {@code body}. Only a lost connection after {@link #commit} leaves its outcome
+   * unknown.
+   */
   Call call(String kind, Category category, Body body) {
     long sentNanos = recorder.getElapsedNanos();
     mayHaveCommitted = false;
     Call call;
     try {
       body.run();
-      call = new Call(kind, category, coordinatorIndex, sentNanos, recorder.getElapsedNanos(), Outcome.SUCCEEDED, "", "");
+      call =
+          new Call(
+              kind,
+              category,
+              coordinatorIndex,
+              sentNanos,
+              recorder.getElapsedNanos(),
+              Outcome.SUCCEEDED,
+              "",
+              "");
     } catch (SQLException error) {
       String sqlState = Objects.toString(error.getSQLState(), "");
       boolean isConnectionError = Call.isConnectionError(sqlState);
-      call = new Call(kind, category, coordinatorIndex, sentNanos, recorder.getElapsedNanos(), isConnectionError && mayHaveCommitted ? Outcome.UNKNOWN : Outcome.FAILED,
-          sqlState, String.valueOf(error.getMessage()).replace('\n', ' '));
-      if (isConnectionError || (isInTransaction && !rollBack())) { close(); }
+      call =
+          new Call(
+              kind,
+              category,
+              coordinatorIndex,
+              sentNanos,
+              recorder.getElapsedNanos(),
+              isConnectionError && mayHaveCommitted ? Outcome.UNKNOWN : Outcome.FAILED,
+              sqlState,
+              String.valueOf(error.getMessage()).replace('\n', ' '));
+      if (isConnectionError || (isInTransaction && !rollBack())) {
+        close();
+      }
     }
     isInTransaction = false;
     recorder.calls.add(call);
@@ -60,18 +85,23 @@ final class RecordingSession implements AutoCloseable {
 
   /** Returns the rows as text, with NULL as the empty string. */
   List<List<String>> query(String sql) throws SQLException {
-    try (PreparedStatement statement = session.getConnection().prepareStatement(sql); ResultSet resultSet = statement.executeQuery()) {
+    try (PreparedStatement statement = session.getConnection().prepareStatement(sql);
+        ResultSet resultSet = statement.executeQuery()) {
       List<List<String>> rows = new ArrayList<>();
       while (resultSet.next()) {
         List<String> row = new ArrayList<>();
-        for (int column = 1; column <= resultSet.getMetaData().getColumnCount(); column++) { row.add(Objects.toString(resultSet.getString(column), "")); }
+        for (int column = 1; column <= resultSet.getMetaData().getColumnCount(); column++) {
+          row.add(Objects.toString(resultSet.getString(column), ""));
+        }
         rows.add(row);
       }
       return rows;
     }
   }
 
-  String queryValue(String sql) throws SQLException { return query(sql).getFirst().getFirst(); }
+  String queryValue(String sql) throws SQLException {
+    return query(sql).getFirst().getFirst();
+  }
 
   /** Returns the row count. */
   long execute(String sql) throws SQLException {
@@ -86,7 +116,9 @@ final class RecordingSession implements AutoCloseable {
   }
 
   /** Executes COMMIT, or a statement that commits by itself. Returns the row count. */
-  long commit(String sql) throws SQLException { return commit(sql, REPLY_TIMEOUT_MILLIS); }
+  long commit(String sql) throws SQLException {
+    return commit(sql, REPLY_TIMEOUT_MILLIS);
+  }
 
   /** Drops the connection if there is no reply within {@code timeoutMillis}. */
   long commit(String sql, int timeoutMillis) throws SQLException {
@@ -96,7 +128,9 @@ final class RecordingSession implements AutoCloseable {
     try {
       return execute(sql);
     } finally {
-      if (!connection.isClosed()) { connection.setNetworkTimeout(Runnable::run, REPLY_TIMEOUT_MILLIS); }
+      if (!connection.isClosed()) {
+        connection.setNetworkTimeout(Runnable::run, REPLY_TIMEOUT_MILLIS);
+      }
     }
   }
 

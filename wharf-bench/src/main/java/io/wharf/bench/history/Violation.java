@@ -27,5 +27,7 @@ public record Violation(Promise promise, String description) {
   }
 
   @Override
-  public String toString() { return promise + ": " + description; }
+  public String toString() {
+    return promise + ": " + description;
+  }
 }

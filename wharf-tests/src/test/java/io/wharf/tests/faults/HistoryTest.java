@@ -1,52 +1,61 @@
 package io.wharf.tests.faults;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BooleanSupplier;
-import java.util.Comparator;
-import io.wharf.bench.workload.Dataset;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.wharf.tests.faults.PartitionableCluster.NODES;
 import static io.wharf.tests.faults.PartitionableCluster.STORE;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.bench.driver.Session.Endpoints;
 import io.wharf.bench.history.HistoryRun;
+import io.wharf.bench.workload.Dataset;
 import io.wharf.simulator.StoreFaults;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
 /**
- * Each fault lasts until the cluster has shown the progress that it promises under that fault, so the
- * test does not depend on the machine's speed. {@code -Dwharf.history.rounds} repeats the faults.
+ * Each fault lasts until the cluster has shown the progress that it promises under that fault, so
+ * the test does not depend on the machine's speed. {@code -Dwharf.history.rounds} repeats the
+ * faults.
  */
 final class HistoryTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
   private static final int COMMITS_PER_FAULT = 10;
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
   private PartitionableCluster cluster;
   private HistoryRun run;
 
   @BeforeEach
   void createCluster() throws IOException {
     cluster = new PartitionableCluster(directory);
-    run = new HistoryRun(new Endpoints(List.of(cluster.getUrl(0), cluster.getUrl(1)), Map.of()), new Dataset(1, 20_000, 365), directory.resolve("generated"),
-        Optional.of(cluster.getBucketUrl()), PROGRESS_TIMEOUT);
+    run =
+        new HistoryRun(
+            new Endpoints(List.of(cluster.getUrl(0), cluster.getUrl(1)), Map.of()),
+            new Dataset(1, 20_000, 365),
+            directory.resolve("generated"),
+            Optional.of(cluster.getBucketUrl()),
+            PROGRESS_TIMEOUT);
   }
 
   @AfterEach
@@ -78,17 +87,22 @@ final class HistoryTest {
   }
 
   private void injectPartitions() throws Exception {
-    cluster.network.setPartition((sender, receiver) -> sender.startsWith("coordinator") && receiver.startsWith("coordinator"));
+    cluster.network.setPartition(
+        (sender, receiver) ->
+            sender.startsWith("coordinator") && receiver.startsWith("coordinator"));
     awaitCommits("a partition between the coordinators", 0, 1);
     cluster.network.setPartition((sender, _) -> sender.equals("worker-0"));
     awaitCommits("a worker whose replies are lost", 0, 1);
-    cluster.network.setPartition((sender, receiver) -> sender.equals("coordinator-0") && !receiver.startsWith("worker"));
+    cluster.network.setPartition(
+        (sender, receiver) -> sender.equals("coordinator-0") && !receiver.startsWith("worker"));
     awaitCommits("a coordinator that reaches only workers", 1);
     waitUntil("that coordinator serves last-known reads", () -> canRead(0, "last_known"));
     cluster.network.heal();
     awaitCommits("no partition", 0, 1);
     cluster.network.setPartition((sender, _) -> sender.equals(STORE));
-    waitUntil("reads continue while the store's replies are lost", () -> canRead(0, "fresh") && canRead(1, "fresh"));
+    waitUntil(
+        "reads continue while the store's replies are lost",
+        () -> canRead(0, "fresh") && canRead(1, "fresh"));
     cluster.network.heal();
   }
 
@@ -108,7 +122,9 @@ final class HistoryTest {
     }
   }
 
-  /** The coordinator comes back with an empty disk, and the worker with one that has missed commits. */
+  /**
+   * The coordinator comes back with an empty disk, and the worker with one that has missed commits.
+   */
   private void injectCrashes() throws Exception {
     cluster.killNode("worker-1");
     cluster.killNode("coordinator-0");
@@ -120,24 +136,42 @@ final class HistoryTest {
   }
 
   private void startAllNodes() throws Exception {
-    for (String node : NODES) { cluster.startNode(node); }
+    for (String node : NODES) {
+      cluster.startNode(node);
+    }
     for (int index = 0; index < 2; index++) {
       int coordinatorIndex = index;
-      waitUntil("all nodes are up", () -> queryCount(coordinatorIndex, "fresh", "system.nodes WHERE reachable") == NODES.size());
+      waitUntil(
+          "all nodes are up",
+          () ->
+              queryCount(coordinatorIndex, "fresh", "system.nodes WHERE reachable")
+                  == NODES.size());
     }
   }
 
   private void awaitCommits(String fault, int... coordinatorIndexes) throws InterruptedException {
-    long[] initialCounts = Arrays.stream(coordinatorIndexes).mapToLong(run::getCommitCount).toArray();
-    waitUntil("commits and reads continue with " + fault, () -> IntStream.range(0, initialCounts.length)
-        .allMatch(index -> run.getCommitCount(coordinatorIndexes[index]) >= initialCounts[index] + COMMITS_PER_FAULT && canRead(coordinatorIndexes[index], "fresh")));
+    long[] initialCounts =
+        Arrays.stream(coordinatorIndexes).mapToLong(run::getCommitCount).toArray();
+    waitUntil(
+        "commits and reads continue with " + fault,
+        () ->
+            IntStream.range(0, initialCounts.length)
+                .allMatch(
+                    index ->
+                        run.getCommitCount(coordinatorIndexes[index])
+                                >= initialCounts[index] + COMMITS_PER_FAULT
+                            && canRead(coordinatorIndexes[index], "fresh")));
   }
 
-  private boolean canRead(int coordinatorIndex, String readMode) { return queryCount(coordinatorIndex, readMode, "history_constant WHERE id % 2 = 0") > 0; }
+  private boolean canRead(int coordinatorIndex, String readMode) {
+    return queryCount(coordinatorIndex, readMode, "history_constant WHERE id % 2 = 0") > 0;
+  }
 
   /** Returns -1 if the query fails. */
   private long queryCount(int coordinatorIndex, String readMode, String source) {
-    try (Connection connection = DriverManager.getConnection(cluster.getUrl(coordinatorIndex) + "&socketTimeout=20"); Statement statement = connection.createStatement()) {
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getUrl(coordinatorIndex) + "&socketTimeout=20");
+        Statement statement = connection.createStatement()) {
       statement.execute("SET wharf.read_mode = '" + readMode + "'");
       try (ResultSet resultSet = statement.executeQuery("SELECT count(*) FROM " + source)) {
         resultSet.next();
@@ -148,18 +182,24 @@ final class HistoryTest {
     }
   }
 
-  private void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+  private void waitUntil(String description, BooleanSupplier condition)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("%s (logs are in %s)", description, directory).isLessThan(PROGRESS_TIMEOUT);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("%s (logs are in %s)", description, directory)
+          .isLessThan(PROGRESS_TIMEOUT);
       Thread.sleep(100);
     }
-    System.out.printf("%5d ms: %s%n", Duration.ofNanos(System.nanoTime() - startNanos).toMillis(), description);
+    System.out.printf(
+        "%5d ms: %s%n", Duration.ofNanos(System.nanoTime() - startNanos).toMillis(), description);
   }
 
   private static void deleteDirectory(Path root) throws IOException {
     try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) { Files.delete(path); }
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
     }
   }
 }

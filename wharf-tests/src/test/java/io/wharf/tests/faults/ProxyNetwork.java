@@ -1,20 +1,23 @@
 package io.wharf.tests.faults;
 
-import java.io.Closeable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
 /**
- * TCP proxies between named hosts on loopback. Each source resolves each target's name to an address
- * of its own, so a proxy knows both ends. A partition delays bytes until it heals, as TCP would.
+ * TCP proxies between named hosts on loopback. Each source resolves each target's name to an
+ * address of its own, so a proxy knows both ends. A partition delays bytes until it heals, as TCP
+ * would.
  */
 final class ProxyNetwork implements AutoCloseable {
   private final Map<String, Integer> portsByHost;
@@ -28,35 +31,51 @@ final class ProxyNetwork implements AutoCloseable {
     hosts = List.copyOf(portsByHost.keySet());
     for (String source : hosts) {
       for (String target : hosts) {
-        ServerSocket listener = new ServerSocket(getPort(target), 512, InetAddress.ofLiteral(getProxyAddress(source, target)));
+        ServerSocket listener =
+            new ServerSocket(
+                getPort(target), 512, InetAddress.ofLiteral(getProxyAddress(source, target)));
         sockets.add(listener);
         Thread.startVirtualThread(() -> acceptConnections(listener, source, target));
       }
     }
   }
 
-  int getPort(String host) { return requireNonNull(portsByHost.get(host)); }
+  int getPort(String host) {
+    return requireNonNull(portsByHost.get(host));
+  }
 
   /** Returns the lines of the file that {@code source} takes as {@code jdk.net.hosts.file}. */
   List<String> formatHostsFile(String source) {
-    return Stream.concat(Stream.of("127.0.0.1 localhost"), hosts.stream().map(target -> getProxyAddress(source, target) + " " + target)).toList();
+    return Stream.concat(
+            Stream.of("127.0.0.1 localhost"),
+            hosts.stream().map(target -> getProxyAddress(source, target) + " " + target))
+        .toList();
   }
 
-  /** Replaces the partition. The predicate takes the sender and the receiver of bytes, whichever of them connected. */
+  /**
+   * Replaces the partition. The predicate takes the sender and the receiver of bytes, whichever of
+   * them connected.
+   */
   synchronized void setPartition(BiPredicate<String, String> isBlocked) {
     this.isBlocked = isBlocked;
     notifyAll();
   }
 
-  void heal() { setPartition((_, _) -> false); }
+  void heal() {
+    setPartition((_, _) -> false);
+  }
 
   @Override
   public void close() throws IOException {
     heal();
-    for (Closeable socket : sockets) { socket.close(); }
+    for (Closeable socket : sockets) {
+      socket.close();
+    }
   }
 
-  private String getProxyAddress(String source, String target) { return "127.1." + hosts.indexOf(source) + "." + (hosts.indexOf(target) + 1); }
+  private String getProxyAddress(String source, String target) {
+    return "127.1." + hosts.indexOf(source) + "." + (hosts.indexOf(target) + 1);
+  }
 
   private void acceptConnections(ServerSocket listener, String source, String target) {
     try {
@@ -71,7 +90,8 @@ final class ProxyNetwork implements AutoCloseable {
 
   private void relayConnection(Socket inbound, String source, String target) {
     sockets.add(inbound);
-    try (inbound; Socket outbound = new Socket(InetAddress.getLoopbackAddress(), getPort(target))) {
+    try (inbound;
+        Socket outbound = new Socket(InetAddress.getLoopbackAddress(), getPort(target))) {
       Thread.startVirtualThread(() -> copyBytes(outbound, inbound, target, source));
       copyBytes(inbound, outbound, source, target);
     } catch (IOException _) {
@@ -82,13 +102,16 @@ final class ProxyNetwork implements AutoCloseable {
   }
 
   private void copyBytes(Socket input, Socket output, String sender, String receiver) {
-    try (input; output) {
+    try (input;
+        output) {
       output.setTcpNoDelay(true);
       byte[] buffer = new byte[32 * 1024];
       while (true) {
         int length = input.getInputStream().read(buffer);
         awaitUnblocked(sender, receiver);
-        if (length < 0) { return; }
+        if (length < 0) {
+          return;
+        }
         output.getOutputStream().write(buffer, 0, length);
       }
     } catch (IOException | InterruptedException _) {
@@ -96,7 +119,10 @@ final class ProxyNetwork implements AutoCloseable {
     }
   }
 
-  private synchronized void awaitUnblocked(String sender, String receiver) throws InterruptedException {
-    while (!sender.equals(receiver) && isBlocked.test(sender, receiver)) { wait(); }
+  private synchronized void awaitUnblocked(String sender, String receiver)
+      throws InterruptedException {
+    while (!sender.equals(receiver) && isBlocked.test(sender, receiver)) {
+      wait();
+    }
   }
 }

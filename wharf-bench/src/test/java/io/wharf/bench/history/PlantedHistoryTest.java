@@ -1,0 +1,262 @@
+package io.wharf.bench.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.bench.history.Call.Category;
+import io.wharf.bench.history.Call.Outcome;
+import io.wharf.bench.history.ListOperation.ListKey;
+import io.wharf.bench.history.Violation.Promise;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ListAssert;
+import org.junit.jupiter.api.Test;
+
+/** Each check accepts a valid history, and reports one that differs from it by a planted fault. */
+final class PlantedHistoryTest {
+  private static final ListKey X = new ListKey(ListTable.INDEXED, 1);
+  private static final ListKey Y = new ListKey(ListTable.ENTRIES, 1);
+  private static final long SECOND = 1_000_000_000;
+
+  @Test
+  void concurrentWritesMayTakeEitherOrderAndUnknownOnesMayApplyLateOrNever() {
+    assertLists(
+            append(1, 0, 9, Outcome.SUCCEEDED, X),
+            append(2, 1, 2, Outcome.SUCCEEDED, X),
+            append(3, 0, 1, Outcome.UNKNOWN, X, Y),
+            append(4, 0, 1, Outcome.UNKNOWN, X),
+            append(5, 0, 1, Outcome.FAILED, Y),
+            read(10, List.of(2, 1), List.of()),
+            read(20, List.of(2, 1, 3), List.of(3)))
+        .isEmpty();
+  }
+
+  @Test
+  void reportsALostWrite() {
+    assertLists(append(1, 0, 1, Outcome.SUCCEEDED, X), read(2, List.of(), List.of()))
+        .containsExactly(Promise.P1);
+  }
+
+  @Test
+  void reportsAStaleReadUnlessTheClientAskedForOne() {
+    ListOperation write = append(1, 0, 1, Outcome.SUCCEEDED, X);
+    ListOperation finalRead = read(9, List.of(1), List.of());
+    assertLists(write, read(2, List.of(), List.of()), finalRead).contains(Promise.P1);
+    assertLists(write, readVersion(7, List.of()), finalRead).isEmpty();
+  }
+
+  @Test
+  void reportsAWriteThatIsRefusedRepeatedPartialOrNeverSent() {
+    assertLists(append(1, 0, 1, Outcome.FAILED, X), read(2, List.of(1), List.of()))
+        .containsExactly(Promise.P2);
+    assertLists(append(1, 0, 1, Outcome.SUCCEEDED, X), read(2, List.of(1, 1), List.of()))
+        .containsExactly(Promise.P2);
+    assertLists(append(1, 0, 1, Outcome.UNKNOWN, X, Y), read(2, List.of(1), List.of()))
+        .containsExactly(Promise.P2);
+    assertLists(read(2, List.of(1), List.of())).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsAReadOfHalfATransaction() {
+    assertLists(
+            append(1, 0, 9, Outcome.SUCCEEDED, X, Y),
+            read(2, List.of(1), List.of()),
+            read(10, List.of(1), List.of(1)))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsAnUnacknowledgedWriteThatDisappearsAfterItWasRead() {
+    assertLists(
+            append(1, 0, 1, Outcome.UNKNOWN, X),
+            read(2, List.of(1), List.of()),
+            read(4, List.of(), List.of()))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsTwoHistoriesOfOneList() {
+    assertLists(
+            append(1, 0, 9, Outcome.UNKNOWN, X),
+            append(2, 0, 9, Outcome.UNKNOWN, X),
+            read(2, List.of(1), List.of()),
+            read(4, List.of(2), List.of()))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsAnOrderThatContradictsRealTime() {
+    assertLists(
+            append(1, 0, 1, Outcome.SUCCEEDED, X),
+            append(2, 2, 3, Outcome.SUCCEEDED, X),
+            read(4, List.of(2, 1), List.of()))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsWriteSkew() {
+    Call call = createCall("write", Category.WRITE, 0, 1, Outcome.SUCCEEDED, "");
+    assertLists(
+            new ListOperation(call, Map.of(X, List.of()), 1, Set.of(Y), OptionalLong.empty()),
+            new ListOperation(call, Map.of(Y, List.of()), 2, Set.of(X), OptionalLong.empty()),
+            read(2, List.of(2), List.of(1)))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsAVersionThatChangesOrGoesBack() {
+    ListOperation write = append(1, 0, 1, Outcome.SUCCEEDED, X);
+    assertLists(write, readVersion(7, List.of()), readVersion(8, List.of(1))).isEmpty();
+    assertLists(write, readVersion(7, List.of()), readVersion(7, List.of(1)))
+        .containsExactly(Promise.P3);
+    assertLists(write, readVersion(7, List.of(1)), readVersion(8, List.of()))
+        .containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsRowsThatAreStaleDoubledMissingOrPhantoms() {
+    assertRows(X, "INDEXED,1, 5,3,3,15,15").isEmpty();
+    assertRows(X, "INDEXED,1, 5,3,3,10,5").containsExactly(Promise.P3);
+    assertRows(X, "INDEXED,1, 5,4,3,15,15").containsExactly(Promise.P8);
+    assertRows(X).containsExactly(Promise.P6);
+    assertRows(Y, "ENTRIES,1,5 6,2,1,0,0").isEmpty();
+    assertRows(Y, "ENTRIES,1,5 6,2,0,0,0").containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsAChangedTotal() {
+    assertPromises(TransferWorkload.checkAudit(List.of("12", "66", "1200", "0"))).isEmpty();
+    assertPromises(TransferWorkload.checkAudit(List.of("12", "66", "1201", "0")))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsAnAcceptedDuplicateMergeAnInternalErrorAndAStatementThatNeverSucceeds() {
+    Call refusedMerge =
+        createCall(ListWorkload.DUPLICATE_MERGE, Category.OTHER, 0, 1, Outcome.FAILED, "21000");
+    Call success = createSuccess("UPDATE", Category.WRITE, 1);
+    Call conflict = createCall("UPDATE", Category.WRITE, 0, 1, Outcome.FAILED, "40001");
+    assertPromises(CallChecker.checkOutcomes(List.of(refusedMerge, success, conflict))).isEmpty();
+    assertPromises(
+            CallChecker.checkOutcomes(
+                List.of(
+                    refusedMerge, createSuccess(ListWorkload.DUPLICATE_MERGE, Category.OTHER, 1))))
+        .containsExactly(Promise.P5);
+    assertPromises(
+            CallChecker.checkOutcomes(
+                List.of(
+                    success, createCall("UPDATE", Category.WRITE, 0, 1, Outcome.FAILED, "XX000"))))
+        .containsExactly(Promise.CLEAN_FAILURES);
+    assertPromises(CallChecker.checkOutcomes(List.of(conflict)))
+        .containsExactly(Promise.CLEAN_FAILURES);
+  }
+
+  @Test
+  void reportsMissingReadsOnlyWhileTheCoordinatorShowsThatItCouldServeThem() {
+    List<Call> witnesses =
+        IntStream.range(0, 8)
+            .mapToObj(
+                second ->
+                    createSuccess(AvailabilityWorkload.NODES_REACHABLE, Category.OTHER, second))
+            .toList();
+    Duration maxGap = Duration.ofSeconds(5);
+    assertPromises(AvailabilityWorkload.checkCalls(witnesses, maxGap)).containsExactly(Promise.P7);
+    assertPromises(
+            AvailabilityWorkload.checkCalls(
+                List.of(witnesses.getFirst(), witnesses.getLast()), maxGap))
+        .isEmpty();
+    Call read = createSuccess(AvailabilityWorkload.FRESH_PROBE, Category.FRESH_READ, 4);
+    assertPromises(
+            AvailabilityWorkload.checkCalls(
+                Stream.concat(witnesses.stream(), Stream.of(read)).toList(), maxGap))
+        .isEmpty();
+  }
+
+  @Test
+  void measuresAGapThatLastsToTheEnd() {
+    assertThat(
+            CallChecker.computeMetrics(
+                List.of(createSuccess("UPDATE", Category.WRITE, 2)), 0, 9 * SECOND))
+        .containsEntry("longest_write_gap_seconds", 7.0);
+  }
+
+  @Test
+  void reportsOrphansAndMissingFiles() {
+    List<List<String>> files = List.of(List.of("data/1/2-a.parquet", "1"));
+    Set<String> reachable = Set.of("data/1/2-a.parquet", "data/1/2-a.index", "data/1/3-b.puffin");
+    assertPromises(MaintenanceWorkload.compareListing(reachable, files)).isEmpty();
+    assertPromises(MaintenanceWorkload.compareListing(Set.of(), files)).containsExactly(Promise.P1);
+    for (String suffix : List.of("parquet", "index", "puffin", "map")) {
+      Set<String> stored = new HashSet<>(reachable);
+      stored.add("data/1/4-c." + suffix);
+      assertPromises(MaintenanceWorkload.compareListing(stored, files)).containsExactly(Promise.P8);
+    }
+  }
+
+  private static ListAssert<Promise> assertPromises(List<Violation> violations) {
+    return assertThat(violations.stream().map(Violation::promise).toList());
+  }
+
+  private static ListAssert<Promise> assertLists(ListOperation... history) {
+    return assertPromises(ListChecker.check(List.of(history)));
+  }
+
+  private static ListAssert<Promise> assertRows(ListKey key, String... rows) {
+    List<Violation> violations = new ArrayList<>();
+    ListReader.decodeLists(
+        List.of(key),
+        Arrays.stream(rows).map(row -> List.of(row.split(",", -1))).toList(),
+        violations::add);
+    return assertPromises(violations);
+  }
+
+  private static Call createCall(
+      String kind,
+      Category category,
+      int sentSecond,
+      int completedSecond,
+      Outcome outcome,
+      String sqlState) {
+    return new Call(
+        kind, category, 0, sentSecond * SECOND, completedSecond * SECOND, outcome, sqlState, "");
+  }
+
+  private static Call createSuccess(String kind, Category category, int second) {
+    return createCall(kind, category, second, second, Outcome.SUCCEEDED, "");
+  }
+
+  private static ListOperation append(
+      int writeId, int sentSecond, int completedSecond, Outcome outcome, ListKey... keys) {
+    return new ListOperation(
+        createCall("write", Category.WRITE, sentSecond, completedSecond, outcome, ""),
+        Map.of(),
+        writeId,
+        Set.of(keys),
+        OptionalLong.empty());
+  }
+
+  private static ListOperation read(int second, List<Integer> xIds, List<Integer> yIds) {
+    return new ListOperation(
+        createSuccess("read", Category.FRESH_READ, second),
+        Map.of(X, xIds, Y, yIds),
+        0,
+        Set.of(),
+        OptionalLong.empty());
+  }
+
+  private static ListOperation readVersion(long version, List<Integer> xIds) {
+    return new ListOperation(
+        createSuccess("read", Category.STALE_READ, 5),
+        Map.of(X, xIds),
+        0,
+        Set.of(),
+        OptionalLong.of(version));
+  }
+}

@@ -132,6 +132,7 @@ final class Scenarios {
 
   private void measureDebris(String name, boolean autoCompaction) throws IOException, SQLException {
     Trial trial = startTrial(autoCompaction);
+    trial.warmUp();
     trial.runQueries(WARM_UP_SEED, options.repeatCount);
     Latencies before = trial.runQueries(MEASURED_SEED, options.repeatCount);
     AtomicInteger remainingCount = new AtomicInteger(options.debrisCommitCount);
@@ -220,6 +221,7 @@ final class Scenarios {
   void runQueries() throws IOException, SQLException {
     Trial trial = startTrial(true);
     Latencies first = trial.runQueries(WARM_UP_SEED, 1);
+    trial.warmUp();
     trial.runQueries(WARM_UP_SEED, options.repeatCount);
     Latencies warm = trial.runQueries(MEASURED_SEED, options.repeatCount);
     for (String kind : getKindNames()) {

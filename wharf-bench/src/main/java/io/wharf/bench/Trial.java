@@ -18,13 +18,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The statements run on one load of the tables. {@link #verify} checks all of them. */
 final class Trial {
   private static final int VERIFICATION_SESSION_COUNT = 8;
+  private static final int WARM_UP_SESSION_COUNT = 16;
 
   final Client client = new Client();
   final StatementGenerator generator;
@@ -40,6 +43,9 @@ final class Trial {
   OpenLoopRun.Result runMixed(
       double readRate, Duration warmUp, Duration duration, boolean includesMerge)
       throws SQLException {
+    if (warmUp.isPositive()) {
+      warmUp();
+    }
     try (SessionPool readers = new SessionPool(options.getEndpoints(), options.connectionCount);
         SessionPool writers = new SessionPool(options.getEndpoints(), options.writerCount)) {
       return new OpenLoopRun(client, generator, readers, writers)
@@ -47,26 +53,63 @@ final class Trial {
     }
   }
 
+  /**
+   * Runs dashboard queries back to back for the warm-up time, so that caches and just-in-time
+   * compilers reach their steady state. Its answers are neither timed nor checked.
+   */
+  void warmUp() throws SQLException {
+    StatementGenerator parameters =
+        new StatementGenerator(
+            new Dataset(~dataset.seed(), dataset.rowCount(), dataset.fileCount()));
+    LongAdder queryCount = new LongAdder();
+    long endNanos = System.nanoTime() + options.getWarmUp().toNanos();
+    try (SessionPool readers = new SessionPool(options.getEndpoints(), WARM_UP_SESSION_COUNT)) {
+      startClosedLoops(
+              readers,
+              WARM_UP_SESSION_COUNT,
+              () -> System.nanoTime() < endNanos,
+              session -> {
+                if (new Client().read(session, parameters.drawDashboardQuery())) {
+                  queryCount.increment();
+                }
+              })
+          .join();
+    }
+    System.out.printf(
+        "warmed up with %d queries in %d s%n", queryCount.sum(), options.warmUpSeconds);
+  }
+
+  private static CompletableFuture<?> startClosedLoops(
+      SessionPool pool, int loopCount, BooleanSupplier shouldContinue, Consumer<Session> action) {
+    return CompletableFuture.allOf(
+        Stream.generate(
+                () ->
+                    pool.submit(
+                        session -> {
+                          while (shouldContinue.getAsBoolean()) {
+                            action.accept(session);
+                          }
+                        }))
+            .limit(loopCount)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   /** Runs closed-loop writers, and records their latencies under "commit". */
   Latencies runWriters(Supplier<Write> source, BooleanSupplier shouldContinue) throws SQLException {
     Latencies latencies = new Latencies();
     try (SessionPool writers = new SessionPool(options.getEndpoints(), options.writerCount)) {
       CompletableFuture<?> all =
-          CompletableFuture.allOf(
-              Stream.generate(
-                      () ->
-                          writers.submit(
-                              session -> {
-                                while (shouldContinue.getAsBoolean()) {
-                                  Write write = source.get();
-                                  long startNanos = System.nanoTime();
-                                  if (client.write(session, write)) {
-                                    latencies.record("commit", System.nanoTime() - startNanos);
-                                  }
-                                }
-                              }))
-                  .limit(options.writerCount)
-                  .toArray(CompletableFuture<?>[]::new));
+          startClosedLoops(
+              writers,
+              options.writerCount,
+              shouldContinue,
+              session -> {
+                Write write = source.get();
+                long startNanos = System.nanoTime();
+                if (client.write(session, write)) {
+                  latencies.record("commit", System.nanoTime() - startNanos);
+                }
+              });
       while (!all.thenApply(_ -> true).completeOnTimeout(false, 5, TimeUnit.SECONDS).join()) {
         System.out.printf(
             "%d commits, %d refusals%n", latencies.getCount("commit"), client.refusalCount.sum());

@@ -13,6 +13,7 @@ import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Arrays;
 
 /**
@@ -26,7 +27,18 @@ final class MomentsAccumulator implements Accumulator {
   private static final int SUM_XX = 3;
   private static final int SUM_YY = 4;
   private static final int SUM_XY = 5;
-  private static final int WIDTH = 6;
+
+  /**
+   * A group's first values. Its means are relative to them, so that a large offset costs no
+   * precision.
+   */
+  private static final int ORIGIN_X = 6;
+
+  private static final int ORIGIN_Y = 7;
+  private static final int WIDTH = 8;
+
+  /** The digits of a numeric result that are free of rounding errors in practice. */
+  private static final MathContext NUMERIC_PRECISION = new MathContext(14);
 
   private final AggregateFunction function;
   private final int inputScale;
@@ -52,11 +64,13 @@ final class MomentsAccumulator implements Accumulator {
     ColumnVector yColumn = arguments.getColumn(0);
     ColumnVector xColumn = arguments.getColumn(arguments.columns().length - 1);
     addend[COUNT] = 1;
+    addend[MEAN_X] = 0;
+    addend[MEAN_Y] = 0;
     for (int row = 0; row < groups.getRowCount(); row++) {
-      addend[MEAN_Y] = readValue(yColumn, row);
-      addend[MEAN_X] = readValue(xColumn, row);
-      addend[SUM_XX] = Double.isFinite(addend[MEAN_X]) ? 0 : Double.NaN;
-      addend[SUM_YY] = Double.isFinite(addend[MEAN_Y]) ? 0 : Double.NaN;
+      addend[ORIGIN_Y] = readValue(yColumn, row);
+      addend[ORIGIN_X] = readValue(xColumn, row);
+      addend[SUM_XX] = Double.isFinite(addend[ORIGIN_X]) ? 0 : Double.NaN;
+      addend[SUM_YY] = Double.isFinite(addend[ORIGIN_Y]) ? 0 : Double.NaN;
       addend[SUM_XY] = addend[SUM_XX] + addend[SUM_YY];
       mergeAddend(WIDTH * ids[row]);
     }
@@ -93,7 +107,7 @@ final class MomentsAccumulator implements Accumulator {
     }
     double result = computeResult(offset);
     if (resultType.kind() == TypeKind.DECIMAL) {
-      output.appendValue(Decimals.toValue(resultType, BigDecimal.valueOf(result)));
+      output.appendValue(Decimals.toValue(resultType, new BigDecimal(result, NUMERIC_PRECISION)));
     } else {
       output.appendDouble(result);
     }
@@ -122,8 +136,12 @@ final class MomentsAccumulator implements Accumulator {
     double count = previousCount + addend[COUNT];
     double fraction = addend[COUNT] / count;
     double weight = previousCount * fraction;
-    double deltaX = addend[MEAN_X] - moments[offset + MEAN_X];
-    double deltaY = addend[MEAN_Y] - moments[offset + MEAN_Y];
+    double deltaX =
+        (addend[ORIGIN_X] - moments[offset + ORIGIN_X])
+            + (addend[MEAN_X] - moments[offset + MEAN_X]);
+    double deltaY =
+        (addend[ORIGIN_Y] - moments[offset + ORIGIN_Y])
+            + (addend[MEAN_Y] - moments[offset + MEAN_Y]);
     moments[offset + COUNT] = count;
     moments[offset + MEAN_X] += deltaX * fraction;
     moments[offset + MEAN_Y] += deltaY * fraction;
@@ -151,19 +169,21 @@ final class MomentsAccumulator implements Accumulator {
     double sumXx = moments[offset + SUM_XX];
     double sumYy = moments[offset + SUM_YY];
     double sumXy = moments[offset + SUM_XY];
+    double meanX = moments[offset + ORIGIN_X] + moments[offset + MEAN_X];
+    double meanY = moments[offset + ORIGIN_Y] + moments[offset + MEAN_Y];
     return switch (function) {
       case VAR_POP, COVAR_POP -> sumXy / count;
       case VAR_SAMP, COVAR_SAMP -> sumXy / (count - 1);
       case STDDEV_POP -> Math.sqrt(sumXy / count);
       case STDDEV_SAMP -> Math.sqrt(sumXy / (count - 1));
       case CORR -> Math.clamp(sumXy / (Math.sqrt(sumXx) * Math.sqrt(sumYy)), -1, 1);
-      case REGR_AVGX -> moments[offset + MEAN_X];
-      case REGR_AVGY -> moments[offset + MEAN_Y];
+      case REGR_AVGX -> meanX;
+      case REGR_AVGY -> meanY;
       case REGR_SXX -> sumXx;
       case REGR_SYY -> sumYy;
       case REGR_SXY -> sumXy;
       case REGR_SLOPE -> sumXy / sumXx;
-      case REGR_INTERCEPT -> moments[offset + MEAN_Y] - moments[offset + MEAN_X] * sumXy / sumXx;
+      case REGR_INTERCEPT -> meanY - meanX * sumXy / sumXx;
       case REGR_R2 -> sumYy == 0 ? 1 : (sumXy / sumXx) * (sumXy / sumYy);
       default -> throw new IllegalArgumentException(function + " is not computed from moments");
     };

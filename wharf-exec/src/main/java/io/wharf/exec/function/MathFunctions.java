@@ -40,6 +40,13 @@ final class MathFunctions {
     };
   }
 
+  static RowFunction createAngleConversion(DoubleUnaryOperator operator) {
+    return call -> {
+      double angle = call.getDouble(0);
+      call.returnFloat(operator.applyAsDouble(angle), Double.isInfinite(angle), angle == 0);
+    };
+  }
+
   static RowFunction createFloatOrExact(
       Type type, DoubleUnaryOperator floatOperator, RowFunction exactFunction) {
     return type.getPhysicalType() == PhysicalType.DOUBLE

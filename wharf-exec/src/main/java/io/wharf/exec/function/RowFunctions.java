@@ -76,8 +76,8 @@ final class RowFunctions {
       case LOG10 -> MathFunctions.createLogarithm(Math::log10, BigDecimalMath::log10);
       case LOG -> MathFunctions::computeLogarithmWithBase;
       case PI -> call -> call.returnDouble(Math.PI);
-      case DEGREES -> MathFunctions.createFloatFunction(value -> value / (Math.PI / 180));
-      case RADIANS -> MathFunctions.createFloatFunction(value -> value * (Math.PI / 180));
+      case DEGREES -> MathFunctions.createAngleConversion(value -> value / (Math.PI / 180));
+      case RADIANS -> MathFunctions.createAngleConversion(value -> value * (Math.PI / 180));
       case SIN -> MathFunctions.createFloatFunction(Math::sin);
       case COS -> MathFunctions.createFloatFunction(Math::cos);
       case TAN -> MathFunctions.createFloatFunction(Math::tan);

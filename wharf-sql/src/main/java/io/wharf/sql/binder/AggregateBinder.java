@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.plan.PlanNodes;
@@ -68,9 +69,25 @@ final class AggregateBinder {
               }
               return index < 0 ? key : coerced.get(index);
             });
-    Expression filter = call.filter() == null ? null : scope.bindCondition(call.filter(), "FILTER");
-    return new BoundAggregate(
-        function, coerced, call.distinct(), filter, ordering, signature.resultType());
+    BoundAggregate aggregate =
+        new BoundAggregate(
+            function, coerced, call.distinct(), null, ordering, signature.resultType());
+    if (call.filter() == null) {
+      return aggregate;
+    }
+    Expression filter =
+        state
+            .getSharedOperands()
+            .share(scope.bindCondition(call.filter(), "FILTER"), 1 + aggregate.getInputs().size());
+    return aggregate.mapInputs(input -> guardInput(input, filter)).withFilter(filter);
+  }
+
+  /** An input is not computed for the rows that {@code filter} rejects, where it could fail. */
+  private static Expression guardInput(Expression input, Expression filter) {
+    return input instanceof Variable || Expressions.collectVariables(input).isEmpty()
+        ? input
+        : Plans.createCase(
+            List.of(new Expression.When(filter, input)), Plans.createNull(input.type()));
   }
 
   private static void checkSyntax(AggregateFunction function, Expr.FunctionCall call) {

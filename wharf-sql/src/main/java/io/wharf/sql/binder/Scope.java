@@ -4,7 +4,6 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
@@ -158,10 +157,7 @@ record Scope(
   Scope findDefiningLevel(List<Expression> expressions) {
     Set<Variable> variables = new HashSet<>();
     for (Expression expression : expressions) {
-      if (state.getSharedOperands().needsInput(expression)) {
-        return this;
-      }
-      variables.addAll(Expressions.collectVariables(expression));
+      state.getSharedOperands().collectColumns(expression, variables);
     }
     for (Scope level = this; level != null && !variables.isEmpty(); level = level.parent) {
       if (level.namespace.definesAny(variables)) {

@@ -33,6 +33,11 @@ final class SelectCalls {
   }
 
   Variable addAggregate(BoundAggregate call) {
+    if (call.getInputs().stream()
+        .flatMap(input -> Expressions.collectVariables(input).stream())
+        .anyMatch(aggregates::containsValue)) {
+      throw Clause.AGGREGATE.createMisplacedError(SqlState.GROUPING_ERROR, "aggregate functions");
+    }
     return aggregates.computeIfAbsent(
         call, _ -> state.allocateVariable(call.function().getSqlName(), call.resultType()));
   }

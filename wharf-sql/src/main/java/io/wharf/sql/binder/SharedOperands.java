@@ -8,12 +8,14 @@ import io.wharf.sql.expression.Expression.SubqueryKind;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.VariableAllocator;
+import io.wharf.sql.optimizer.PlanVariables;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -74,6 +76,21 @@ final class SharedOperands {
     return !(expression instanceof Expression.Constant)
         && Expressions.containsMatch(
             expression, node -> node instanceof Subquery || isShared(node));
+  }
+
+  /**
+   * Adds the variables that {@code expression} reads, also through shared operands and subqueries.
+   */
+  void collectColumns(Expression expression, Set<Variable> columns) {
+    if (expression instanceof Variable variable
+        && columns.add(variable)
+        && definitions.containsKey(variable)) {
+      collectColumns(definitions.get(variable), columns);
+    } else if (expression instanceof Subquery subquery) {
+      PlanVariables.collectFree(subquery.plan())
+          .forEach(variable -> collectColumns(variable, columns));
+    }
+    Expressions.getChildren(expression).forEach(child -> collectColumns(child, columns));
   }
 
   boolean isUsedBy(Expression expression) {

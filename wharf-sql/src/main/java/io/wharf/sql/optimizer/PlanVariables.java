@@ -62,7 +62,7 @@ public final class PlanVariables {
   }
 
   /** Returns the variables of enclosing queries that the tree of {@code root} reads. */
-  static Set<Variable> collectFree(PlanNode root) {
+  public static Set<Variable> collectFree(PlanNode root) {
     Set<Variable> used = new LinkedHashSet<>();
     visitAll(root, node -> used.addAll(collectUsed(node)));
     used.removeAll(collectDefined(root));

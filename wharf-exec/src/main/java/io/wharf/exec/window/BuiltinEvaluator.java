@@ -55,8 +55,7 @@ final class BuiltinEvaluator {
       case LEAD -> row -> appendNeighbor(row, 1);
       case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> {
         WindowChunk.Frames frames = chunk.computeFrames(call.frame());
-        yield row ->
-            appendFrameValue(call.function(), row, frames.starts()[row], frames.ends()[row]);
+        yield row -> appendFrameValue(call.function(), row, frames);
       }
     };
   }
@@ -106,19 +105,30 @@ final class BuiltinEvaluator {
     }
   }
 
-  private void appendFrameValue(WindowFunction function, int row, int start, int end) {
-    long position = function == WindowFunction.LAST_VALUE ? end - start : 1;
+  private void appendFrameValue(WindowFunction function, int row, WindowChunk.Frames frames) {
+    long position = 1;
+    if (function == WindowFunction.LAST_VALUE) {
+      position = 0;
+      for (int range = 0; range < frames.getRangeCount(); range++) {
+        position += frames.getEnd(row, range) - frames.getStart(row, range);
+      }
+    }
     if (function == WindowFunction.NTH_VALUE) {
       position =
           arguments.get(1).isNull(row)
               ? 0
               : readPositive(1, row, "nth_value", SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION);
     }
-    if (position >= 1 && position <= end - start) {
-      output.appendRow(arguments.getFirst(), start + (int) position - 1);
-    } else {
-      output.appendNull();
+    for (int range = 0; range < frames.getRangeCount() && position >= 1; range++) {
+      int start = frames.getStart(row, range);
+      int length = frames.getEnd(row, range) - start;
+      if (position <= length) {
+        output.appendRow(arguments.getFirst(), start + (int) position - 1);
+        return;
+      }
+      position -= length;
     }
+    output.appendNull();
   }
 
   private long readPositive(int argumentIndex, int row, String functionName, SqlState sqlState) {

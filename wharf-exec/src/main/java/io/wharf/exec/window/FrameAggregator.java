@@ -46,7 +46,7 @@ final class FrameAggregator {
   ColumnVector evaluate() {
     Level rows =
         new Level(chunk.rows.selectColumns(Batches.findIndexes(inputColumns, chunk.columns)), true);
-    if (haveGrowingFrames()) {
+    if (frames.getRangeCount() == 1 && haveGrowingFrames()) {
       evaluateRunning(rows);
     } else {
       evaluateByTree(rows);
@@ -94,7 +94,9 @@ final class FrameAggregator {
       Accumulator accumulator = Accumulators.create(call);
       accumulator.reserveGroups(frameCount);
       for (int group = 0; group < frameCount; group++) {
-        addFrame(levels, accumulator, group, firstRow + group);
+        for (int range = 0; range < frames.getRangeCount(); range++) {
+          addFrameRange(levels, accumulator, group, firstRow + group, range);
+        }
       }
       levels.forEach(level -> level.flush(accumulator));
       accumulator.prepareOutput();
@@ -104,9 +106,10 @@ final class FrameAggregator {
     }
   }
 
-  private void addFrame(List<Level> levels, Accumulator accumulator, int group, int row) {
-    int start = frames.starts()[row];
-    int end = frames.ends()[row];
+  private void addFrameRange(
+      List<Level> levels, Accumulator accumulator, int group, int row, int range) {
+    int start = frames.getStart(row, range);
+    int end = frames.getEnd(row, range);
     for (int height = 0; start < end; height++) {
       Level level = levels.get(height);
       int parentStart = Math.ceilDiv(start, FANOUT);

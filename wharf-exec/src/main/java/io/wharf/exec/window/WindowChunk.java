@@ -34,8 +34,45 @@ final class WindowChunk {
     }
   }
 
-  /** The frame of row i is rows [starts[i], ends[i]); it is never of negative length. */
-  record Frames(int[] starts, int[] ends) {}
+  /**
+   * The frame of row i is rows [starts[i], ends[i]) without the excluded ones; it is never of
+   * negative length.
+   */
+  record Frames(int[] starts, int[] ends, WindowCall.Exclusion exclusion, Runs peers) {
+    /** Returns the number of ranges, in row order, that make up each frame. */
+    int getRangeCount() {
+      return exclusion == WindowCall.Exclusion.NO_OTHERS ? 1 : 3;
+    }
+
+    /**
+     * Returns the first row of a range: before the excluded rows, the current row if TIES keeps it,
+     * or after them.
+     */
+    int getStart(int row, int range) {
+      return range == 0
+          ? starts[row]
+          : clampToFrame(
+              row,
+              range == 1
+                  ? row
+                  : exclusion == WindowCall.Exclusion.CURRENT_ROW ? row + 1 : peers.getEnd(row));
+    }
+
+    int getEnd(int row, int range) {
+      if (range == getRangeCount() - 1) {
+        return ends[row];
+      }
+      if (range == 1) {
+        return clampToFrame(row, exclusion == WindowCall.Exclusion.TIES ? row + 1 : row);
+      }
+      return clampToFrame(
+          row, exclusion == WindowCall.Exclusion.CURRENT_ROW ? row : peers.getStart(row));
+    }
+
+    private int clampToFrame(int row, int boundary) {
+      return Math.clamp(boundary, starts[row], ends[row]);
+    }
+  }
 
   WindowChunk(
       Batch rows,
@@ -57,7 +94,7 @@ final class WindowChunk {
     int[] starts = computeBoundaries(frame.unit(), frame.start(), false);
     int[] ends = computeBoundaries(frame.unit(), frame.end(), true);
     Arrays.setAll(ends, row -> Math.max(starts[row], ends[row]));
-    return new Frames(starts, ends);
+    return new Frames(starts, ends, frame.exclusion(), peers);
   }
 
   private static Runs findRuns(Batch rows, List<SortColumn> keys) {

@@ -104,7 +104,10 @@ class WindowTest extends OperatorTestBase {
     List<Variable> columns = input.outputs();
     WindowCall.Frame frame =
         new WindowCall.Frame(
-            unit, createBound(unit, start, columns), createBound(unit, end, columns));
+            unit,
+            createBound(unit, start, columns),
+            createBound(unit, end, columns),
+            WindowCall.Exclusion.NO_OTHERS);
     List<SortKey> ordering =
         List.of(new SortKey(columns.get(KEY), descending, random.nextBoolean()));
     List<WindowCall> calls = createCalls(columns, frame);

@@ -24,6 +24,10 @@ public sealed interface Definition extends Statement {
   /** CREATE TABLE. */
   record CreateTable(TableHeader header, List<ColumnDefinition> columns) implements Definition {}
 
+  /** CREATE TABLE with the columns of {@code source}. */
+  record CreateTableLike(TableHeader header, QualifiedName source, boolean copiesDefaults)
+      implements Definition {}
+
   /** CREATE TABLE AS. */
   record CreateTableAs(TableHeader header, List<String> columnNames, Query query, boolean withData)
       implements Definition {}

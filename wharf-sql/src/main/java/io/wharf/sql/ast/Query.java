@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A query with the clauses that apply to its whole result.
  *
  * @param limit null without a LIMIT or FETCH clause
+ * @param withTies whether the peers of the last row within the limit are returned too
  * @param offset null without an OFFSET clause
  */
 public record Query(
@@ -15,10 +16,11 @@ public record Query(
     Body body,
     List<OrderItem> orderBy,
     @Nullable Expr limit,
+    boolean withTies,
     @Nullable Expr offset)
     implements Statement {
   public Query(Body body) {
-    this(List.of(), body, List.of(), null, null);
+    this(List.of(), body, List.of(), null, false, null);
   }
 
   /**

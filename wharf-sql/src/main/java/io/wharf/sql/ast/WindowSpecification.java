@@ -18,7 +18,8 @@ public record WindowSpecification(
     List<OrderItem> orderBy,
     @Nullable FrameClause frame) {
   /** ROWS, RANGE or GROUPS with its bounds. */
-  public record FrameClause(WindowCall.Unit unit, FrameBound start, FrameBound end) {}
+  public record FrameClause(
+      WindowCall.Unit unit, FrameBound start, FrameBound end, WindowCall.Exclusion exclusion) {}
 
   /**
    * One end of a frame.

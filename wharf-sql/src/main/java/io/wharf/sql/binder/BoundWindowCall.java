@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A window function call whose inputs are not yet columns. */
 record BoundWindowCall(
-    Target target, Partitioning partitioning, WindowCall.Unit unit, Edge start, Edge end) {
+    Target target,
+    Partitioning partitioning,
+    WindowCall.Unit unit,
+    Edge start,
+    Edge end,
+    WindowCall.Exclusion exclusion) {
   /** What is computed over the frame. */
   sealed interface Target {}
 
@@ -72,7 +77,7 @@ record BoundWindowCall(
 
   private WindowCall createCall(Variable output, Function<Expression, Variable> definer) {
     WindowCall.Frame frame =
-        new WindowCall.Frame(unit, start.createBound(definer), end.createBound(definer));
+        new WindowCall.Frame(unit, start.createBound(definer), end.createBound(definer), exclusion);
     return switch (target) {
       case Builtin(WindowFunction function, List<Expression> arguments) ->
           new WindowCall.Builtin(output, function, PlanNodes.mapAll(arguments, definer), frame);

@@ -44,6 +44,7 @@ final class DefinitionBinder {
   BoundStatement bind(Definition definition) {
     return switch (definition) {
       case Definition.CreateTable create -> bindCreateTable(create);
+      case Definition.CreateTableLike create -> bindCreateTableLike(create);
       case Definition.CreateTableAs create -> bindCreateTableAs(create);
       case Definition.CreateView create -> bindCreateView(create);
       case Definition.CreateSchema create -> bindCreateSchema(create);
@@ -80,6 +81,21 @@ final class DefinitionBinder {
           column.name(), TypeResolver.resolveType(column.type()), column.nullable());
       if (column.defaultValue() != null) {
         setDefault(definition, column.name(), column.defaultValue());
+      }
+    }
+    create.header().options().forEach(definition::setOption);
+    return new BoundStatement.CreateTable(definition.build());
+  }
+
+  private BoundStatement bindCreateTableLike(Definition.CreateTableLike create) {
+    TableDefinitionBuilder definition = startTable(create.header());
+    if (definition == null) {
+      return new BoundStatement.NoOperation("CREATE TABLE");
+    }
+    for (Field field : relations.resolveTable(create.source()).fields()) {
+      definition.addColumn(field.name(), field.type(), field.nullable());
+      if (create.copiesDefaults()) {
+        definition.setDefault(definition.resolveField(field.name()), field.defaultExpression());
       }
     }
     create.header().options().forEach(definition::setOption);

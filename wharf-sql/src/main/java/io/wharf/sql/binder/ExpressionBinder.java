@@ -114,7 +114,7 @@ final class ExpressionBinder {
 
   /** Returns a plan that outputs exactly the columns of {@code query}. */
   static PlanNode bindSubquery(Query query, Scope scope) {
-    if (scope.clause() == Clause.CONSTANT || scope.clause() == Clause.LIMIT) {
+    if (scope.clause() == Clause.CONSTANT) {
       throw scope.clause().createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "subqueries");
     }
     return QueryBinder.bind(query, scope).project(scope.state()).plan();

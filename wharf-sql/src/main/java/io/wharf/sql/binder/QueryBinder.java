@@ -2,10 +2,8 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
@@ -17,8 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Binds a query: its WITH clause, its body, and the ordering and limit of its result. */
 final class QueryBinder {
@@ -129,33 +125,6 @@ final class QueryBinder {
       List<SortKey> keys = projection.defineOrdering(ordering);
       plan = new PlanNode.Sort(projection.build(), keys);
     }
-    return new BoundQuery(applyLimit(plan, query, scope), body.columns());
-  }
-
-  static PlanNode applyLimit(PlanNode input, Query query, Scope scope) {
-    return query.limit() == null && query.offset() == null
-        ? input
-        : new PlanNode.Limit(
-            input,
-            bindRowCount(query.limit(), "LIMIT", scope),
-            bindRowCount(query.offset(), "OFFSET", scope));
-  }
-
-  private static Expression bindRowCount(@Nullable Expr count, String construct, Scope scope) {
-    if (count == null) {
-      return Plans.createNull(Type.BIGINT);
-    }
-    Expression bound = scope.withClause(Clause.LIMIT).bindArgument(count, Type.BIGINT, construct);
-    Set<Variable> variables = Expressions.collectVariables(bound);
-    if (!variables.isEmpty()) {
-      throw WharfException.format(
-              scope.namespace().definesAny(variables)
-                  ? SqlState.INVALID_COLUMN_REFERENCE
-                  : SqlState.FEATURE_NOT_SUPPORTED,
-              "argument of %s must not contain variables",
-              construct)
-          .withPosition(count.position());
-    }
-    return LiteralConversions.fold(bound);
+    return new BoundQuery(LimitBinder.bind(plan, query, scope), body.columns());
   }
 }

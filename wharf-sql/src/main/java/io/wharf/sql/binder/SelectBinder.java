@@ -112,7 +112,7 @@ final class SelectBinder {
               Expressions.mapAll(distinctOn, rewriter),
               SortExpression.mapAll(ordering, rewriter));
     }
-    return new BoundQuery(QueryBinder.applyLimit(result.plan(), query, scope), result.columns());
+    return new BoundQuery(LimitBinder.bind(result.plan(), query, scope), result.columns());
   }
 
   /** Without GROUP BY there is one empty set. An unknown output that is a key becomes text. */

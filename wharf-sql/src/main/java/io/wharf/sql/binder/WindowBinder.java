@@ -18,6 +18,7 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.WindowCall.BoundKind;
+import io.wharf.sql.plan.WindowCall.Exclusion;
 import io.wharf.sql.plan.WindowCall.Unit;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
@@ -33,7 +34,8 @@ final class WindowBinder {
       new FrameClause(
           Unit.RANGE,
           new FrameBound(BoundKind.UNBOUNDED_PRECEDING, null),
-          new FrameBound(BoundKind.CURRENT_ROW, null));
+          new FrameBound(BoundKind.CURRENT_ROW, null),
+          Exclusion.NO_OTHERS);
 
   private final Scope scope;
   private final BindState state;
@@ -146,7 +148,9 @@ final class WindowBinder {
     }
     BoundWindowCall.Partitioning partitioning = new BoundWindowCall.Partitioning(keys, ordering);
     return calls.addWindowCall(
-        new BoundWindowCall(target, partitioning, frame.unit(), start, end), name, type);
+        new BoundWindowCall(target, partitioning, frame.unit(), start, end, frame.exclusion()),
+        name,
+        type);
   }
 
   private Edge bindCountedEdge(FrameBound bound, Unit unit) {

@@ -59,10 +59,12 @@ final class CteResolver {
     PlanNode plan = resolvedPlans.get(reference.cteId());
     if (plan == null) {
       plan = resolve(reference.plan());
-      if (useCounts.getOrDefault(reference.cteId(), 0) > 1
-          && !isCheap(plan)
-          && PlanVariables.collectFree(plan).isEmpty()) {
-        plan = context.share(normalizer.apply(plan));
+      if (useCounts.getOrDefault(reference.cteId(), 0) > 1 && !isCheap(plan)) {
+        if (PlanVariables.collectFree(plan).isEmpty()) {
+          plan = context.share(normalizer.apply(plan));
+        } else {
+          Plans.requireNonVolatile(plan);
+        }
       }
       resolvedPlans.put(reference.cteId(), plan);
     }

@@ -251,7 +251,11 @@ final class DependentJoin {
   /** Unnests {@code input}, with the domain if the expressions of {@code parent} are correlated. */
   private Unnested unnestInput(PlanNode parent, PlanNode input) {
     Unnested unnested = unnest(input);
-    return Collections.disjoint(PlanVariables.collectUsed(parent), correlatedVariables)
+    boolean isRowDependent =
+        !unnested.predicates().isEmpty()
+            && PlanNodes.getExpressions(parent).stream().anyMatch(ExpressionAnalysis::isVolatile);
+    return !isRowDependent
+            && Collections.disjoint(PlanVariables.collectUsed(parent), correlatedVariables)
         ? unnested
         : bindDomain(unnested);
   }

@@ -109,6 +109,13 @@ public final class OptimizerContext {
     boolean copyable =
         Plans.isRepeatable(plan)
             && PlanNodes.collect(plan, PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
-    return copyable || !PlanVariables.collectFree(plan).isEmpty() ? plan : share(plan);
+    if (copyable) {
+      return plan;
+    }
+    if (PlanVariables.collectFree(plan).isEmpty()) {
+      return share(plan);
+    }
+    Plans.requireNonVolatile(plan);
+    return plan;
   }
 }

@@ -43,7 +43,16 @@ final class PlanCopier {
   private final PlanNode copy;
 
   PlanCopier(PlanNode original, OptimizerContext context) {
+    this(original, Map.of(), context);
+  }
+
+  /**
+   * The copy reads the values of {@code replacements} in place of its keys, which are free
+   * variables.
+   */
+  PlanCopier(PlanNode original, Map<Variable, Variable> replacements, OptimizerContext context) {
     this.context = context;
+    copies.putAll(replacements);
     for (Variable variable : PlanVariables.collectDefined(original)) {
       copies.put(variable, context.duplicate(variable));
     }
@@ -137,7 +146,10 @@ final class PlanCopier {
   private WindowCall copyWindowCall(WindowCall call) {
     WindowCall.Frame frame =
         new WindowCall.Frame(
-            call.frame().unit(), copyBound(call.frame().start()), copyBound(call.frame().end()));
+            call.frame().unit(),
+            copyBound(call.frame().start()),
+            copyBound(call.frame().end()),
+            call.frame().exclusion());
     return switch (call) {
       case WindowCall.Builtin builtin ->
           new WindowCall.Builtin(

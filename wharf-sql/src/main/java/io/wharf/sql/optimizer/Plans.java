@@ -2,6 +2,8 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Variable;
@@ -159,6 +161,18 @@ public final class Plans {
               default ->
                   PlanNodes.getExpressions(node).stream().anyMatch(ExpressionAnalysis::isVolatile);
             });
+  }
+
+  /** Refuses to copy a correlated plan, which cannot be shared, if its copies would disagree. */
+  static void requireNonVolatile(PlanNode plan) {
+    if (PlanVariables.containsMatch(
+        plan,
+        node -> PlanNodes.getExpressions(node).stream().anyMatch(ExpressionAnalysis::isVolatile))) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a volatile function is not supported in a correlated subquery that is evaluated twice:"
+              + " for NOT IN, for nested correlation, or as a WITH query with several references");
+    }
   }
 
   private static boolean isOrderIndependent(AggregateCall call) {

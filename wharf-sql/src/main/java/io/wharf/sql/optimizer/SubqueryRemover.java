@@ -19,6 +19,7 @@ import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Case;
 import io.wharf.sql.expression.Expression.Coalesce;
 import io.wharf.sql.expression.Expression.Comparison;
+import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.IsNull;
 import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expression.Or;
@@ -41,7 +42,9 @@ import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -134,9 +137,9 @@ final class SubqueryRemover {
     void filter(Expression conjunct) {
       switch (conjunct) {
         case Subquery subquery when subquery.kind() != SubqueryKind.SCALAR ->
-            joinMatches(prepare(subquery), JoinKind.SEMI, null);
+            joinMatches(prepare(subquery, Map.of()), JoinKind.SEMI, null);
         case Not(Subquery subquery) when subquery.kind() != SubqueryKind.SCALAR ->
-            filterNegated(prepare(subquery));
+            filterNegated(prepare(subquery, Map.of()));
         default -> {
           Expression predicate = replaceInPredicate(conjunct);
           plan = new Filter(plan, predicate);
@@ -160,7 +163,7 @@ final class SubqueryRemover {
       return switch (predicate) {
         case And _, Or _ -> Expressions.mapChildren(predicate, this::replaceInPredicate);
         case Subquery subquery when subquery.kind() == SubqueryKind.ANY ->
-            markMatches(prepare(subquery));
+            markMatches(prepare(subquery, Map.of()));
         default -> replaceSubqueries(predicate, Expression.TRUE);
       };
     }
@@ -173,7 +176,8 @@ final class SubqueryRemover {
         return expression;
       }
       return switch (expression) {
-        case Subquery subquery -> replaceSubquery(prepare(subquery), guard);
+        case Subquery subquery ->
+            replaceSubquery(prepare(subquery, maskCorrelatedVariables(subquery, guard)), guard);
         case Case searched -> {
           List<When> branches = new ArrayList<>();
           Expression remaining = guard;
@@ -202,6 +206,38 @@ final class SubqueryRemover {
         }
         default -> Expressions.mapChildren(expression, child -> replaceSubqueries(child, guard));
       };
+    }
+
+    /**
+     * A join evaluates {@code subquery} for every outer row. If it could fail on an outer value,
+     * returns replacements for its correlated variables that are NULL where {@code guard} is not
+     * true.
+     */
+    private Map<Variable, Variable> maskCorrelatedVariables(Subquery subquery, Expression guard) {
+      if (guard.equals(Expression.TRUE)) {
+        return Map.of();
+      }
+      List<Expression> expressions = new ArrayList<>(Expressions.getChildren(subquery));
+      PlanVariables.visitAll(
+          subquery.plan(), node -> expressions.addAll(PlanNodes.getExpressions(node)));
+      Map<Variable, Variable> replacements = new HashMap<>();
+      List<Assignment> masks = new ArrayList<>();
+      for (Variable variable : plan.outputs()) {
+        if (expressions.stream()
+            .anyMatch(
+                expression ->
+                    usesAny(expression, List.of(variable))
+                        && ExpressionAnalysis.mayFail(expression))) {
+          Expression masked =
+              new Case(
+                  List.of(new When(guard, variable)),
+                  new Constant(variable.type(), Value.NULL),
+                  variable.type());
+          replacements.put(variable, context.toVariable(masked, masks));
+        }
+      }
+      plan = appendColumns(plan, masks);
+      return replacements;
     }
 
     private Expression replaceSubquery(Subquery subquery, Expression guard) {
@@ -255,7 +291,7 @@ final class SubqueryRemover {
      * Returns whether the test is NULL for any row. For one comparison this needs no nested loop.
      */
     private Expression findUnknownTest(Subquery original) {
-      Subquery subquery = copy(original);
+      Subquery subquery = copy(original, Map.of());
       PlanNode inner = subquery.plan();
       Expression test = requireNonNull(subquery.test());
       if (!(test instanceof Comparison(var _, var first, var second))
@@ -289,8 +325,8 @@ final class SubqueryRemover {
     }
 
     /** Removes nested subqueries from a copy, since the binder may have duplicated the original. */
-    private Subquery prepare(Subquery original) {
-      Subquery subquery = copy(original);
+    private Subquery prepare(Subquery original, Map<Variable, Variable> replacements) {
+      Subquery subquery = copy(original, replacements);
       PlanNode inner = rewriteNode(subquery.plan());
       Expression test = subquery.test();
       return new Subquery(
@@ -322,8 +358,8 @@ final class SubqueryRemover {
     }
   }
 
-  private Subquery copy(Subquery subquery) {
-    PlanCopier copier = new PlanCopier(subquery.plan(), context);
+  private Subquery copy(Subquery subquery, Map<Variable, Variable> replacements) {
+    PlanCopier copier = new PlanCopier(subquery.plan(), replacements, context);
     return new Subquery(
         subquery.kind(),
         copier.getCopy(),

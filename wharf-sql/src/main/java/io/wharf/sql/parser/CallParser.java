@@ -8,6 +8,7 @@ import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.ast.WindowSpecification.FrameBound;
 import io.wharf.sql.ast.WindowSpecification.FrameClause;
 import io.wharf.sql.plan.WindowCall.BoundKind;
+import io.wharf.sql.plan.WindowCall.Exclusion;
 import io.wharf.sql.plan.WindowCall.Unit;
 import java.util.ArrayList;
 import java.util.List;
@@ -216,12 +217,25 @@ final class CallParser {
               .formatted(start.kind(), end.kind())
               .replace('_', ' '));
     }
-    if (tokens.accept("exclude")) {
-      if (!tokens.accept("no", "others")) {
-        throw tokens.createUnsupportedError("frame exclusion");
-      }
+    return new FrameClause(
+        unit, start, end, tokens.accept("exclude") ? parseExclusion() : Exclusion.NO_OTHERS);
+  }
+
+  private Exclusion parseExclusion() {
+    if (tokens.accept("current", "row")) {
+      return Exclusion.CURRENT_ROW;
     }
-    return new FrameClause(unit, start, end);
+    if (tokens.accept("group")) {
+      return Exclusion.GROUP;
+    }
+    if (tokens.accept("ties")) {
+      return Exclusion.TIES;
+    }
+    if (tokens.accept("no", "others")) {
+      return Exclusion.NO_OTHERS;
+    }
+    throw tokens.createError(
+        SqlState.SYNTAX_ERROR, "EXCLUDE needs CURRENT ROW, GROUP, TIES or NO OTHERS");
   }
 
   private FrameBound parseFrameBound() {

@@ -107,6 +107,18 @@ final class DefinitionParser {
   private Definition parseCreateTable(boolean temporary) {
     boolean ifNotExists = parseIfNotExists();
     QualifiedName name = tokens.parseQualifiedName();
+    if (tokens.accept("(", "like")) {
+      QualifiedName source = tokens.parseQualifiedName();
+      boolean copiesDefaults =
+          tokens.accept("including", "defaults") || tokens.accept("including", "all");
+      if (!tokens.accept(")")) {
+        throw tokens.createUnsupportedError("LIKE with more than INCLUDING DEFAULTS or ALL");
+      }
+      return new Definition.CreateTableLike(
+          new TableHeader(name, temporary, ifNotExists, parseTableOptions()),
+          source,
+          copiesDefaults);
+    }
     boolean namesOnly = tokens.peek(2).is(",") || tokens.peek(2).is(")");
     if (tokens.isAt("(") && !namesOnly) {
       List<ColumnDefinition> columns = tokens.parseParenthesizedList(this::parseColumn);
@@ -151,7 +163,7 @@ final class DefinitionParser {
   }
 
   private ColumnDefinition parseColumn() {
-    tokens.refuse("like", "CREATE TABLE ... LIKE");
+    tokens.refuse("like", "LIKE beside other columns");
     skipConstraintName();
     String name = tokens.expectIdentifier();
     TypeName type = new TypeParser(tokens).parseType();

@@ -100,6 +100,10 @@ final class Lexer {
     int start = index;
     if (getCharacter(index + 1) == '\'') {
       char prefix = Character.toLowerCase(text.charAt(index));
+      if (prefix == 'b' || prefix == 'x') {
+        throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "bit strings are not supported")
+            .withPosition(start + 1);
+      }
       if (prefix == 'e' || prefix == 'n') {
         index++;
         return createToken(Kind.STRING, readString(prefix == 'e'), start);

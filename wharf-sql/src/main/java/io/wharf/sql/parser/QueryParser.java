@@ -99,7 +99,8 @@ final class QueryParser {
       return query;
     }
     checkSingleClause("WITH", !query.with().isEmpty());
-    return new Query(with, query.body(), query.orderBy(), query.limit(), query.offset());
+    return new Query(
+        with, query.body(), query.orderBy(), query.limit(), query.withTies(), query.offset());
   }
 
   /** Parses the rest of a query whose first operand, {@code first}, has been consumed. */
@@ -140,18 +141,26 @@ final class QueryParser {
       orderBy = expressions.parseOrderBy();
     }
     Expr limit = query.limit();
+    boolean withTies = query.withTies();
     Expr offset = query.offset();
     while (true) {
       if (tokens.isAt("limit") || tokens.isAt("fetch")) {
         checkSingleClause("LIMIT", limit != null);
+        boolean isFetch = tokens.isAt("fetch");
         limit = parseLimit();
+        withTies = isFetch && tokens.accept("with", "ties");
+        tokens.require(!isFetch || withTies || tokens.accept("only"));
+        if (withTies && orderBy.isEmpty()) {
+          throw tokens.createError(
+              SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+        }
       } else if (tokens.accept("offset")) {
         checkSingleClause("OFFSET", offset != null);
         offset = expressions.parseExpression();
         tokens.acceptEither("row", "rows");
       } else {
         tokens.refuse("for", "row locking");
-        return new Query(query.with(), query.body(), orderBy, limit, offset);
+        return new Query(query.with(), query.body(), orderBy, limit, withTies, offset);
       }
     }
   }
@@ -169,8 +178,7 @@ final class QueryParser {
             ? new Expr.Literal(Expr.LiteralKind.NUMBER, "1", keyword.position())
             : expressions.parseExpression();
     tokens.require(tokens.acceptEither("row", "rows"));
-    tokens.refuse("with", "FETCH ... WITH TIES");
-    tokens.expect("only");
+
     return count;
   }
 

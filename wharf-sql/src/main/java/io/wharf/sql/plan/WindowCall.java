@@ -24,12 +24,21 @@ public sealed interface WindowCall {
   }
 
   /** The rows of the partition that a function sees. */
-  record Frame(Unit unit, Bound start, Bound end) {
+  record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {
     public static final Frame DEFAULT =
         new Frame(
             Unit.RANGE,
             new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
-            new Bound(BoundKind.CURRENT_ROW, null));
+            new Bound(BoundKind.CURRENT_ROW, null),
+            Exclusion.NO_OTHERS);
+  }
+
+  /** The rows between a frame's bounds that are left out of it. */
+  enum Exclusion {
+    NO_OTHERS,
+    CURRENT_ROW,
+    GROUP,
+    TIES
   }
 
   /**

@@ -87,11 +87,12 @@ final class ModificationRunner {
     SessionState state = session.state;
     state.requireWritable(commandName);
     String idempotencyKey = state.getSettings().get(Setting.IDEMPOTENCY_KEY);
-    boolean commitsByKey = !idempotencyKey.isEmpty() && !state.isExplicit();
     CommitOutcome.Committed firstResult =
-        commitsByKey ? scope.catalog().getSnapshot().findResult(idempotencyKey) : null;
+        idempotencyKey.isEmpty() || state.isExplicit()
+            ? null
+            : scope.catalog().getSnapshot().findResult(idempotencyKey);
     if (firstResult != null) {
-      state.consumeIdempotencyKey(true);
+      state.recordWrite(List.of(), List.of(), firstResult.commandTag(), firstResult.rowCount());
       return Results.ofTag(firstResult.commandTag());
     }
     DistributedPlan plan = plan();
@@ -102,8 +103,7 @@ final class ModificationRunner {
     Execution execution = scope.execute(plan.fragments(), createInputs());
     try {
       observer.accept(plan, execution);
-      String recordedTag = recordChanges(plan, execution);
-      String commandTag = commitsByKey ? requireNonNull(state.commit()).commandTag() : recordedTag;
+      String commandTag = recordChanges(plan, execution);
       if (!modification.returning().isEmpty()) {
         return Results.ofExecution(statement.resultColumns(), execution, _ -> commandTag);
       }

@@ -6,7 +6,6 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
@@ -190,16 +189,16 @@ final class SessionState {
     getBlock().explicit = true;
   }
 
-  /** Commits and ends the transaction, if there is one. Returns null if it changed nothing. */
-  CommitOutcome.@Nullable Committed commit() {
+  /** Commits and ends the transaction, if there is one. */
+  void commit() {
     Block current = block;
     if (current == null) {
-      return null;
+      return;
     }
     try {
-      CommitOutcome.Committed outcome = commitChanges(current);
+      commitChanges(current);
       endBlock(current, sessionSettings);
-      return outcome;
+
     } catch (RuntimeException e) {
       rollBack();
       throw e;
@@ -250,7 +249,7 @@ final class SessionState {
    * Tells the client that its key was used before, and clears the key so that it covers only one
    * commit.
    */
-  void consumeIdempotencyKey(boolean wasUsedBefore) {
+  private void consumeIdempotencyKey(boolean wasUsedBefore) {
     if (wasUsedBefore) {
       channel.sendNotice(
           "idempotency key \"%s\" is already committed; nothing was applied again"
@@ -259,22 +258,20 @@ final class SessionState {
     set(Setting.IDEMPOTENCY_KEY, "", false);
   }
 
-  private CommitOutcome.@Nullable Committed commitChanges(Block current) {
+  private void commitChanges(Block current) {
     Transaction transaction = current.transaction;
     String key = settings.get(Setting.IDEMPOTENCY_KEY);
     boolean hasWritten = !current.commandTag.equals("COMMIT");
     retryingAfterConflict &= !hasWritten;
     if (transaction == null || !(transaction.hasChanges() || (hasWritten && !key.isEmpty()))) {
-      return null;
+      return;
     }
     current.leases.forEach(lease -> lease.setIdle(false));
     boolean wasKeyUsed = !key.isEmpty() && commits.getLastKnownSnapshot().findResult(key) != null;
     CommitRequest request =
         transaction.toRequest(current.commandTag, current.rowCount, key.isEmpty() ? null : key);
-    CommitOutcome.Committed outcome =
-        trackConflict(() -> commits.commit(request, settings.lockTimeout, cancellationCheck));
+    trackConflict(() -> commits.commit(request, settings.lockTimeout, cancellationCheck));
     consumeIdempotencyKey(wasKeyUsed);
-    return outcome;
   }
 
   private <T> T trackConflict(Supplier<T> action) {

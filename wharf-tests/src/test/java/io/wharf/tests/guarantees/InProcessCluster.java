@@ -1,0 +1,236 @@
+package io.wharf.tests.guarantees;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.Coordinator;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.server.protocol.PostgresServer;
+import io.wharf.server.protocol.ServerOptions;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.S3Options;
+import io.wharf.tests.TestCluster;
+import io.wharf.worker.Node;
+import io.wharf.worker.NodeConfiguration;
+import io.wharf.worker.Worker;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Real nodes and sockets in the test's process, on a store in memory. A test fixes an interleaving
+ * by intercepting the nodes' calls to the store.
+ */
+final class InProcessCluster implements AutoCloseable {
+  /** A call of {@link ObjectStore}'s method {@code methodName}, which {@code action} makes. */
+  record StoreCall(String nodeName, String methodName, String objectName, Callable<Object> action) {
+    boolean writes(String suffix) {
+      return methodName.equals("put") && objectName.endsWith(suffix);
+    }
+
+    boolean appendsToLog() {
+      return methodName.equals("putIfAbsent") && objectName.startsWith("log/");
+    }
+  }
+
+  /** Returns the result that the node sees. */
+  interface Interceptor {
+    Object intercept(StoreCall call) throws Exception;
+  }
+
+  /** Holds one call until it is resumed. */
+  record Pause(
+      CompletableFuture<StoreCall> reached,
+      CompletableFuture<Void> resumed,
+      CompletableFuture<Void> finished) {
+    StoreCall awaitCall() {
+      return reached.orTimeout(1, TimeUnit.MINUTES).join();
+    }
+
+    /** Returns once the call has been made. */
+    void resume() {
+      resumed.complete(null);
+      finished.join();
+    }
+  }
+
+  private static final int COORDINATOR_COUNT = 2;
+  static final int WORKER_COUNT = 3;
+  private static final Interceptor NO_FAULT = call -> call.action().call();
+
+  final ObjectStore store = new MemoryObjectStore();
+
+  private final Path directory;
+  private final long queryMemoryBytes;
+  private final int firstPort = TestCluster.findFreePorts(COORDINATOR_COUNT + WORKER_COUNT);
+  private final Map<String, Runnable> stopActions = new ConcurrentHashMap<>();
+  private final int[] clientPorts = new int[COORDINATOR_COUNT];
+  private final List<SqlClient> clients = new CopyOnWriteArrayList<>();
+  private volatile Interceptor interceptor = NO_FAULT;
+
+  InProcessCluster(Path directory) throws IOException {
+    this(directory, 400 << 20);
+  }
+
+  InProcessCluster(Path directory, long queryMemoryBytes) throws IOException {
+    this.directory = directory;
+    this.queryMemoryBytes = queryMemoryBytes;
+    restartNodes();
+  }
+
+  /** Returns a connection that {@link #reset} closes. */
+  SqlClient connect(int coordinatorIndex) {
+    SqlClient client =
+        new SqlClient(
+            "jdbc:postgresql://127.0.0.1:" + clientPorts[coordinatorIndex] + "/wharf?user=wharf");
+    clients.add(client);
+    return client;
+  }
+
+  void setInterceptor(Interceptor newInterceptor) {
+    interceptor = newInterceptor;
+  }
+
+  void removeInterceptor() {
+    interceptor = NO_FAULT;
+  }
+
+  /** Pauses the next call that matches {@code filter}, before it reaches the store. */
+  Pause pauseNextCall(Predicate<StoreCall> filter) {
+    Pause pause =
+        new Pause(new CompletableFuture<>(), new CompletableFuture<>(), new CompletableFuture<>());
+    setInterceptor(
+        call -> {
+          if (!filter.test(call) || !pause.reached().complete(call)) {
+            return call.action().call();
+          }
+          pause.resumed().join();
+          try {
+            return call.action().call();
+          } finally {
+            pause.finished().complete(null);
+          }
+        });
+    return pause;
+  }
+
+  /** Closes the node's sockets and discards its memory. A paused store call can still complete. */
+  void killNode(String nodeName) {
+    requireNonNull(stopActions.remove(nodeName)).run();
+  }
+
+  /** Ends a test: closes its connections, removes its faults and restarts the nodes it killed. */
+  void reset() throws IOException {
+    clients.forEach(SqlClient::close);
+    clients.clear();
+    removeInterceptor();
+    restartNodes();
+  }
+
+  /** Starts the nodes that are down, and waits until each coordinator reaches all workers. */
+  void restartNodes() throws IOException {
+    if (stopActions.size() == COORDINATOR_COUNT + WORKER_COUNT) {
+      return;
+    }
+    for (int index = 0; index < COORDINATOR_COUNT + WORKER_COUNT; index++) {
+      String nodeName =
+          index < COORDINATOR_COUNT
+              ? "coordinator-" + index
+              : "worker-" + (index - COORDINATOR_COUNT);
+      if (!stopActions.containsKey(nodeName)) {
+        stopActions.put(nodeName, startNode(nodeName, index));
+      }
+    }
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+      SqlClient client = connect(index);
+      Concurrency.waitUntil(
+          "all workers are reachable",
+          () ->
+              client.queryLong(
+                      "SELECT count(*) FROM system.nodes WHERE role = 'worker' AND reachable")
+                  == WORKER_COUNT);
+    }
+  }
+
+  /** Stops all nodes. {@link #restartNodes} starts them again on the same store. */
+  @Override
+  public void close() {
+    List.copyOf(stopActions.keySet()).forEach(this::killNode);
+  }
+
+  /** Returns the action that stops the node. */
+  private Runnable startNode(String nodeName, int index) throws IOException {
+    NodeConfiguration configuration =
+        new NodeConfiguration(
+            getAddress(index),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), firstPort + index),
+            "",
+            IntStream.range(0, COORDINATOR_COUNT).mapToObj(this::getAddress).toList(),
+            URI.create("memory:store"),
+            S3Options.DEFAULT,
+            directory.resolve(nodeName),
+            2,
+            64 << 20,
+            queryMemoryBytes,
+            0);
+    Node node = Node.open(configuration, createStoreView(nodeName));
+    if (index >= COORDINATOR_COUNT) {
+      return Worker.start(configuration, node)::close;
+    }
+    Coordinator coordinator = Coordinator.start(configuration, node, false);
+    PostgresServer server =
+        new PostgresServer(
+            new ServerOptions(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, null, 1000),
+            coordinator::openSession);
+    clientPorts[index] = server.getPort();
+    return () -> {
+      server.close();
+      coordinator.close();
+    };
+  }
+
+  private NodeAddress getAddress(int index) {
+    return new NodeAddress("127.0.0.1", firstPort + index);
+  }
+
+  private ObjectStore createStoreView(String nodeName) {
+    AtomicBoolean closed = new AtomicBoolean();
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("close")) {
+                return closed.getAndSet(true);
+              }
+              if (closed.get()) {
+                throw new IOException(nodeName + " was killed");
+              }
+              try {
+                return interceptor.intercept(
+                    new StoreCall(
+                        nodeName,
+                        method.getName(),
+                        String.valueOf(arguments[0]),
+                        () -> method.invoke(store, arguments)));
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+}

@@ -1,5 +1,8 @@
 package io.wharf.worker;
 
+import org.jspecify.annotations.Nullable;
+import io.wharf.exec.pipeline.OperatorFigures;
+import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.scan.ScanStatistics;
@@ -29,6 +32,9 @@ final class Attempt implements TaskContext {
   private final List<TableScan> scans = new CopyOnWriteArrayList<>();
   private volatile boolean released;
 
+  /** Null unless {@link #startProfiling} was called. */
+  private volatile @Nullable OperatorProfiler profiler;
+
   Attempt(
       StatementContext statement,
       int taskIndex,
@@ -56,6 +62,20 @@ final class Attempt implements TaskContext {
 
   ResultStream getResults() {
     return results;
+  }
+
+  void startProfiling(PlanNode root) {
+    profiler = new OperatorProfiler(root);
+  }
+
+  @Override
+  public @Nullable OperatorProfiler getProfiler() {
+    return profiler;
+  }
+
+  List<OperatorFigures> getOperatorFigures() {
+    OperatorProfiler current = profiler;
+    return current == null ? List.of() : current.getFigures();
   }
 
   ScanStatistics getScanStatistics() {

@@ -43,8 +43,15 @@ final class FragmentRunner {
    * Blocks until the output is complete or, for a client's rows, until the first of them are ready.
    */
   TaskOutput run(NodeAddress node, WriteContext writeContext) {
+    if (task.statement().profilesOperators()) {
+      attempt.startProfiling(task.fragment().root());
+    }
     return switch (task.fragment().destination()) {
       case Fragment.ToExchanges destination -> writeExchanges(destination, node);
+      case Fragment.ToClient _ when task.statement().profilesOperators() -> {
+        execute(List::of);
+        yield new TaskOutput.Results(List.of(), true, rowCount.sum());
+      }
       case Fragment.ToClient _ -> startResultStream();
       case Fragment.ToDataFiles destination -> {
         try (DataFileWriter writer = new DataFileWriter(destination, columns, writeContext)) {

@@ -163,7 +163,7 @@ public final class TaskService implements AutoCloseable {
           new FragmentRunner(task, attempt, executor)
               .run(rpc.getAddress(), createWriteContext(attempt));
       retainsOutput = output.isRetained();
-      return new TaskReply.Succeeded(output, attempt.getScanStatistics());
+      return new TaskReply.Succeeded(output, attempt.getScanStatistics(), attempt.getOperatorFigures());
     } catch (RuntimeException e) {
       if (WharfException.from(e) instanceof ExchangeSource.InputLostException lost) {
         return new TaskReply.InputLost(lost.getNode());

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.sql.explain.PlanPrinter;
+
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -97,11 +99,12 @@ public final class Execution implements AutoCloseable {
   }
 
   /** Describes the accepted attempts of {@code fragment}, for EXPLAIN ANALYZE. */
-  public List<String> describeRun(Fragment fragment) {
+  public PlanPrinter.RuntimeFigures describeRun(Fragment fragment) {
     return stages.stream()
         .filter(stage -> stage.fragment.id() == fragment.id())
-        .flatMap(stage -> StageReport.describe(stage).stream())
-        .toList();
+        .findFirst()
+        .map(StageReport::describe)
+        .orElse(PlanPrinter.RuntimeFigures.NONE);
   }
 
   /** Cancels what still runs, and frees the output that nodes hold. */

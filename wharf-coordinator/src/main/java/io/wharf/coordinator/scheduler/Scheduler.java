@@ -79,8 +79,7 @@ public final class Scheduler {
         getLocalAddress(),
         evaluation,
         startSequence,
-        priority,
-        useResultCache);
+        priority, useResultCache, false);
   }
 
   /**

@@ -1,5 +1,10 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.exec.pipeline.OperatorFigures;
+import io.wharf.sql.explain.PlanPrinter;
+import java.util.function.ToLongFunction;
+import java.util.LongSummaryStatistics;
+
 import io.wharf.exec.scan.ScanStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,7 +17,7 @@ import java.util.stream.LongStream;
 final class StageReport {
   private StageReport() {}
 
-  static List<String> describe(Stage stage) {
+  static PlanPrinter.RuntimeFigures describe(Stage stage) {
     List<Task.Result> results =
         stage.tasks.stream()
             .map(task -> task.result)
@@ -20,7 +25,7 @@ final class StageReport {
             .sorted(Comparator.comparingLong(Task.Result::durationNanos))
             .toList();
     if (results.isEmpty()) {
-      return List.of();
+      return PlanPrinter.RuntimeFigures.NONE;
     }
     long[] rowCounts =
         results.stream().mapToLong(result -> result.reply().output().rowCount()).sorted().toArray();
@@ -54,6 +59,22 @@ final class StageReport {
                 .formatted(scan.cachedFileCount(), scan.updatedFileCount()));
       }
     }
-    return lines;
+    int destinationIndex = results.getFirst().reply().operatorFigures().size() - 1;
+    List<String> operatorSuffixes = new ArrayList<>();
+    for (int index = 0; index < destinationIndex; index++) {
+      LongSummaryStatistics rows = summarize(results, index, OperatorFigures::rowCount);
+      operatorSuffixes.add(
+          String.format(Locale.ROOT, "  (rows: %d, bytes: %d, thread time: %.3f ms, skew: %.2f)",
+              rows.getSum(),
+              summarize(results, index, OperatorFigures::byteCount).getSum(),
+              summarize(results, index, OperatorFigures::nanos).getSum() / 1e6,
+              rows.getSum() == 0 ? 1 : (double) rows.getMax() / rows.getAverage()));
+    }
+    lines.add(String.format(Locale.ROOT, "output thread time: %.3f ms", summarize(results, destinationIndex, OperatorFigures::nanos).getSum() / 1e6));
+    return new PlanPrinter.RuntimeFigures(lines, operatorSuffixes);
+  }
+
+  private static LongSummaryStatistics summarize(List<Task.Result> results, int operatorIndex, ToLongFunction<OperatorFigures> figure) {
+    return results.stream().map(result -> result.reply().operatorFigures().get(operatorIndex)).mapToLong(figure).summaryStatistics();
   }
 }

@@ -50,7 +50,7 @@ final class StatementRunner {
       case BoundStatement.Explain explain ->
           Results.ofRows(
               explain.resultColumns(),
-              explain(explain.statement(), explain.analyze()).stream()
+              new StatementRunner(scope.withProfiling()).explain(explain.statement(), explain.analyze()).stream()
                   .map(line -> List.of(Value.of(line)))
                   .toList(),
               "EXPLAIN");

@@ -27,19 +27,25 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the values of $1, $2 and so on
  */
 record StatementScope(
-    Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation)
-    implements BindContext {
+    Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation, boolean profilesOperators) implements BindContext {
+  StatementScope(Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation) {
+    this(session, catalog, parameters, cancellation, false);
+  }
+
+  StatementScope withProfiling() {
+    return new StatementScope(session, catalog, parameters, cancellation, true);
+  }
+
   /** Returns this scope on a newer snapshot. */
   StatementScope refreshSnapshot() {
     return new StatementScope(
         session,
         new SnapshotCatalog(session.services, session.state.beginStatement(true)),
-        parameters,
-        cancellation);
+        parameters, cancellation, profilesOperators);
   }
 
   StatementScope withParameters(List<Value> values) {
-    return new StatementScope(session, catalog, values, cancellation);
+    return new StatementScope(session, catalog, values, cancellation, profilesOperators);
   }
 
   DistributedPlan plan(LogicalStatement statement) {
@@ -53,7 +59,8 @@ record StatementScope(
   }
 
   Execution execute(List<Fragment> fragments, PlanInputs inputs) {
-    return session.services.scheduler().execute(fragments, inputs, createContext(), cancellation);
+    StatementContext context = profilesOperators ? createContext().withProfiling() : createContext();
+    return session.services.scheduler().execute(fragments, inputs, context, cancellation);
   }
 
   /**

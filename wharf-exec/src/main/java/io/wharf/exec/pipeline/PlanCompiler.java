@@ -1,5 +1,6 @@
 package io.wharf.exec.pipeline;
 
+import java.util.function.Function;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.CompleteAggregation;
@@ -32,6 +33,19 @@ final class PlanCompiler {
   }
 
   Producer compile(PlanNode node) {
+    return compileMeasured(node, compiler -> compiler.compileOperator(node));
+  }
+
+  private Producer compileMeasured(PlanNode node, Function<PlanCompiler, Producer> compilation) {
+    OperatorProfiler profiler = runtime.getContext().getProfiler();
+    if (profiler == null) {
+      return compilation.apply(this);
+    }
+    TaskRuntime measured = new TaskRuntime(runtime, source -> profiler.measureSource(node, source));
+    return profiler.measureOutput(node, compilation.apply(new PlanCompiler(measured)));
+  }
+
+  private Producer compileOperator(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan scan -> sinks -> runtime.run(runtime.openScan(scan), sinks);
       case PlanNode.ExternalInput _, PlanNode.ExchangeInput _ ->
@@ -94,7 +108,7 @@ final class PlanCompiler {
     long end = offset + Math.min(count, Long.MAX_VALUE - offset);
     Producer input =
         limit.input() instanceof PlanNode.Sort sort
-            ? compileSort(sort, end)
+            ? compileMeasured(sort, compiler -> compiler.compileSort(sort, end))
             : compile(limit.input());
     AtomicLong position = new AtomicLong();
     return sinks -> input.produce(() -> new LimitSink(position, offset, end, sinks.get()));

@@ -1,5 +1,6 @@
 package io.wharf.exec.pipeline;
 
+import java.util.function.UnaryOperator;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.exec.task.TaskContext;
@@ -24,7 +25,8 @@ public final class TaskRuntime {
   private final MorselScheduler scheduler;
   private final CpuAccount account;
   private final TaskContext context;
-  private final Queue<Runnable> releaseActions = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> releaseActions;
+  private final UnaryOperator<BatchSource> sourceDecorator;
 
   private final Map<Integer, BatchSource> scansById = new ConcurrentHashMap<>();
 
@@ -32,6 +34,17 @@ public final class TaskRuntime {
     this.scheduler = scheduler;
     this.account = new CpuAccount(priority);
     this.context = context;
+    this.releaseActions = new ConcurrentLinkedQueue<>();
+    this.sourceDecorator = UnaryOperator.identity();
+  }
+
+  /** Creates a view of {@code runtime} whose pipelines read their sources through a decorator. */
+  TaskRuntime(TaskRuntime runtime, UnaryOperator<BatchSource> sourceDecorator) {
+    this.scheduler = runtime.scheduler;
+    this.account = runtime.account;
+    this.context = runtime.context;
+    this.releaseActions = runtime.releaseActions;
+    this.sourceDecorator = sourceDecorator;
   }
 
   public static CompletableFuture<Void> complete() {
@@ -49,12 +62,12 @@ public final class TaskRuntime {
 
   /** Reads the morsels of {@code source} in parallel. */
   public CompletableFuture<Void> run(BatchSource source, Supplier<BatchSink> sinks) {
-    return new PipelineRun(this, source, sinks, scheduler.getSlotCount()).start();
+    return new PipelineRun(this, sourceDecorator.apply(source), sinks, scheduler.getSlotCount()).start();
   }
 
   /** Reads the morsels of {@code source} in order, into one sink. */
   public CompletableFuture<Void> runInOrder(BatchSource source, Supplier<BatchSink> sinks) {
-    return new PipelineRun(this, source, sinks, 1).start();
+    return new PipelineRun(this, sourceDecorator.apply(source), sinks, 1).start();
   }
 
   /** Calls {@code action} in parallel with each index below {@code count}. */

@@ -1,5 +1,7 @@
 package io.wharf.exec.task;
 
+import org.jspecify.annotations.Nullable;
+import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
@@ -16,6 +18,11 @@ public interface TaskContext {
   /** Returns whether aggregations may use and store the partial results of files. */
   default boolean usesResultCache() {
     return false;
+  }
+
+  /** Returns null unless the statement is an EXPLAIN ANALYZE. */
+  default @Nullable OperatorProfiler getProfiler() {
+    return null;
   }
 
   int getTaskIndex();

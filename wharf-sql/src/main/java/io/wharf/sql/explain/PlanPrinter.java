@@ -1,5 +1,6 @@
 package io.wharf.sql.explain;
 
+import java.util.Iterator;
 import static io.wharf.sql.explain.ExpressionPrinter.toLowerCase;
 import static io.wharf.sql.plan.PlanNodes.mapAll;
 
@@ -40,22 +41,32 @@ public final class PlanPrinter {
   private final ExpressionPrinter expressions = new ExpressionPrinter();
   private final List<String> lines = new ArrayList<>();
 
+  /**
+   * The measurements of one fragment.
+   *
+   * @param headerLines printed under the fragment's header
+   * @param operatorSuffixes appended to the lines of its operators, in pre-order; may be empty
+   */
+  public record RuntimeFigures(List<String> headerLines, List<String> operatorSuffixes) {
+    public static final RuntimeFigures NONE = new RuntimeFigures(List.of(), List.of());
+  }
+
   private PlanPrinter() {}
 
   public static List<String> print(DistributedPlan plan) {
-    return print(plan, _ -> List.of());
+    return print(plan, _ -> RuntimeFigures.NONE);
   }
 
-  /** Prints the lines that {@code runtimeFigures} returns for a fragment under its header. */
   public static List<String> print(
-      DistributedPlan plan, Function<Fragment, List<String>> runtimeFigures) {
+      DistributedPlan plan, Function<Fragment, RuntimeFigures> runtimeFigures) {
     PlanPrinter printer = new PlanPrinter();
     for (Fragment fragment : plan.fragments()) {
       printer.lines.add(
           "Fragment " + fragment.id() + " [" + toLowerCase(fragment.distribution()) + "]");
-      runtimeFigures.apply(fragment).forEach(line -> printer.lines.add(INDENT + line));
+      RuntimeFigures figures = runtimeFigures.apply(fragment);
+      figures.headerLines().forEach(line -> printer.lines.add(INDENT + line));
       printer.describeDestination(fragment).forEach(line -> printer.lines.add(INDENT + line));
-      printer.appendTree(fragment.root(), 2);
+      printer.appendTree(fragment.root(), 2, figures.operatorSuffixes().iterator());
     }
     return printer.lines;
   }
@@ -92,9 +103,9 @@ public final class PlanPrinter {
         + describePredicate(exchange.filter());
   }
 
-  private void appendTree(PlanNode node, int depth) {
-    lines.add(INDENT.repeat(depth) + describeNode(node));
-    PlanNodes.getChildren(node).forEach(child -> appendTree(child, depth + 1));
+  private void appendTree(PlanNode node, int depth, Iterator<String> suffixes) {
+    lines.add(INDENT.repeat(depth) + describeNode(node) + (suffixes.hasNext() ? suffixes.next() : ""));
+    PlanNodes.getChildren(node).forEach(child -> appendTree(child, depth + 1, suffixes));
   }
 
   private String describeNode(PlanNode node) {

@@ -11,6 +11,7 @@ import java.util.UUID;
  * @param coordinator the node that owns the statement, and releases it
  * @param startSequence the sequence that the names of written objects carry
  * @param useResultCache whether scans may use cached partial results
+ * @param profilesOperators whether tasks measure their operators, and discard the client's rows
  */
 public record StatementContext(
     UUID statementId,
@@ -18,4 +19,10 @@ public record StatementContext(
     EvaluationContext evaluation,
     long startSequence,
     Priority priority,
-    boolean useResultCache) {}
+    boolean useResultCache,
+    boolean profilesOperators) {
+  /** Returns this context for EXPLAIN ANALYZE, which measures the operators instead of a cache. */
+  public StatementContext withProfiling() {
+    return new StatementContext(statementId, coordinator, evaluation, startSequence, priority, false, true);
+  }
+}

@@ -1,0 +1,57 @@
+package io.wharf.bench.suite;
+
+import java.util.ArrayList;
+import java.math.BigDecimal;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Optional;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.sql.SQLException;
+/** Reads results in a form that is comparable between engines. */
+public final class Rows {
+  /** DuckDB divides and averages decimals in floating point. */
+  private static final double RELATIVE_TOLERANCE = 1e-9;
+
+  private Rows() {}
+
+  /** Returns each number as a BigDecimal, and any other value as a string. */
+  public static List<List<Object>> read(Statement statement, String query) throws SQLException {
+    try (ResultSet resultSet = statement.executeQuery(query)) {
+      int columnCount = resultSet.getMetaData().getColumnCount();
+      List<List<Object>> rows = new ArrayList<>();
+      while (resultSet.next()) {
+        List<Object> row = new ArrayList<>();
+        for (int column = 1; column <= columnCount; column++) {
+          Object value = resultSet.getObject(column);
+          row.add(value instanceof Number ? new BigDecimal(value.toString()) : String.valueOf(value));
+        }
+        rows.add(row);
+      }
+      return rows;
+    }
+  }
+
+  /** Describes the first row in which two ordered results differ. */
+  public static Optional<String> findDifference(List<List<Object>> expected, List<List<Object>> actual) {
+    for (int row = 0; row < Math.max(expected.size(), actual.size()); row++) {
+      List<Object> expectedRow = row < expected.size() ? expected.get(row) : List.of();
+      List<Object> actualRow = row < actual.size() ? actual.get(row) : List.of();
+      if (expectedRow.size() != actualRow.size()
+          || !IntStream.range(0, expectedRow.size()).allMatch(i -> areEqual(expectedRow.get(i), actualRow.get(i)))) {
+        return Optional.of("row %d is %s instead of %s (%d rows, expected %d)"
+            .formatted(row + 1, actualRow, expectedRow, actual.size(), expected.size()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean areEqual(Object expected, Object actual) {
+    if (!(expected instanceof BigDecimal left && actual instanceof BigDecimal right)) {
+      return expected.equals(actual);
+    }
+    return left.scale() == right.scale() && left.scale() <= 6
+        ? left.equals(right)
+        : left.subtract(right).abs().doubleValue() <= RELATIVE_TOLERANCE * Math.max(1, left.abs().doubleValue());
+  }
+}

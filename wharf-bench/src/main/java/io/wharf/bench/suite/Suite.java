@@ -1,0 +1,23 @@
+package io.wharf.bench.suite;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.UncheckedIOException;
+import static java.util.Objects.requireNonNull;
+/** Tables and the statements to run on them. Equal scale factors give equal data. */
+public interface Suite {
+  void generateTables(SuiteFiles files, double scaleFactor);
+
+  /** Returns the statements by name, in the order of execution. */
+  Map<String, String> getStatements();
+
+  static String readResource(String name) {
+    try (InputStream input = requireNonNull(Suite.class.getResourceAsStream(name), name)) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

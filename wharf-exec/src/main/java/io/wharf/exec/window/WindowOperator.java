@@ -26,8 +26,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Executes a Window node. Its input may spill, but each partition must fit in memory. */
+/**
+ * Executes a Window node. Its input may spill, but unless it only numbers rows, each partition must
+ * fit in memory.
+ */
 public final class WindowOperator implements Producer {
   private static final int WORKING_BYTES_PER_ROW = 32;
   private static final int RESULT_BYTES_PER_ROW = 48;
@@ -54,14 +58,14 @@ public final class WindowOperator implements Producer {
   @Override
   public CompletableFuture<Void> produce(Supplier<BatchSink> sinks) {
     List<SortColumn> keys = Stream.concat(partitioning.stream(), ordering.stream()).toList();
-    boolean numbersRows =
-        partitioning.isEmpty() && node.calls().stream().allMatch(WindowOperator::isRowNumber);
+    boolean numbersRows = node.calls().stream().allMatch(WindowOperator::isRowNumber);
     AtomicLong rowCount = new AtomicLong();
     MemoryBudget budget = runtime.createMemoryBudget("window");
     Supplier<BatchSink> windowSinks =
         () ->
             numbersRows
-                ? new RowNumberSink(rowCount, sinks.get())
+                ? new RowNumberSink(
+                    partitioning.isEmpty() ? rowCount : new AtomicLong(), sinks.get())
                 : new PartitionSink(budget.createLease(), sinks.get());
     if (numbersRows && keys.isEmpty()) {
       return input.produce(windowSinks);
@@ -76,10 +80,17 @@ public final class WindowOperator implements Producer {
         && builtin.function() == WindowFunction.ROW_NUMBER;
   }
 
-  /** Numbers the rows of one partition without buffering them. */
+  /**
+   * Numbers rows without buffering them. Only the sinks of an unpartitioned window share their
+   * {@code rowCount}.
+   */
   private final class RowNumberSink extends StreamingSink {
     private final AtomicLong rowCount;
+    private final RowComparator partitionComparator = new RowComparator(partitioning);
     private long[] numbers = {};
+
+    /** The last row of the previous batch; null before the first. */
+    private @Nullable Batch previousRow;
 
     RowNumberSink(AtomicLong rowCount, BatchSink downstream) {
       super(downstream);
@@ -93,9 +104,26 @@ public final class WindowOperator implements Producer {
       for (int row = 0; row < batch.rowCount(); row++) {
         numbers[row] = first + row;
       }
+      if (!partitioning.isEmpty()) {
+        restartAtPartitions(batch);
+      }
       ColumnVector[] results = new ColumnVector[node.calls().size()];
-      Arrays.fill(results, new LongColumn(numbers, null, first, first + batch.rowCount() - 1));
+      Arrays.fill(results, new LongColumn(numbers, null, 1, first + batch.rowCount() - 1));
       return downstream.accept(Batches.appendColumns(batch, results));
+    }
+
+    private void restartAtPartitions(Batch batch) {
+      if (previousRow != null && partitionComparator.compare(previousRow, 0, batch, 0) != 0) {
+        numbers[0] = 1;
+      }
+      for (int row = 1; row < batch.rowCount(); row++) {
+        numbers[row] =
+            partitionComparator.compare(batch, row - 1, batch, row) == 0 ? numbers[row - 1] + 1 : 1;
+      }
+      rowCount.set(numbers[batch.rowCount() - 1]);
+      BatchBuilder copy = new BatchBuilder(Expressions.getTypes(columns));
+      copy.appendRange(batch, batch.rowCount() - 1, 1);
+      previousRow = copy.getView();
     }
   }
 

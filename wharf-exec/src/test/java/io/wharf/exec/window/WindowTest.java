@@ -75,6 +75,23 @@ class WindowTest extends OperatorTestBase {
         .isEqualTo(LongStream.rangeClosed(1, 20_000).toArray());
   }
 
+  @Test
+  void numbersPartitionsThatExceedMemory() {
+    List<List<Value>> rows =
+        LongStream.range(0, 150_000)
+            .mapToObj(index -> List.<Value>of(Value.of(index % 3)))
+            .toList();
+    PlanNode input = fixture.createInput(List.of(Type.BIGINT), rows, random);
+    WindowCall call = createBuiltin(WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
+    PlanNode window = new PlanNode.Window(input, input.outputs(), List.of(), List.of(call));
+    assertThat(
+            fixture.execute(window, 2 << 20).stream()
+                .mapToLong(row -> 3 * (readLong(row, 1) - 1) + readLong(row, 0))
+                .sorted()
+                .toArray())
+        .isEqualTo(LongStream.range(0, 150_000).toArray());
+  }
+
   private void checkRandomWindow(
       Unit unit,
       BoundKind start,

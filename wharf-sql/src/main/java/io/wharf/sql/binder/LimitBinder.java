@@ -16,7 +16,9 @@ import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +106,9 @@ final class LimitBinder {
       return Plans.createNull(Type.BIGINT);
     }
     Expression bound = scope.withClause(Clause.LIMIT).bindArgument(count, Type.BIGINT, construct);
-    if (scope.namespace().definesAny(Expressions.collectVariables(bound))) {
+    Set<Variable> columns = new HashSet<>();
+    scope.state().getSharedOperands().collectColumns(bound, columns);
+    if (scope.namespace().definesAny(columns)) {
       throw WharfException.format(
               SqlState.INVALID_COLUMN_REFERENCE,
               "argument of %s must not contain variables",

@@ -1,0 +1,247 @@
+package io.wharf.tests.differential;
+
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Sends one seed's statements to Wharf and to PostgreSQL, in a schema of its own, and collects the
+ * differences.
+ */
+final class DifferentialRun {
+  private static final String QUERY_CANCELED = "57014";
+  private static final String UNSUPPORTED = "0A000";
+  private static final int INSERT_COUNT = 3;
+  private static final Table EDGE_VALUES =
+      new Table("edge_values", "auto_compaction = false", 200, 0);
+
+  final List<String> differences = new ArrayList<>();
+  final List<String> comparedQueries = new ArrayList<>();
+
+  /** The number of compared statements by PostgreSQL's SQLSTATE. */
+  final Map<String, Integer> statementCounts = new TreeMap<>();
+
+  private final Connection wharf;
+  private final Connection postgres;
+  private final long seed;
+  private final int postgresTimeoutMillis;
+  private final Choices choices;
+  private final List<Table> tables;
+  private final QueryGenerator queries;
+  private final ChangeGenerator changes;
+
+  DifferentialRun(
+      Connection wharf, Connection postgres, long seed, int largeRowCount, int paddingRowCount) {
+    this.wharf = wharf;
+    this.postgres = postgres;
+    this.seed = seed;
+    postgresTimeoutMillis = 200 + largeRowCount / 100;
+    choices = new Choices(seed);
+    tables =
+        List.of(
+            new Table("tiny", "auto_compaction = false", 8, 0),
+            new Table("small", "auto_compaction = true", 40, 0),
+            new Table(
+                "partitioned",
+                "partitioning = '%s'"
+                    .formatted(choices.pickText("b, year(d)", "s", "month(z)", "r", "u", "day(d)")),
+                120,
+                0),
+            new Table(
+                "sorted",
+                "sorted_by = '%c, id', target_file_rows = 60, auto_compaction = false"
+                    .formatted(choices.pickType().letter),
+                300,
+                0),
+            new Table(
+                "large",
+                "sorted_by = '%s', index_columns = 'id, l, t, p', target_file_rows = %d"
+                    .formatted(choices.pickText("i", "t", "p", "f", "n"), largeRowCount / 2),
+                largeRowCount,
+                0),
+            new Table(
+                "padded",
+                "sorted_by = '%s', index_columns = 'id, l', auto_compaction = false"
+                    .formatted(choices.pickText("i", "l", "t", "p", "f", "n")),
+                150,
+                paddingRowCount));
+    queries = new QueryGenerator(choices, tables);
+    changes = new ChangeGenerator(choices, queries);
+  }
+
+  void createTables() {
+    String setUp =
+        "CREATE SCHEMA seed_%d; SET search_path = seed_%d; SET TIME ZONE 'America/New_York'"
+            .formatted(seed, seed);
+    executeRequired(wharf, setUp + "; SET statement_timeout = '60s'");
+    executeRequired(postgres, setUp);
+    createTable(EDGE_VALUES, SqlType::listAllValues);
+    tables.forEach(table -> createTable(table, SqlType::listOrdinaryValues));
+    executeRequired(postgres, "SET statement_timeout = " + postgresTimeoutMillis);
+  }
+
+  /** Applies one operation to edge values, given as columns, literals or parameters. */
+  void compareOperation() {
+    boolean readsColumns = choices.nextChance(50);
+    List<String> aliases = new ArrayList<>();
+    String operation =
+        Templates.expandTemplate(
+            choices.pickElement(Templates.PARTIAL),
+            choices,
+            SqlType.INTEGER,
+            choices.pickType(),
+            type -> {
+              if (!readsColumns || choices.nextChance(25)) {
+                return type.formatConstant(choices.pickElement(type.listAllValues()));
+              }
+              aliases.add("e" + aliases.size());
+              return aliases.getLast() + "." + type.letter;
+            });
+    String from =
+        aliases.stream()
+            .map(
+                alias ->
+                    "(SELECT * FROM edge_values WHERE id = %d) %s"
+                        .formatted(1 + choices.nextInt(EDGE_VALUES.rowCount()), alias))
+            .collect(Collectors.joining(", "));
+    compareStatement("SELECT " + operation + (aliases.isEmpty() ? "" : " FROM " + from), false);
+  }
+
+  void compareQuery() {
+    List<SqlType> types = choices.generateList(4, choices::pickType);
+    int depth = choices.pickElement(List.of(0, 1, 1, 2, 2, 3));
+    int form = choices.nextInt(10);
+    String sql =
+        form == 0
+            ? queries.generateInexactQuery()
+            : form == 1
+                ? queries.generateOrderedQuery(types, List.of(), depth)
+                : queries.generateQuery(types, List.of(), depth);
+    if (compareStatement(sql, form == 1)) {
+      comparedQueries.add(sql);
+    }
+  }
+
+  /** Changes a table, alone or in a transaction with savepoints, and compares all its rows. */
+  void compareChange() {
+    Table table = choices.pickElement(tables);
+    int differenceCount = differences.size();
+    if (choices.nextChance(75)) {
+      compareStatement(changes.generateChange(table), false);
+    } else {
+      compareTransaction(table);
+    }
+    if (choices.nextChance(10)) {
+      compareStatement(generateAlteration(table), false);
+    }
+    if (table.paddingRowCount() == 0 && choices.nextChance(15)) {
+      executeRequired(wharf, "OPTIMIZE " + table.name());
+    }
+    String content = "SELECT * FROM " + table.formatSource() + " t";
+    compareStatement(content, false);
+    if (differences.size() > differenceCount
+        && Outcome.execute(postgres, content)
+            .findDifference(Outcome.execute(wharf, content), false)
+            .isPresent()) {
+      throw new AssertionError(
+          "the contents of table "
+              + table.name()
+              + " diverged: "
+              + differences.subList(differenceCount, differences.size()));
+    }
+  }
+
+  private void compareTransaction(Table table) {
+    compareStatement("BEGIN; SAVEPOINT a", false);
+    for (int step = choices.nextInt(6); step >= 0; step--) {
+      String sql =
+          switch (choices.nextInt(8)) {
+            case 0 ->
+                choices.pickText("SAVEPOINT a", "ROLLBACK TO a", "ROLLBACK TO a; SELECT 1 / 0");
+            case 1 -> queries.generateQuery(List.of(choices.pickType()), List.of(), 1);
+            case 2 -> generateAlteration(table);
+            default -> changes.generateChange(table);
+          };
+      if (!compareStatement(sql, false)) {
+        compareStatement("ROLLBACK TO a", false);
+      }
+    }
+    compareStatement(choices.pickText("COMMIT", "COMMIT", "ROLLBACK"), false);
+  }
+
+  /** The columns {@code y} and {@code m} are in no table option, so they can be replaced. */
+  private String generateAlteration(Table table) {
+    return choices
+        .pickText(
+            "ADD COLUMN extra int",
+            "DROP COLUMN extra",
+            "ALTER COLUMN i SET DEFAULT 5",
+            "ALTER COLUMN i DROP DEFAULT",
+            "RENAME COLUMN extra TO renamed",
+            "DROP COLUMN IF EXISTS renamed",
+            "ADD COLUMN fresh text; UPDATE TABLE_NAME SET fresh = t WHERE id % 2 = 0 AND NOT is_padding; ALTER TABLE TABLE_NAME DROP COLUMN IF EXISTS copied; ALTER TABLE TABLE_NAME RENAME fresh TO copied")
+        .transform(
+            action -> ("ALTER TABLE TABLE_NAME " + action).replace("TABLE_NAME", table.name()));
+  }
+
+  /**
+   * Returns whether the statement succeeded on both servers. One that PostgreSQL cannot answer is
+   * not sent to Wharf.
+   */
+  private boolean compareStatement(String sql, boolean isOrdered) {
+    boolean usesParameters = sql.contains("«") && choices.nextChance(30);
+    Outcome expected = Outcome.execute(postgres, sql, usesParameters);
+    if (expected.sqlState().equals(QUERY_CANCELED)
+        || expected.sqlState().equals(UNSUPPORTED)
+        || expected.rows().size() == Outcome.MAX_ROW_COUNT) {
+      statementCounts.merge("skipped", 1, Integer::sum);
+      return false;
+    }
+    statementCounts.merge(expected.sqlState(), 1, Integer::sum);
+    Outcome actual = Outcome.execute(wharf, sql, usesParameters);
+    expected
+        .findDifference(actual, isOrdered)
+        .ifPresent(
+            difference ->
+                differences.add(
+                    "seed %d%s: %s\n  %s"
+                        .formatted(
+                            seed,
+                            usesParameters ? " with parameters" : "",
+                            difference,
+                            Outcome.inlineConstants(sql))));
+    return expected.isSuccess() && actual.isSuccess();
+  }
+
+  private void createTable(Table table, Function<SqlType, List<String>> valuesOfType) {
+    executeRequired(wharf, table.formatCreate() + " WITH (" + table.options() + ")");
+    executeRequired(postgres, table.formatCreate());
+    UnaryOperator<String> insert = table.prepareInsert(choices, valuesOfType);
+    // The files of the INSERTs have overlapping ranges.
+    for (int first = 1; first <= INSERT_COUNT; first++) {
+      executeRequired(
+          wharf,
+          insert.apply(
+              first
+                  + ", "
+                  + (table.rowCount() + (first == 1 ? INSERT_COUNT * table.paddingRowCount() : 0))
+                  + ", "
+                  + INSERT_COUNT));
+      executeRequired(
+          postgres, insert.apply(first + ", " + table.rowCount() + ", " + INSERT_COUNT));
+    }
+    executeRequired(postgres, "ANALYZE " + table.name());
+  }
+
+  private static void executeRequired(Connection connection, String sql) {
+    Outcome outcome = Outcome.execute(connection, sql);
+    if (!outcome.isSuccess()) {
+      throw new AssertionError(sql + " failed: " + outcome.message());
+    }
+  }
+}

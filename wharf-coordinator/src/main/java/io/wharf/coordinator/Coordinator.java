@@ -8,6 +8,7 @@ import io.wharf.coordinator.session.ClientChannel;
 import io.wharf.coordinator.session.ClientSession;
 import io.wharf.coordinator.session.Session;
 import io.wharf.coordinator.session.SessionServices;
+import io.wharf.coordinator.session.TemporarySchemas;
 import io.wharf.coordinator.system.QueryRegistry;
 import io.wharf.coordinator.system.SystemTables;
 import io.wharf.coordinator.validation.ReadPredicates;
@@ -23,6 +24,7 @@ public final class Coordinator implements AutoCloseable {
   private final Membership membership;
   private final CommitService commits;
   private final PeriodicTask maintenance;
+  private final PeriodicTask temporaryTableSweep;
   private final SessionServices services;
 
   private Coordinator(NodeConfiguration configuration, Node node, boolean previousListIsStopped) {
@@ -43,6 +45,8 @@ public final class Coordinator implements AutoCloseable {
     QueryRegistry queries = new QueryRegistry();
     SystemTables systemTables =
         new SystemTables(configuration, node.rpc(), membership, commits, queries);
+    TemporarySchemas temporarySchemas = new TemporarySchemas(commits, node.rpc().getAddress());
+    this.temporaryTableSweep = temporarySchemas.startSweeping();
     this.services =
         new SessionServices(
             commits,
@@ -51,6 +55,7 @@ public final class Coordinator implements AutoCloseable {
             compactor,
             node.externalFiles(),
             systemTables,
+            temporarySchemas,
             queries,
             node.tasks().getMemoryPool());
   }
@@ -72,6 +77,7 @@ public final class Coordinator implements AutoCloseable {
 
   @Override
   public void close() {
+    temporaryTableSweep.close();
     maintenance.close();
     commits.close();
     membership.close();

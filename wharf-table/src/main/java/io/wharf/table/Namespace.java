@@ -77,7 +77,7 @@ record Namespace(
   }
 
   private void requireSchema(String schemaName) {
-    if (!schemaNames.contains(schemaName)) {
+    if (!schemaNames.contains(schemaName) && !TableDefinition.isTemporarySchema(schemaName)) {
       throw WharfException.format(
           SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist", schemaName);
     }

@@ -24,6 +24,15 @@ public record TableDefinition(
     List<Integer> indexFieldIds,
     Map<String, String> properties) {
 
+  /**
+   * Starts the name of a session's schema of temporary tables, which exists without being created.
+   */
+  public static final String TEMPORARY_SCHEMA_PREFIX = "pg_temp_";
+
+  public static boolean isTemporarySchema(String schemaName) {
+    return schemaName.startsWith(TEMPORARY_SCHEMA_PREFIX);
+  }
+
   public Field getField(int fieldId) {
     for (Field field : fields) {
       if (field.id() == fieldId) {

@@ -18,10 +18,13 @@ import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL's text input and output. Parsing the output of a value gives that value. An instance
@@ -83,7 +86,21 @@ public final class TextCodec {
         output.appendInt128(wide.getHigh(), wide.getLow());
       }
       case UUID -> parseUuid(Utf8.decode(data, start, end), output);
+      default -> output.appendValue(Value.of(normalizeArray(type, Utf8.decode(data, start, end))));
     }
+  }
+
+  private String normalizeArray(Type type, String text) {
+    List<@Nullable String> elements = new ArrayList<>();
+    for (String element : ArrayText.parse(text)) {
+      if (element == null) {
+        elements.add(null);
+      } else {
+        Type elementType = ArrayText.inferElementType(type, element);
+        elements.add(format(elementType, parse(elementType, element)));
+      }
+    }
+    return ArrayText.format(elements);
   }
 
   public Value parse(Type type, String text) {

@@ -1,7 +1,9 @@
 package io.wharf.type;
 
+import java.util.UUID;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.util.Objects;
 
 /**
  * A SQL type.
@@ -66,6 +68,27 @@ public record Type(TypeKind kind, int precision, int scale) {
    */
   public boolean hasUnequalEquivalents() {
     return getPhysicalType() == PhysicalType.DOUBLE || kind == TypeKind.INTERVAL;
+  }
+
+  public boolean isArray() {
+    return kind.getElementKind() != null;
+  }
+
+  /** Returns the type of this array's elements. */
+  public Type getElementType() {
+    TypeKind elementKind = Objects.requireNonNull(kind.getElementKind());
+    return elementKind == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : of(elementKind);
+  }
+
+  /** Returns the type of an array of this type, which has no modifiers. */
+  public Type getArrayType() {
+    for (TypeKind candidate : TypeKind.values()) {
+      if (candidate.getElementKind() == kind) {
+        return of(candidate);
+      }
+    }
+    throw WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED, "arrays of type %s are not supported", this);
   }
 
   public boolean isString() {

@@ -1,5 +1,8 @@
 package io.wharf.type;
 
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** SQL types without their modifiers, with PostgreSQL's names. */
 public enum TypeKind {
   /** An untyped literal or parameter. It never reaches execution. */
@@ -30,14 +33,45 @@ public enum TypeKind {
   /** Months and days in the high word, microseconds in the low word: see {@link Intervals}. */
   INTERVAL("interval", PhysicalType.INT128),
   /** The first eight bytes in the high word, ordered as unsigned. */
-  UUID("uuid", PhysicalType.INT128);
+  UUID("uuid", PhysicalType.INT128),
+
+  // An array has one dimension and is held as its text output. It is never stored.
+  BOOLEAN_ARRAY(BOOLEAN),
+  SMALLINT_ARRAY(SMALLINT),
+  INTEGER_ARRAY(INTEGER),
+  BIGINT_ARRAY(BIGINT),
+  REAL_ARRAY(REAL),
+  DOUBLE_ARRAY(DOUBLE),
+  DECIMAL_ARRAY(DECIMAL),
+  VARCHAR_ARRAY(VARCHAR),
+  TEXT_ARRAY(TEXT),
+  BYTEA_ARRAY(BYTEA),
+  DATE_ARRAY(DATE),
+  TIME_ARRAY(TIME),
+  TIMESTAMP_ARRAY(TIMESTAMP),
+  TIMESTAMPTZ_ARRAY(TIMESTAMPTZ),
+  INTERVAL_ARRAY(INTERVAL),
+  UUID_ARRAY(UUID);
 
   private final String sqlName;
   private final PhysicalType physicalType;
+  private final @Nullable TypeKind elementKind;
 
   TypeKind(String sqlName, PhysicalType physicalType) {
     this.sqlName = sqlName;
     this.physicalType = physicalType;
+    this.elementKind = null;
+  }
+
+  TypeKind(TypeKind elementKind) {
+    this.sqlName = elementKind.sqlName + "[]";
+    this.physicalType = PhysicalType.BYTES;
+    this.elementKind = elementKind;
+  }
+
+  /** Returns null unless this is the kind of an array. */
+  public @Nullable TypeKind getElementKind() {
+    return elementKind;
   }
 
   public String getSqlName() {

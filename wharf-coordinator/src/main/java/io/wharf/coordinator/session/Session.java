@@ -39,6 +39,10 @@ public final class Session implements ClientSession {
   final String user;
   final ClientChannel channel;
   final SessionState state;
+
+  /** DISCARD ALL replaces it. */
+  String temporarySchemaName;
+
   final Map<String, BoundStatement.Prepare> preparedStatements = new HashMap<>();
 
   private final int processId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
@@ -60,6 +64,7 @@ public final class Session implements ClientSession {
             Settings.fromStartup(startupParameters),
             () -> cancellation.throwIfRequested());
     this.commands = new SessionCommandRunner(state, channel, preparedStatements);
+    this.temporarySchemaName = services.temporarySchemas().allocateSchemaName();
   }
 
   @Override
@@ -97,6 +102,10 @@ public final class Session implements ClientSession {
     requireUsableTransaction(statement);
     cancellation = new Cancellation(state.getSettings().statementTimeout);
     if (statement instanceof SessionCommand command) {
+      if (command instanceof SessionCommand.DiscardAll) {
+        services.temporarySchemas().releaseSchemaName(temporarySchemaName);
+        temporarySchemaName = services.temporarySchemas().allocateSchemaName();
+      }
       return commands.run(command);
     }
     QueryRegistry.Query query = services.queries().start(processId, user, text);
@@ -251,5 +260,6 @@ public final class Session implements ClientSession {
   @Override
   public void close() {
     state.rollBack();
+    services.temporarySchemas().releaseSchemaName(temporarySchemaName);
   }
 }

@@ -17,5 +17,6 @@ public record SessionServices(
     Compactor compactor,
     ExternalFiles externalFiles,
     SystemTables systemTables,
+    TemporarySchemas temporarySchemas,
     QueryRegistry queries,
     MemoryPool memory) {}

@@ -95,6 +95,8 @@ record Setting(
           new Setting("integer_datetimes", "on", true, null),
           new Setting("IntervalStyle", "postgres", true, choose("postgres")),
           new Setting("max_identifier_length", "63", false, null),
+          new Setting("max_index_keys", "32", false, null),
+          new Setting("default_table_access_method", "wharf", false, null),
           new Setting("server_encoding", "UTF8", true, null),
           new Setting("server_version_num", "170000", false, null),
           new Setting("standard_conforming_strings", "on", true, choose("on")));

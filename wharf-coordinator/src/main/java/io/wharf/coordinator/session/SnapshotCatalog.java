@@ -2,7 +2,6 @@ package io.wharf.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.coordinator.system.SystemTable;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.optimizer.DomainExtractor;
@@ -13,7 +12,6 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
-import io.wharf.vector.BatchSource;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -38,14 +36,14 @@ final class SnapshotCatalog implements Catalog, Statistics {
   @Override
   public boolean hasSchema(String schemaName) {
     return snapshot.getSchemaNames().contains(schemaName)
-        || services.systemTables().hasSchema(schemaName);
+        || services.systemTables().findRelations(schemaName) != null;
   }
 
   @Override
   public @Nullable Relation findRelation(String schemaName, String name) {
-    if (services.systemTables().hasSchema(schemaName)) {
-      SystemTable<?> systemTable = services.systemTables().findTable(schemaName + "." + name);
-      return systemTable == null ? null : systemTable.describe();
+    Map<String, Relation> builtins = services.systemTables().findRelations(schemaName);
+    if (builtins != null) {
+      return builtins.get(name);
     }
     TableState table = snapshot.findTable(schemaName, name);
     if (table != null) {
@@ -87,10 +85,6 @@ final class SnapshotCatalog implements Catalog, Statistics {
 
   List<FileVersion> listFiles(PlanNode.Scan scan) {
     return getTable(scan).prune(DomainExtractor.extract(scan));
-  }
-
-  BatchSource openSystemTable(String qualifiedName) {
-    return requireNonNull(services.systemTables().findTable(qualifiedName)).open(snapshot);
   }
 
   TableState getTable(PlanNode.Scan scan) {

@@ -46,6 +46,7 @@ final class StatementRunner {
       case BoundStatement.Select select -> runSelect(select);
       case BoundStatement.Modify _, BoundStatement.CreateTableAs _, BoundStatement.CopyFrom _ ->
           new ModificationRunner(scope, statement).run();
+      case BoundStatement.SetConfig set -> runSetConfig(set);
       case BoundStatement.CopyTo copy -> runCopyTo(copy);
       case BoundStatement.Explain explain ->
           Results.ofRows(
@@ -154,6 +155,25 @@ final class StatementRunner {
         String.format(
             Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - startNanos) / 1e6));
     return lines;
+  }
+
+  private Results runSetConfig(BoundStatement.SetConfig set) {
+    List<List<Value>> results = new ArrayList<>();
+    try (Results calls = runSelect(set.arguments())) {
+      calls.drain(
+          batch -> {
+            for (int row = 0; row < batch.rowCount(); row++) {
+              Setting setting = Setting.get(batch.getColumn(0).getValue(row).toString());
+              Value value = batch.getColumn(1).getValue(row);
+              session.state.set(
+                  setting,
+                  value.isNull() ? null : setting.normalize(value.toString()),
+                  batch.getColumn(2).getValue(row).equals(Value.TRUE));
+              results.add(List.of(Value.of(session.state.getSettings().get(setting))));
+            }
+          });
+    }
+    return Results.ofRows(set.resultColumns(), results, "SELECT " + results.size());
   }
 
   private Results runPrepare(BoundStatement.Prepare prepare) {

@@ -3,9 +3,9 @@ package io.wharf.coordinator.session;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.system.SessionView;
 import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.pipeline.Priority;
-import io.wharf.sql.binder.BindContext;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.distribution.Planner;
@@ -14,11 +14,14 @@ import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.table.ScanRead;
+import io.wharf.table.Snapshot;
 import io.wharf.type.Value;
 import io.wharf.worker.protocol.StatementContext;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the values of $1, $2 and so on
  */
 record StatementScope(
-    Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation, boolean profilesOperators) implements BindContext {
+    Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation, boolean profilesOperators) implements SessionView {
   StatementScope(Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation) {
     this(session, catalog, parameters, cancellation, false);
   }
@@ -55,7 +58,12 @@ record StatementScope(
   /** Returns the inputs of a plan that reads only tables and system tables. */
   PlanInputs createInputs() {
     return new PlanInputs(
-        catalog::listFiles, (sourceName, _) -> catalog.openSystemTable(sourceName), null, Map.of());
+        catalog::listFiles,
+        (sourceName, _) ->
+            Objects.requireNonNull(session.services.systemTables().findTable(sourceName))
+                .open(this),
+        null,
+        Map.of());
   }
 
   Execution execute(List<Fragment> fragments, PlanInputs inputs) {
@@ -107,7 +115,18 @@ record StatementScope(
 
   @Override
   public String getTemporarySchemaName() {
-    return "pg_temp_" + session.getProcessId();
+    return session.temporarySchemaName;
+  }
+
+  @Override
+  public Snapshot getSnapshot() {
+    return catalog.getSnapshot();
+  }
+
+  @Override
+  public Map<String, String> listSettings() {
+    return Setting.ALL.stream()
+        .collect(Collectors.toMap(Setting::name, session.state.getSettings()::get));
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.wharf.coordinator.system;
 
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.binder.ResultColumn;
-import io.wharf.table.Snapshot;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -17,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table whose rows are computed from objects of type {@code T} when a statement reads it.
  *
- * @param items lists the objects for the statement's snapshot
+ * @param items lists the objects for the statement
  */
 public record SystemTable<T>(
-    String qualifiedName, Function<Snapshot, List<T>> items, List<Column<T>> columns) {
+    String qualifiedName, Function<SessionView, List<T>> items, List<Column<T>> columns) {
   private static final int ESTIMATED_ROW_COUNT = 1000;
 
   /** A column, and how to compute it. A getter's null is NULL. */
@@ -58,9 +57,9 @@ public record SystemTable<T>(
         ESTIMATED_ROW_COUNT);
   }
 
-  public BatchSource open(Snapshot snapshot) {
+  public BatchSource open(SessionView session) {
     List<List<Value>> rows =
-        items.apply(snapshot).stream()
+        items.apply(session).stream()
             .map(item -> columns.stream().map(column -> column.getter().apply(item)).toList())
             .toList();
     List<Batch> batches = ValueRows.toBatches(columns.stream().map(Column::type).toList(), rows);

@@ -8,6 +8,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import io.wharf.schema.TableDefinition;
+import io.wharf.sql.binder.Catalog;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.FileVersion;
 import io.wharf.table.Change;
@@ -40,6 +41,7 @@ public final class SystemTables {
   private record RewriteRow(
       CommitRecord commit, Change.Rewrite rewrite, @Nullable TableState table) {}
 
+  private final CatalogTables catalogTables;
   private final Map<String, SystemTable<?>> tablesByName;
 
   public SystemTables(
@@ -49,18 +51,22 @@ public final class SystemTables {
       CommitService commits,
       QueryRegistry queries) {
     rpc.register(PingCoordinator.class, _ -> Acknowledgement.INSTANCE);
-    tablesByName =
-        Stream.<SystemTable<?>>of(
+    catalogTables =
+        new CatalogTables(
+            List.of(
                 createNodes(configuration, rpc, membership),
                 createQueries(queries),
                 createCommits(commits),
                 createFiles(),
-                createCompactions(commits))
+                createCompactions(commits)));
+    tablesByName =
+        catalogTables.getTables().stream()
             .collect(Collectors.toMap(SystemTable::qualifiedName, table -> table));
   }
 
-  public boolean hasSchema(String schemaName) {
-    return schemaName.equals("system");
+  /** Returns the relations by name, or null unless {@code schemaName} is built in. */
+  public @Nullable Map<String, Catalog.Relation> findRelations(String schemaName) {
+    return catalogTables.findRelations(schemaName);
   }
 
   /** Returns null if there is no system table with this name. */
@@ -139,8 +145,8 @@ public final class SystemTables {
   private static SystemTable<FileRow> createFiles() {
     return new SystemTable<>(
         "system.files",
-        snapshot ->
-            snapshot.getTables().stream()
+        session ->
+            session.getSnapshot().getTables().stream()
                 .flatMap(
                     table ->
                         table.getFiles().stream()
@@ -162,7 +168,7 @@ public final class SystemTables {
   private static SystemTable<RewriteRow> createCompactions(CommitService commits) {
     return new SystemTable<>(
         "system.compactions",
-        snapshot -> listRewrites(commits, snapshot),
+        session -> listRewrites(commits, session.getSnapshot()),
         List.of(
             Column.ofBigint("sequence", row -> row.commit().sequence()),
             Column.ofTimestamp("committed_at", row -> row.commit().timestampMillis()),

@@ -31,7 +31,7 @@ final class CastFunctions {
     if (target.isString()) {
       return call -> convertToString(call, cast.explicit());
     }
-    if (source.isString() || source.kind() == TypeKind.UNKNOWN) {
+    if (source.isString() || source.isArray() || source.kind() == TypeKind.UNKNOWN) {
       return CastFunctions::parseString;
     }
     boolean fromFloat = source.getPhysicalType() == PhysicalType.DOUBLE;

@@ -95,6 +95,15 @@ final class RowFunctions {
       case LEAST -> call -> selectExtreme(call, -1);
 
       case CONCATENATE -> StringFunctions::concatenate;
+      case STRING_TO_ARRAY -> ArrayFunctions::splitString;
+      case PARSE_IDENT -> ArrayFunctions::parseIdentifier;
+      case ARRAY -> ArrayFunctions::construct;
+      case ARRAY_ELEMENT -> new ArrayFunctions()::getElement;
+      case ARRAY_CAT -> ArrayFunctions::concatenate;
+      case ARRAY_TO_STRING -> new ArrayFunctions()::joinElements;
+      case CARDINALITY -> new ArrayFunctions()::countElements;
+      case EQUALS_ANY -> new ArrayFunctions()::testEqualsAny;
+      case FORMAT_ARRAY_ELEMENT -> ArrayFunctions::formatElement;
       case CONCAT -> FormatFunctions::concatenateAll;
       case CONCAT_WS -> FormatFunctions::concatenateWithSeparator;
       case FORMAT -> FormatFunctions::format;

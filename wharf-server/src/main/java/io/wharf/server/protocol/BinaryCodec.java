@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.text.TextBuffer;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Intervals;
+import io.wharf.type.PostgresType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -70,9 +71,11 @@ final class BinaryCodec {
     }
   }
 
-  /** Decodes the remaining bytes of {@code input}. Strings and numerics are the caller's. */
+  /**
+   * Decodes the remaining bytes of {@code input}. Strings, numerics and arrays are the caller's.
+   */
   static Value decode(TypeKind kind, ByteBuffer input) {
-    int size = TypeOids.getSize(kind);
+    int size = PostgresType.of(kind).length();
     if (size >= 0 && input.remaining() != size) {
       throw WharfException.format(
           SqlState.INVALID_BINARY_REPRESENTATION,
@@ -110,8 +113,7 @@ final class BinaryCodec {
         input.get(bytes);
         yield new Value.BytesValue(bytes);
       }
-      case UNKNOWN, VARCHAR, TEXT, DECIMAL ->
-          throw new IllegalArgumentException("kind " + kind + " is decoded by the caller");
+      default -> throw new IllegalArgumentException("kind " + kind + " is decoded by the caller");
     };
   }
 }

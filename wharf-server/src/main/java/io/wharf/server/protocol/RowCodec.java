@@ -4,11 +4,13 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.text.ArrayText;
 import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;
 import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
+import io.wharf.type.PostgresType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -16,12 +18,15 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import java.math.BigDecimal;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Converts one session's parameters and rows, in text or binary format. Not thread-safe. */
 final class RowCodec {
@@ -91,6 +96,9 @@ final class RowCodec {
       Type exactType = Decimals.inferType(number);
       return new Constant(exactType, Decimals.toValue(exactType, number));
     }
+    if (binary && type.isArray()) {
+      return decodeArray(type, ByteBuffer.wrap(data, start, length), builders);
+    }
     if (binary && !type.isString() && type.kind() != TypeKind.UNKNOWN) {
       return new Constant(
           type, BinaryCodec.decode(type.kind(), ByteBuffer.wrap(data, start, length)));
@@ -102,6 +110,66 @@ final class RowCodec {
     return new Constant(type, builder.getView().getValue(0));
   }
 
+  /**
+   * Reads the dimension count, a flag, the element OID, the length, the lower bound and the
+   * elements.
+   */
+  private Constant decodeArray(
+      Type type, ByteBuffer input, Map<PhysicalType, ColumnBuilder> builders) {
+    List<@Nullable String> elements = new ArrayList<>();
+    try {
+      int dimensionCount = input.getInt();
+      input.getInt();
+      if (TypeOids.getType(input.getInt()).kind() != type.getElementType().kind()) {
+        throw WharfException.format(
+            SqlState.DATATYPE_MISMATCH, "the elements of a binary %s have another type", type);
+      }
+      int elementCount = dimensionCount == 0 ? 0 : input.getInt();
+      if (dimensionCount != 0 && (dimensionCount != 1 || input.getInt() != 1)) {
+        throw new WharfException(
+            SqlState.FEATURE_NOT_SUPPORTED, "an array must have one dimension that starts at 1");
+      }
+      while (elements.size() < elementCount) {
+        int length = input.getInt();
+        if (length == -1) {
+          elements.add(null);
+          continue;
+        }
+        int start = Objects.checkFromIndexSize(input.position(), length, input.limit());
+        input.position(start + length);
+        Constant element =
+            decodeParameter(type.getElementType(), true, input.array(), start, length, builders);
+        elements.add(textCodec.format(element.type(), element.value()));
+      }
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new WharfException(
+          SqlState.INVALID_BINARY_REPRESENTATION, "a binary " + type + " is truncated", e);
+    }
+    return new Constant(type, Value.of(ArrayText.format(elements)));
+  }
+
+  private void encodeArray(Type type, Value array, TextBuffer body) {
+    List<@Nullable String> elements = ArrayText.parse(array.toString());
+    NetworkOrder.appendInt(body, elements.isEmpty() ? 0 : 1);
+    NetworkOrder.appendInt(body, elements.contains(null) ? 1 : 0);
+    NetworkOrder.appendInt(body, TypeOids.getOid(type.getElementType().kind()));
+    if (!elements.isEmpty()) {
+      NetworkOrder.appendInt(body, elements.size());
+      NetworkOrder.appendInt(body, 1);
+    }
+    for (String element : elements) {
+      NetworkOrder.appendInt(body, -1);
+      if (element != null) {
+        Type elementType = ArrayText.inferElementType(type, element);
+        ColumnBuilder builder = new ColumnBuilder(elementType);
+        builder.appendValue(textCodec.parse(elementType, element));
+        int start = body.getLength();
+        binaryCodec.encode(elementType, builder.getView(), 0, body);
+        NetworkOrder.setInt(body, start - 4, body.getLength() - start);
+      }
+    }
+  }
+
   /** Appends the body of a RowDescription message. */
   static void encodeDescription(List<ResultColumn> columns, Formats formats, TextBuffer body) {
     NetworkOrder.appendShort(body, columns.size());
@@ -111,8 +179,8 @@ final class RowCodec {
       NetworkOrder.appendInt(body, 0); // No source table,
       NetworkOrder.appendShort(body, 0); // and no source column.
       NetworkOrder.appendInt(body, TypeOids.getOid(type.kind()));
-      NetworkOrder.appendShort(body, TypeOids.getSize(type.kind()));
-      NetworkOrder.appendInt(body, TypeOids.getModifier(type));
+      NetworkOrder.appendShort(body, PostgresType.of(type.kind()).length());
+      NetworkOrder.appendInt(body, PostgresType.getModifier(type));
       NetworkOrder.appendShort(body, formats.isBinary(i) ? 1 : 0);
     }
   }
@@ -128,7 +196,9 @@ final class RowCodec {
         continue;
       }
       int start = body.getLength();
-      if (formats.isBinary(i)) {
+      if (formats.isBinary(i) && columns.get(i).type().isArray()) {
+        encodeArray(columns.get(i).type(), column.getValue(row), body);
+      } else if (formats.isBinary(i)) {
         binaryCodec.encode(columns.get(i).type(), column, row, body);
       } else {
         textCodec.format(columns.get(i).type(), column, row, body);

@@ -69,6 +69,15 @@ public sealed interface Expr {
   /** {@code ARRAY[...]}. */
   record ArrayConstructor(List<Expr> elements, int position) implements Expr {}
 
+  /** {@code ARRAY(query)}. */
+  record ArraySubquery(Query query, int position) implements Expr {}
+
+  /** {@code array[subscript]}. */
+  record Subscript(Expr array, Expr subscript, int position) implements Expr {}
+
+  /** {@code (operand).name}. */
+  record FieldSelection(Expr operand, String name, int position) implements Expr {}
+
   /** {@code ROW(...)}, or a parenthesized list of two or more expressions. */
   record Row(List<Expr> elements, int position) implements Expr {}
 

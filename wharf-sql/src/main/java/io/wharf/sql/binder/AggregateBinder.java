@@ -21,7 +21,10 @@ final class AggregateBinder {
   private AggregateBinder() {}
 
   static Expression bindAggregate(AggregateFunction function, Expr.FunctionCall call, Scope scope) {
-    BoundAggregate aggregate = bindCall(function, call, scope.withClause(Clause.AGGREGATE));
+    return addAggregate(bindCall(function, call, scope.withClause(Clause.AGGREGATE)), scope);
+  }
+
+  static Expression addAggregate(BoundAggregate aggregate, Scope scope) {
     return getOwnerCalls(aggregate.getInputs(), scope).addAggregate(aggregate);
   }
 

@@ -1,13 +1,19 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.Definition;
+import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.SelectItem;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
+import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Binds statements. */
@@ -32,14 +38,61 @@ public final class Binder {
         : bindStatement(statement, new BindState(context, new ParameterTypes(types)));
   }
 
+  public static List<ResultColumn> describeView(ViewDefinition view, BindContext context) {
+    BoundQuery query =
+        RelationBinder.bindView(view, 0, new BindState(context, new ParameterTypes(List.of())));
+    return PlanNodes.mapAll(
+        query.columns(), column -> new ResultColumn(column.name(), column.value().type()));
+  }
+
+  /** Returns the schemas in which an unqualified relation name is looked up, in order. */
+  public static List<String> listSearchedSchemas(BindContext context) {
+    return new RelationResolver(context).listSearchedSchemas();
+  }
+
   static BoundStatement bindStatement(Statement statement, BindState state) {
     return switch (statement) {
-      case Query query -> bindSelect(query, state);
+      case Query query -> bindQuery(query, state);
       case DataChange change -> new DataChangeBinder(change, state).bind();
       case Definition definition -> new DefinitionBinder(state).bind(definition);
       case Command command -> new CommandBinder(state).bind(command);
       case SessionCommand command -> new BoundStatement.Session(command);
     };
+  }
+
+  /** {@code set_config} changes the session, so it is a statement: the only item of a SELECT. */
+  private static BoundStatement bindQuery(Query query, BindState state) {
+    if (!(query.body() instanceof Query.Select select
+        && select.items().size() == 1
+        && select.items().getFirst().expression() instanceof Expr.FunctionCall call
+        && call.name().equals("set_config")
+        && call.arguments().size() == 3)) {
+      return bindSelect(query, state);
+    }
+    List<SelectItem> arguments = new ArrayList<>();
+    for (String typeName : List.of("text", "text", "bool")) {
+      arguments.add(
+          new SelectItem(
+              new Expr.Cast(
+                  call.arguments().get(arguments.size()),
+                  new TypeName(typeName, List.of(), false, call.position()),
+                  call.position()),
+              null));
+    }
+    Query.Select body =
+        new Query.Select(
+            select.distinct(),
+            select.distinctOn(),
+            arguments,
+            select.from(),
+            select.where(),
+            select.groupBy(),
+            select.having(),
+            select.windows());
+    return new BoundStatement.SetConfig(
+        bindSelect(
+            new Query(query.with(), body, query.orderBy(), query.limit(), query.offset()), state),
+        ColumnNames.deriveName(select.items().getFirst()));
   }
 
   static BoundStatement.Select bindSelect(Query query, BindState state) {

@@ -48,6 +48,19 @@ public sealed interface BoundStatement {
     }
   }
 
+  /** {@code SELECT set_config(...)}, where each row of {@code arguments} is one call. */
+  record SetConfig(Select arguments, String columnName) implements BoundStatement {
+    @Override
+    public List<Type> parameterTypes() {
+      return arguments.parameterTypes();
+    }
+
+    @Override
+    public List<ResultColumn> resultColumns() {
+      return List.of(new ResultColumn(columnName, Type.TEXT));
+    }
+  }
+
   /** The DML statements, by the first word of their command tags. */
   enum ModifyKind {
     INSERT,

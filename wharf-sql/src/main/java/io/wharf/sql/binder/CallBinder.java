@@ -11,6 +11,7 @@ import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ final class CallBinder {
   private CallBinder() {}
 
   static Expression bind(Expr.FunctionCall call, Scope scope) {
+    if (call.name().equals("array_agg")) {
+      return ArrayBinder.bindAggregate(call, scope);
+    }
     AggregateFunction aggregate = AggregateFunction.find(call.name());
     if (aggregate != null) {
       return call.window() == null
@@ -45,7 +49,13 @@ final class CallBinder {
         switch (call.name()) {
           case "grouping" -> AggregateBinder.bindGrouping(call, scope);
           case SeriesCall.FUNCTION_NAME -> bindSeries(call, scope);
-          default -> bindScalar(call.name(), scope.bindAll(call.arguments()), scope);
+          default ->
+              ArrayBinder.returnsSet(call)
+                  ? ArrayBinder.bindSetReturning(
+                      call,
+                      scope.withClause(Clause.SERIES),
+                      getSeriesOwner(scope)::addArraySubscripts)
+                  : bindScalarCall(call, scope);
         };
     checkNoAggregateSyntax(call);
     if (call.window() != null) {
@@ -78,6 +88,18 @@ final class CallBinder {
     }
   }
 
+  private static Expression bindScalarCall(Expr.FunctionCall call, Scope scope) {
+    BuiltinCatalog.SqlFunction function =
+        BuiltinCatalog.findFunction(call.name(), call.arguments().size());
+    if (function != null) {
+      return CatalogCalls.expand(function, scope.bindAll(call.arguments()), scope.state());
+    }
+    return bindScalar(
+        call.name(),
+        PlanNodes.mapAll(call.arguments(), argument -> CatalogCalls.bindDisplayed(argument, scope)),
+        scope);
+  }
+
   private static Expression bindScalar(String name, List<Expression> arguments, Scope scope) {
     BindState state = scope.state();
     int argumentCount = arguments.size();
@@ -94,6 +116,11 @@ final class CallBinder {
     }
     if (name.equals("pg_typeof") && argumentCount == 1) {
       return Plans.createText(arguments.getFirst().type().kind().getSqlName());
+    }
+    if (name.equals("json_build_object")) {
+      // Clients call it on the rows of catalog tables that are always empty.
+      return new Expression.Fail(
+          SqlState.FEATURE_NOT_SUPPORTED, "JSON is not supported", Type.TEXT);
     }
     if (name.equals("merge_action") && argumentCount == 0) {
       if (scope.mergeAction() == null) {
@@ -122,11 +149,15 @@ final class CallBinder {
   }
 
   private static Expression bindSeries(Expr.FunctionCall call, Scope scope) {
+    return getSeriesOwner(scope).addSeries(SeriesCall.bind(call, scope.withClause(Clause.SERIES)));
+  }
+
+  private static SelectCalls getSeriesOwner(Scope scope) {
     if (scope.clause() != Clause.SELECT || scope.calls() == null) {
       throw scope
           .clause()
           .createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
     }
-    return scope.calls().addSeries(SeriesCall.bind(call, scope.withClause(Clause.SERIES)));
+    return scope.calls();
   }
 }

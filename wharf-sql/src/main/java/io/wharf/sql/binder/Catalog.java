@@ -20,6 +20,9 @@ public interface Catalog {
   record External(String sourceName, List<ResultColumn> columns, long estimatedRowCount)
       implements Relation {}
 
+  /** A table of {@code pg_catalog} for a kind of object that Wharf does not have. */
+  record Empty(List<ResultColumn> columns) implements Relation {}
+
   boolean hasSchema(String schemaName);
 
   /** Returns null if the schema or the relation does not exist. */

@@ -33,6 +33,8 @@ final class ColumnNames {
       case Expr.FunctionCall call -> call.name();
       case Expr.Cast cast -> findOwnName(cast.operand());
       case Expr.Case conditional -> findOwnName(conditional.otherwise());
+      case Expr.ArrayConstructor _, Expr.ArraySubquery _ -> "array";
+      case Expr.Subscript subscript -> findOwnName(subscript.array());
       case Expr.Exists _ -> "exists";
       case Expr.ScalarSubquery subquery -> deriveFirstColumnName(subquery.query());
       default -> null;

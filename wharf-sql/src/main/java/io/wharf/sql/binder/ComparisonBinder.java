@@ -8,6 +8,7 @@ import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.function.ArrayCalls;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.PlanNode;
@@ -29,6 +30,13 @@ final class ComparisonBinder {
   }
 
   Expression bindBinary(Expr.Binary binary) {
+    if (binary.symbol().equals("||")) {
+      return FunctionCatalog.resolveOperator(
+          "||",
+          List.of(
+              CatalogCalls.bindDisplayed(binary.left(), scope),
+              CatalogCalls.bindDisplayed(binary.right(), scope)));
+    }
     List<Expression> left = bindFields(binary.left());
     List<Expression> right =
         binary.left() instanceof Expr.Row && binary.right() instanceof Expr.ScalarSubquery subquery
@@ -98,6 +106,17 @@ final class ComparisonBinder {
     Expression operand = scope.bind(quantified.operand());
     List<Expression> elements = ArrayOperands.bindElements(quantified.array(), scope);
     boolean all = quantified.all();
+    if (elements == null) {
+      if (!quantified.symbol().equals(all ? "<>" : "=")) {
+        throw WharfException.format(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "%s %s requires a subquery, an ARRAY constructor or an array literal",
+            quantified.symbol(),
+            all ? "ALL" : "ANY");
+      }
+      Expression membership = ArrayCalls.resolveEqualsAny(operand, scope.bind(quantified.array()));
+      return all ? new Not(membership) : membership;
+    }
     if (elements.isEmpty()) {
       return all ? Expression.TRUE : Expression.FALSE;
     }

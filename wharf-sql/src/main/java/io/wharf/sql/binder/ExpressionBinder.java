@@ -10,6 +10,7 @@ import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.SubqueryKind;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.ArrayCalls;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
@@ -84,7 +85,7 @@ final class ExpressionBinder {
       case Expr.Unary unary ->
           FunctionCatalog.resolveOperator(unary.symbol(), List.of(scope.bind(unary.operand())));
       case Expr.FunctionCall call -> CallBinder.bind(call, scope);
-      case Expr.Cast cast -> TypeResolver.castTo(scope.bind(cast.operand()), cast.type());
+      case Expr.Cast cast -> CatalogCalls.bindCast(cast, scope);
       case Expr.Logical logical -> bindLogical(logical, scope);
       case Expr.Not not -> new Expression.Not(scope.bindCondition(not.operand(), "NOT"));
       case Expr.BooleanTest test -> bindBooleanTest(test, scope);
@@ -106,18 +107,25 @@ final class ExpressionBinder {
       case Expr.Row _, Expr.Star _ ->
           throw new WharfException(
               SqlState.FEATURE_NOT_SUPPORTED, "row values are supported only in comparisons");
-      case Expr.ArrayConstructor _ ->
-          throw new WharfException(
-              SqlState.FEATURE_NOT_SUPPORTED, "arrays are supported only with ANY and ALL");
+      case Expr.ArrayConstructor constructor ->
+          ArrayCalls.construct(scope.bindAll(constructor.elements()));
+      case Expr.ArraySubquery subquery -> ArrayBinder.bindSubquery(subquery.query(), scope);
+      case Expr.Subscript subscript ->
+          ArrayCalls.getElement(scope.bind(subscript.array()), scope.bind(subscript.subscript()));
+      case Expr.FieldSelection selection -> ArrayBinder.bindField(selection, scope);
     };
   }
 
   /** Returns a plan that outputs exactly the columns of {@code query}. */
   static PlanNode bindSubquery(Query query, Scope scope) {
+    checkSubqueryAllowed(scope);
+    return QueryBinder.bind(query, scope).project(scope.state()).plan();
+  }
+
+  static void checkSubqueryAllowed(Scope scope) {
     if (scope.clause() == Clause.CONSTANT) {
       throw scope.clause().createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "subqueries");
     }
-    return QueryBinder.bind(query, scope).project(scope.state()).plan();
   }
 
   static Expression createScalar(PlanNode subquery) {

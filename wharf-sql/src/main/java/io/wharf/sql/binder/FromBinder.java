@@ -10,10 +10,14 @@ import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Binds the entries of one FROM clause. */
 final class FromBinder {
@@ -69,6 +73,9 @@ final class FromBinder {
   /** The only column is named after the alias, or else the function. */
   private Source bindFunction(FromItem.FunctionTable function, Scope scope) {
     Expr.FunctionCall call = function.call();
+    if (call.name().equals("pg_get_keywords") && call.arguments().isEmpty()) {
+      return listKeywords(function);
+    }
     String name = function.alias() == null ? call.name() : function.alias().name();
     Variable value;
     PlanNode plan;
@@ -76,6 +83,15 @@ final class FromBinder {
       SeriesCall series = SeriesCall.bind(call, scope);
       value = state.allocateVariable(name, series.start().type());
       plan = series.createPlan(Plans.ONE_ROW, value, state);
+    } else if (ArrayBinder.returnsSet(call)) {
+      SelectCalls calls = new SelectCalls(state, Map.of());
+      Expression element = ArrayBinder.bindSetReturning(call, scope, calls::addArraySubscripts);
+      Map.Entry<SeriesCall, Variable> subscripts = calls.getSeries().entrySet().iterator().next();
+      Projection projection =
+          new Projection(
+              subscripts.getKey().createPlan(Plans.ONE_ROW, subscripts.getValue(), state), state);
+      value = projection.append(name, element);
+      plan = projection.build();
     } else {
       Projection projection = new Projection(Plans.ONE_ROW, state);
       value = projection.append(name, scope.bind(call));
@@ -83,6 +99,17 @@ final class FromBinder {
     }
     return new Source(
         plan, Namespace.of(null, name, List.of(new NamedValue(name, value)), function.alias()));
+  }
+
+  private Source listKeywords(FromItem.FunctionTable function) {
+    Variable word = state.allocateVariable("word", Type.TEXT);
+    List<List<Expression>> rows =
+        PlanNodes.mapAll(
+            Keywords.listReservedWords(), keyword -> List.of(Plans.createText(keyword)));
+    return new Source(
+        new PlanNode.Values(rows, List.of(word)),
+        Namespace.of(
+            null, function.call().name(), List.of(new NamedValue("word", word)), function.alias()));
   }
 
   private Source bindJoin(FromItem.Joined join, Namespace lateralNames) {

@@ -47,6 +47,13 @@ final class RelationBinder {
           case Catalog.Table(TableDefinition table) ->
               exposeOutputs(createScan(table, version, List.of(), state));
           case Catalog.View(ViewDefinition view) -> bindView(view, name.position(), state);
+          case Catalog.Empty(List<ResultColumn> columns) ->
+              exposeOutputs(
+                  new PlanNode.Values(
+                      List.of(),
+                      PlanNodes.mapAll(
+                          columns,
+                          column -> state.allocateVariable(column.name(), column.type()))));
           case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
               exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
         };
@@ -116,7 +123,7 @@ final class RelationBinder {
   }
 
   /** An error inside the view is reported at {@code position}, that of the reference. */
-  private static BoundQuery bindView(ViewDefinition view, int position, BindState state) {
+  static BoundQuery bindView(ViewDefinition view, int position, BindState state) {
     try {
       BoundQuery query =
           state

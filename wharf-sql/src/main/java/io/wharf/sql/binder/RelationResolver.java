@@ -71,12 +71,12 @@ final class RelationResolver {
     return references;
   }
 
-  /** Binds the query of a view, whose names are not in the statement's text. */
-  BoundQuery bindWithoutRecording(Supplier<BoundQuery> binder) {
+  /** Binds the body of a view or a function, whose names are not in the statement's text. */
+  <T> T bindWithoutRecording(Supplier<T> binder) {
     viewDepth++;
-    BoundQuery query = binder.get();
+    T bound = binder.get();
     viewDepth--;
-    return query;
+    return bound;
   }
 
   /** Returns the schemas of the search path that exist. */
@@ -138,6 +138,11 @@ final class RelationResolver {
     if (name.schemaName() != null) {
       return List.of(expandSchemaName(name.schemaName()));
     }
+    return listSearchedSchemas();
+  }
+
+  /** Returns the search path with its implicit schemas. */
+  List<String> listSearchedSchemas() {
     List<String> schemas = getSearchPath();
     for (String implicitSchema : List.of(CATALOG_SCHEMA, context.getTemporarySchemaName())) {
       if (!schemas.contains(implicitSchema)) {
@@ -154,6 +159,11 @@ final class RelationResolver {
   }
 
   private String expandSchemaName(String schemaName) {
+    if (TableDefinition.isTemporarySchema(schemaName)
+        && !schemaName.equals(context.getTemporarySchemaName())) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions");
+    }
     return schemaName.equals(TEMPORARY_ALIAS) ? context.getTemporarySchemaName() : schemaName;
   }
 }

@@ -44,7 +44,7 @@ final class SelectBinder {
       if (item.expression() instanceof Expr.Star star) {
         columns.addAll(expandStar(star, scope));
       } else {
-        Expression value = scope.bind(item.expression());
+        Expression value = CatalogCalls.bindDisplayed(item.expression(), scope);
         columns.add(new NamedValue(ColumnNames.deriveName(item), value));
       }
       checkColumnCount(columns.size());

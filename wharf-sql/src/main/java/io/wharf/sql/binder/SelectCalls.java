@@ -6,11 +6,14 @@ import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.type.Type;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls in one SELECT that plan nodes compute, each with the variable that stands for it in the
@@ -23,6 +26,9 @@ final class SelectCalls {
   private final Map<List<Expression>, Variable> groupings = new LinkedHashMap<>();
   private final Map<BoundWindowCall, Variable> windowCalls = new LinkedHashMap<>();
   private final Map<SeriesCall, Variable> series = new LinkedHashMap<>();
+
+  /** The series of array subscripts; null if no call expands an array. */
+  private @Nullable SeriesCall arraySubscripts;
 
   SelectCalls(BindState state, Map<String, WindowSpecification> windowDefinitions) {
     this.state = state;
@@ -58,6 +64,21 @@ final class SelectCalls {
     }
     return series.computeIfAbsent(
         call, _ -> state.allocateVariable(SeriesCall.FUNCTION_NAME, call.start().type()));
+  }
+
+  /** Returns the subscript that all expanded arrays share, extended to reach {@code length}. */
+  Variable addArraySubscripts(Expression length) {
+    SeriesCall previous = arraySubscripts;
+    if (previous == null) {
+      arraySubscripts = SeriesCall.countTo(length);
+      return addSeries(arraySubscripts);
+    }
+    Variable subscript = Objects.requireNonNull(series.remove(previous));
+    arraySubscripts =
+        SeriesCall.countTo(
+            FunctionCatalog.resolveFunction("greatest", List.of(previous.stop(), length)));
+    series.put(arraySubscripts, subscript);
+    return subscript;
   }
 
   Map<String, WindowSpecification> getNamedWindows() {

@@ -43,6 +43,10 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
         state.coerce(step, stepType, CastContext.IMPLICIT));
   }
 
+  static SeriesCall countTo(Expression stop) {
+    return new SeriesCall(Plans.createInteger(1), stop, Plans.createInteger(1));
+  }
+
   /** Returns null if no overload accepts {@code arguments}. */
   private static @Nullable Type findValueType(List<Expression> arguments) {
     if (arguments.size() != 2 && arguments.size() != 3) {

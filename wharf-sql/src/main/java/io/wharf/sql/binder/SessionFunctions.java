@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.function.ArrayCalls;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.plan.PlanNodes;
@@ -23,7 +24,12 @@ final class SessionFunctions {
     if (arguments.isEmpty()) {
       value = findSessionProperty(name, state);
     } else if (name.equals("current_setting") && arguments.size() <= 2) {
-      value = getSetting(arguments, state.getContext());
+      value =
+          arguments.getFirst() instanceof Constant
+              ? getSetting(arguments, state.getContext())
+              : CatalogCalls.call("pg_setting", arguments.getFirst(), state);
+    } else if (name.equals("current_schemas")) {
+      value = ArrayCalls.construct(bindCurrentSchemas(arguments, state));
     }
     if (value != null) {
       state.markSessionDependent();
@@ -32,8 +38,7 @@ final class SessionFunctions {
   }
 
   /** Returns the elements of {@code current_schemas(include_implicit)}. */
-  static List<Expression> bindCurrentSchemas(List<Expression> arguments, BindState state) {
-    state.markSessionDependent();
+  private static List<Expression> bindCurrentSchemas(List<Expression> arguments, BindState state) {
     List<String> schemas = state.getRelations().getExistingSchemas();
     if (arguments.equals(List.of(Expression.TRUE))) {
       List<String> implicitSchemas =

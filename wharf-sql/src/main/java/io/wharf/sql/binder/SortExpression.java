@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.OrderItem;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.function.ArrayCalls;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.List;
 import java.util.function.Function;
@@ -15,7 +16,9 @@ record SortExpression(Expression expression, boolean descending, boolean nullsFi
         items,
         item ->
             new SortExpression(
-                binder.apply(item.expression()), item.descending(), item.nullsFirst()));
+                ArrayCalls.requireOrdered(binder.apply(item.expression()), "ORDER BY"),
+                item.descending(),
+                item.nullsFirst()));
   }
 
   static List<SortExpression> mapAll(List<SortExpression> keys, UnaryOperator<Expression> mapper) {

@@ -87,6 +87,13 @@ final class TableDefinitionBuilder {
 
   void addColumn(String columnName, Type type, boolean nullable) {
     checkNameAvailable(columnName);
+    if (type.isArray()) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "column \"%s\" has type %s, and arrays cannot be stored",
+          columnName,
+          type);
+    }
     fields.add(new Field(++lastFieldId, columnName, type, nullable, null));
     SelectBinder.checkColumnCount(fields.size());
   }

@@ -27,7 +27,12 @@ final class TypeResolver {
   static Type resolveType(TypeName type) {
     try {
       if (type.array()) {
-        throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "array types are not supported");
+        if (!type.modifiers().isEmpty()) {
+          throw new WharfException(
+              SqlState.FEATURE_NOT_SUPPORTED, "an array type cannot have modifiers");
+        }
+        return resolveType(new TypeName(type.name(), List.of(), false, type.position()))
+            .getArrayType();
       }
       return switch (type.name()) {
         case "numeric" -> resolveNumeric(type);

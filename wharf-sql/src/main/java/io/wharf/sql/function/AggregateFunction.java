@@ -132,7 +132,8 @@ public enum AggregateFunction {
     Type resultType =
         switch (this) {
           case COUNT, APPROX_COUNT_DISTINCT -> Type.BIGINT;
-          case MIN, MAX, ANY_VALUE, MODE -> type;
+          case ANY_VALUE -> type;
+          case MIN, MAX, MODE -> type.isArray() ? null : type;
           case BOOL_AND, BOOL_OR -> type.kind() == TypeKind.BOOLEAN ? type : null;
           case BIT_AND, BIT_OR, BIT_XOR -> type.isInteger() ? type : null;
           case SUM ->

@@ -51,6 +51,11 @@ public final class Coercions {
     if (sourceCategory == TypeCategory.STRING) {
       return CastContext.EXPLICIT;
     }
+    TypeKind sourceElement = source.getElementKind();
+    TypeKind targetElement = target.getElementKind();
+    if (sourceElement != null && targetElement != null) {
+      return findRequiredContext(sourceElement, targetElement);
+    }
     if (target == TypeKind.TIME) {
       return source == TypeKind.TIMESTAMP
               || source == TypeKind.TIMESTAMPTZ
@@ -113,6 +118,7 @@ public final class Coercions {
     String text = literal.toString();
     boolean dependsOnSession =
         target.kind() == TypeKind.TIMESTAMPTZ
+            || target.kind() == TypeKind.TIMESTAMPTZ_ARRAY
             || (TypeCategory.of(target.kind()) == TypeCategory.DATETIME && isRelativeDate(text));
     return dependsOnSession || target.isString()
         ? new Cast(new Constant(Type.TEXT, literal), target, explicit)
@@ -240,6 +246,9 @@ public final class Coercions {
             common.kind().getSqlName(),
             operator,
             type.kind().getSqlName());
+      }
+      if (type.isArray()) {
+        ArrayCalls.checkComparison(operator, operand);
       }
       boolean mixed =
           common.kind() != type.kind()

@@ -36,7 +36,8 @@ public final class FunctionCatalog {
 
   /** Returns the call with coerced arguments, or throws 42883 or 42725. */
   public static Expression resolveFunction(String name, List<Expression> arguments) {
-    return resolveCall(name, arguments, false);
+    Expression arrayCall = ArrayCalls.findFunction(name, arguments);
+    return arrayCall != null ? arrayCall : resolveCall(name, arguments, false);
   }
 
   /** Resolves a prefix or infix operator, including the comparisons. */
@@ -56,7 +57,10 @@ public final class FunctionCatalog {
       case "!=" -> resolveOperator("<>", operands);
       case "!~", "!~*", "!~~", "!~~*" ->
           new Expression.Not(resolveCall(symbol.substring(1), operands, true));
-      case "||" -> resolveCall(symbol, convertConcatenationOperands(operands), true);
+      case "||" ->
+          operands.getFirst().type().isArray() || operands.getLast().type().isArray()
+              ? ArrayCalls.concatenate(operands)
+              : resolveCall(symbol, convertConcatenationOperands(operands), true);
       default -> resolveCall(symbol, operands, true);
     };
   }
@@ -95,7 +99,8 @@ public final class FunctionCatalog {
     ScalarFunction function = signature.function();
     if (function == ScalarFunction.GREATEST || function == ScalarFunction.LEAST) {
       List<Expression> coerced = Coercions.coerceToCommonType(function.name(), arguments);
-      return new Call(function, coerced, coerced.getFirst().type());
+      return new Call(
+          function, coerced, ArrayCalls.requireOrdered(coerced.getFirst(), name).type());
     }
     List<Expression> coerced = new ArrayList<>(arguments.size());
     for (int i = 0; i < arguments.size(); i++) {

@@ -174,6 +174,20 @@ public enum ScalarFunction {
   JUSTIFY_HOURS("justify_hours", "interval -> interval"),
   JUSTIFY_INTERVAL("justify_interval", "interval -> interval"),
 
+  STRING_TO_ARRAY("string_to_array", "text text -> text_array"),
+  PARSE_IDENT("parse_ident", "text -> text_array"),
+
+  // ArrayCalls resolves these, so they have no signatures.
+  ARRAY("array", ""),
+  ARRAY_ELEMENT("array_element", ""),
+  ARRAY_CAT("array_cat", ""),
+  ARRAY_TO_STRING("array_to_string", ""),
+  CARDINALITY("cardinality", ""),
+  /** The array, then the operand. */
+  EQUALS_ANY("equals_any", ""),
+  /** Returns a value as the text of an array spells it. */
+  FORMAT_ARRAY_ELEMENT("format_array_element", ""),
+
   GEN_RANDOM_UUID("gen_random_uuid", "-> uuid"),
   /** Returns an empty string, which is the text of PostgreSQL's {@code void}. */
   PG_SLEEP("pg_sleep", "float8 -> text");
@@ -214,11 +228,19 @@ public enum ScalarFunction {
 
   /** Returns whether the result is NULL whenever an argument is. */
   public boolean isStrict() {
-    return this != GREATEST
-        && this != LEAST
-        && this != CONCAT
-        && this != CONCAT_WS
-        && this != FORMAT;
+    return switch (this) {
+      case GREATEST,
+          LEAST,
+          CONCAT,
+          CONCAT_WS,
+          FORMAT,
+          ARRAY,
+          ARRAY_CAT,
+          EQUALS_ANY,
+          FORMAT_ARRAY_ELEMENT ->
+          false;
+      default -> true;
+    };
   }
 
   public List<String> getNames() {
@@ -226,6 +248,6 @@ public enum ScalarFunction {
   }
 
   public List<Signature> getSignatures() {
-    return Signature.parseAll(this, signatures);
+    return signatures.isEmpty() ? List.of() : Signature.parseAll(this, signatures);
   }
 }

@@ -1,8 +1,10 @@
 package io.wharf.sql.function;
 
+import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.type.TypeKind;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,10 @@ enum TypeCategory {
   BOOLEAN(TypeKind.BOOLEAN),
   BINARY(TypeKind.BYTEA),
   UUID(TypeKind.UUID),
+  ARRAY(
+      Arrays.stream(TypeKind.values())
+          .filter(kind -> kind.getElementKind() != null)
+          .toArray(TypeKind[]::new)),
   UNKNOWN(TypeKind.UNKNOWN);
 
   private static final Map<TypeKind, TypeCategory> BY_KIND = new EnumMap<>(TypeKind.class);

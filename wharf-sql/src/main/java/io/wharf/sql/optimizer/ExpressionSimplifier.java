@@ -25,6 +25,8 @@ import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expression.When;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.ArrayCalls;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -127,6 +129,12 @@ public final class ExpressionSimplifier {
     if (call.function().isStrict()
         && call.arguments().stream().anyMatch(ExpressionSimplifier::isNullConstant)) {
       return new Constant(call.type(), Value.NULL);
+    }
+    if (call.function() == ScalarFunction.EQUALS_ANY
+        && call.arguments().getFirst() instanceof Constant array) {
+      return array.value().isNull()
+          ? UNKNOWN
+          : simplify(ArrayCalls.expandEqualsAny(call.arguments().getLast(), array));
     }
     return allConstant && !call.function().isVolatile() ? evaluate(call) : call;
   }

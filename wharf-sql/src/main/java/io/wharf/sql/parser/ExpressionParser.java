@@ -157,7 +157,12 @@ final class ExpressionParser {
         yield left;
       }
       case CAST -> {
-        tokens.refuse("[", "an array subscript");
+        if (tokens.accept("[")) {
+          Expr subscript = parseExpression();
+          tokens.refuse(":", "an array slice");
+          tokens.expect("]");
+          yield new Expr.Subscript(left, subscript, position);
+        }
         tokens.expect("::");
         yield new Expr.Cast(left, types.parseType(), position);
       }
@@ -326,7 +331,9 @@ final class ExpressionParser {
       }
       case "array" -> {
         tokens.next();
-        tokens.refuse("(", "an ARRAY subquery");
+        if (tokens.isAt("(")) {
+          yield new Expr.ArraySubquery(queries.parseParenthesizedQuery(), position);
+        }
         tokens.expect("[");
         yield new Expr.ArrayConstructor(parseExpressionsUntil("]"), position);
       }
@@ -388,8 +395,12 @@ final class ExpressionParser {
   private Expr parseParenthesized() {
     int position = tokens.peek().position();
     List<Expr> elements = parseParenthesizedElements();
-    tokens.refuse(".", "field selection");
-    return elements.size() == 1 ? elements.getFirst() : new Expr.Row(elements, position);
+    Expr value = elements.size() == 1 ? elements.getFirst() : new Expr.Row(elements, position);
+    if (!tokens.accept(".")) {
+      return value;
+    }
+    tokens.refuse("*", "field selection");
+    return new Expr.FieldSelection(value, tokens.expectLabel(), position);
   }
 
   /** Parses parenthesized expressions, or a parenthesized query as one ScalarSubquery. */

@@ -1,9 +1,11 @@
 package io.wharf.sql.parser;
 
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The keyword categories of PostgreSQL 17 that restrict where a word can be a name. */
-final class Keywords {
+public final class Keywords {
   static final Set<String> RESERVED =
       splitWords(
           """
@@ -31,6 +33,11 @@ final class Keywords {
           returning second to union varying where window with within without year""");
 
   private Keywords() {}
+
+  /** Returns the words that cannot be a column name without quotes. */
+  public static List<String> listReservedWords() {
+    return Stream.concat(RESERVED.stream(), FUNCTION_NAME_ONLY.stream()).sorted().toList();
+  }
 
   static Set<String> splitWords(String words) {
     return Set.of(words.split("\\s+", -1));

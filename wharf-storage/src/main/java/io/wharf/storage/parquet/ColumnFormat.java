@@ -69,7 +69,7 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
             ? new ColumnFormat(StoredType.INT64, 8, Conversion.NONE, type)
             : ofBigEndian(BigInteger.TEN.pow(type.precision()).bitLength() / Byte.SIZE + 1, type);
       }
-      case UNKNOWN -> throw new IllegalArgumentException("type unknown cannot be stored");
+      default -> throw new IllegalArgumentException("type " + type + " cannot be stored");
     };
   }
 
@@ -115,7 +115,7 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
                       new TimestampType(type.kind() == TypeKind.TIMESTAMPTZ, microseconds)))
               .setConverted_type(ConvertedType.TIMESTAMP_MICROS);
       case UUID -> element.setLogicalType(LogicalType.UUID(new UUIDType()));
-      case BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, BYTEA, INTERVAL, UNKNOWN -> element;
+      default -> element;
     };
   }
 

@@ -1,0 +1,250 @@
+package io.wharf.coordinator.system;
+
+import io.wharf.coordinator.system.SystemTable.Column;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.binder.Binder;
+import io.wharf.sql.binder.BuiltinCatalog;
+import io.wharf.sql.binder.Catalog;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.type.PostgresType;
+import io.wharf.type.TypeKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The system tables that describe schemas, relations, types and settings, on which {@link
+ * BuiltinCatalog} is defined.
+ *
+ * <p>Invariant: the OIDs of a snapshot's relations are distinct. An OID is a hash of a table's id
+ * or another object's name, so it is the same on all coordinators.
+ */
+final class CatalogTables {
+  /** PostgreSQL's types have lower OIDs. */
+  private static final int FIRST_OID = 16384;
+
+  private record SchemaRow(long oid, String name) {}
+
+  /** {@code table} is null unless the relation is a stored table. */
+  private record RelationRow(
+      long oid,
+      SchemaRow schema,
+      String name,
+      Catalog.Relation relation,
+      @Nullable TableState table,
+      boolean visible) {}
+
+  private record ColumnRow(RelationRow relation, int position, Field field) {}
+
+  private final Map<String, Map<String, Catalog.Relation>> builtinRelations =
+      new HashMap<>(BuiltinCatalog.getRelations());
+  private final Map<ViewDefinition, List<ResultColumn>> builtinViewColumns =
+      new ConcurrentHashMap<>();
+  private final List<SystemTable<?>> tables;
+
+  /** Describes {@code otherTables} of the schema {@code system} too. */
+  CatalogTables(List<SystemTable<?>> otherTables) {
+    tables = Stream.concat(otherTables.stream(), createTables()).toList();
+    builtinRelations.put(
+        "system",
+        tables.stream()
+            .collect(
+                Collectors.toMap(
+                    table -> table.qualifiedName().substring("system.".length()),
+                    SystemTable::describe)));
+  }
+
+  /** Returns all tables of the schema {@code system}. */
+  List<SystemTable<?>> getTables() {
+    return tables;
+  }
+
+  /** Returns null unless {@code schemaName} is built in. */
+  @Nullable Map<String, Catalog.Relation> findRelations(String schemaName) {
+    return builtinRelations.get(schemaName);
+  }
+
+  private Stream<SystemTable<?>> createTables() {
+    return Stream.of(
+        new SystemTable<SchemaRow>(
+            "system.schemas",
+            session -> List.copyOf(listSchemas(session).values()),
+            List.of(
+                Column.ofBigint("oid", SchemaRow::oid), Column.ofText("name", SchemaRow::name))),
+        new SystemTable<>(
+            "system.relations",
+            this::listRelations,
+            List.of(
+                Column.ofBigint("oid", RelationRow::oid),
+                Column.ofBigint("schema_oid", row -> row.schema().oid()),
+                Column.ofText("schema_name", row -> row.schema().name()),
+                Column.ofText("name", RelationRow::name),
+                Column.ofBoolean(
+                    "temporary", row -> TableDefinition.isTemporarySchema(row.schema().name())),
+                Column.ofBoolean("visible", RelationRow::visible),
+                Column.ofText(
+                    "view_query",
+                    row ->
+                        row.relation() instanceof Catalog.View(ViewDefinition view)
+                            ? view.queryText()
+                            : null),
+                Column.ofBigint(
+                    "row_count", row -> row.table() == null ? 0 : row.table().getLiveRowCount()))),
+        new SystemTable<>(
+            "system.columns",
+            this::listColumns,
+            List.of(
+                Column.ofBigint("relation_oid", row -> row.relation().oid()),
+                Column.ofBigint("position", ColumnRow::position),
+                Column.ofText("name", row -> row.field().name()),
+                Column.ofBigint(
+                    "type_oid", row -> PostgresType.of(row.field().type().kind()).oid()),
+                Column.ofBigint(
+                    "type_modifier", row -> PostgresType.getModifier(row.field().type())),
+                Column.ofBoolean("nullable", row -> row.field().nullable()),
+                Column.ofText("default_expression", row -> row.field().defaultExpression()))),
+        new SystemTable<TypeKind>(
+            "system.types",
+            _ -> List.of(TypeKind.values()),
+            List.of(
+                Column.ofBigint("oid", kind -> PostgresType.of(kind).oid()),
+                Column.ofText("name", kind -> PostgresType.of(kind).name()),
+                Column.ofText("sql_name", TypeKind::getSqlName),
+                Column.ofBigint("length", kind -> PostgresType.of(kind).length()),
+                Column.ofBigint("array_oid", kind -> PostgresType.of(kind).arrayOid()),
+                Column.ofBigint(
+                    "element_oid",
+                    kind ->
+                        kind.getElementKind() == null
+                            ? 0
+                            : PostgresType.of(kind.getElementKind()).oid()))),
+        new SystemTable<Map.Entry<String, String>>(
+            "system.settings",
+            session -> List.copyOf(session.listSettings().entrySet()),
+            List.of(
+                Column.ofText("name", Map.Entry::getKey),
+                Column.ofText("value", Map.Entry::getValue))));
+  }
+
+  private Map<String, SchemaRow> listSchemas(SessionView session) {
+    Set<String> names = new TreeSet<>(session.getSnapshot().getSchemaNames());
+    names.addAll(builtinRelations.keySet());
+    names.add(session.getTemporarySchemaName());
+    Set<Long> usedOids = new HashSet<>();
+    return names.stream()
+        .collect(
+            Collectors.toMap(
+                name -> name, name -> new SchemaRow(allocateOid(name, usedOids), name)));
+  }
+
+  /** Omits the temporary tables of other sessions. */
+  private List<RelationRow> listRelations(SessionView session) {
+    Snapshot snapshot = session.getSnapshot();
+    Map<String, Map<String, Catalog.Relation>> relations = new TreeMap<>(builtinRelations);
+    for (TableState table : snapshot.getTables()) {
+      TableDefinition definition = table.getDefinition();
+      relations
+          .computeIfAbsent(definition.schemaName(), _ -> new HashMap<>())
+          .put(definition.name(), new Catalog.Table(definition));
+    }
+    for (ViewDefinition view : snapshot.getViews()) {
+      relations
+          .computeIfAbsent(view.schemaName(), _ -> new HashMap<>())
+          .put(view.name(), new Catalog.View(view));
+    }
+    Map<String, SchemaRow> schemas = listSchemas(session);
+    relations.keySet().retainAll(schemas.keySet());
+    Map<String, String> visibleSchemas = new HashMap<>();
+    for (String schemaName : Binder.listSearchedSchemas(session)) {
+      relations
+          .getOrDefault(schemaName, Map.of())
+          .keySet()
+          .forEach(name -> visibleSchemas.putIfAbsent(name, schemaName));
+    }
+    List<RelationRow> rows = new ArrayList<>();
+    Set<Long> usedOids = new HashSet<>();
+    relations.forEach(
+        (schemaName, relationsByName) ->
+            new TreeMap<>(relationsByName)
+                .forEach(
+                    (name, relation) -> {
+                      TableState table = snapshot.findTable(schemaName, name);
+                      long oid =
+                          allocateOid(
+                              table == null
+                                  ? schemaName + "." + name
+                                  : Long.toString(table.getDefinition().id()),
+                              usedOids);
+                      rows.add(
+                          new RelationRow(
+                              oid,
+                              Objects.requireNonNull(schemas.get(schemaName)),
+                              name,
+                              relation,
+                              table,
+                              schemaName.equals(visibleSchemas.get(name))));
+                    }));
+    return rows;
+  }
+
+  private List<ColumnRow> listColumns(SessionView session) {
+    List<ColumnRow> rows = new ArrayList<>();
+    for (RelationRow relation : listRelations(session)) {
+      List<Field> fields =
+          switch (relation.relation()) {
+            case Catalog.Table(TableDefinition table) -> table.fields();
+            case Catalog.External external -> toFields(external.columns());
+            case Catalog.Empty empty -> toFields(empty.columns());
+            case Catalog.View(ViewDefinition view) ->
+                toFields(
+                    builtinRelations.containsKey(view.schemaName())
+                        ? builtinViewColumns.computeIfAbsent(
+                            view, _ -> Binder.describeView(view, session))
+                        : describeStoredView(view, session));
+          };
+      for (int index = 0; index < fields.size(); index++) {
+        rows.add(new ColumnRow(relation, index + 1, fields.get(index)));
+      }
+    }
+    return rows;
+  }
+
+  /** A view that no longer binds, because what it used was dropped, has no columns. */
+  private static List<ResultColumn> describeStoredView(ViewDefinition view, SessionView session) {
+    try {
+      return Binder.describeView(view, session);
+    } catch (WharfException e) {
+      return List.of();
+    }
+  }
+
+  private static List<Field> toFields(List<ResultColumn> columns) {
+    return columns.stream()
+        .map(column -> new Field(0, column.name(), column.type(), true, null))
+        .toList();
+  }
+
+  /** Drivers read OIDs as signed 32-bit integers, so the hash has 30 bits. */
+  private static long allocateOid(String key, Set<Long> usedOids) {
+    long oid = FIRST_OID + (key.hashCode() & ((1 << 30) - 1));
+    while (!usedOids.add(oid)) {
+      oid++;
+    }
+    return oid;
+  }
+}

@@ -1,0 +1,13 @@
+package io.wharf.coordinator.system;
+
+import io.wharf.sql.binder.BindContext;
+import io.wharf.table.Snapshot;
+import java.util.Map;
+
+/** What the system tables can see of the statement that reads them. */
+public interface SessionView extends BindContext {
+  Snapshot getSnapshot();
+
+  /** Returns the values of the session's settings, by name. */
+  Map<String, String> listSettings();
+}

@@ -1,0 +1,105 @@
+package io.wharf.sql.binder;
+
+import io.wharf.error.SqlState;
+import io.wharf.sql.ast.Definition;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.TypeName;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.function.CastContext;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Expands the functions of {@link BuiltinCatalog}, and the casts to {@code regclass} and its
+ * relatives. Such a cast is an OID, and becomes the object's name where it is displayed or
+ * converted to text.
+ */
+final class CatalogCalls {
+  private static final Set<String> REFERENCE_TYPES =
+      Set.of("regclass", "regtype", "regnamespace", "regproc");
+
+  private CatalogCalls() {}
+
+  static boolean isReferenceType(TypeName type) {
+    return !type.array() && REFERENCE_TYPES.contains(type.name());
+  }
+
+  static Expression expand(
+      BuiltinCatalog.SqlFunction function, List<Expression> arguments, BindState state) {
+    List<NamedValue> parameters = new ArrayList<>();
+    for (Definition.ColumnDefinition parameter : function.parameters()) {
+      Expression argument = arguments.get(parameters.size());
+      Expression value =
+          isReferenceType(parameter.type())
+              ? convertToOid(argument, parameter.type().name(), state)
+              : state.coerce(
+                  argument, TypeResolver.resolveType(parameter.type()), CastContext.ASSIGNMENT);
+      parameters.add(new NamedValue(parameter.name(), state.getSharedOperands().share(value, 1)));
+    }
+    Scope scope = Scope.createRoot(state).createChild(Namespace.of(parameters, null), Clause.WHERE);
+    return state.getRelations().bindWithoutRecording(() -> scope.bind(function.body()));
+  }
+
+  static Expression bindCast(Expr.Cast cast, Scope scope) {
+    if (isReferenceType(cast.type())) {
+      return convertToOid(scope.bind(cast.operand()), cast.type().name(), scope.state());
+    }
+    Expression operand = scope.bind(cast.operand());
+    return TypeResolver.castTo(
+        TypeResolver.resolveType(cast.type()).isString()
+            ? display(cast.operand(), operand, scope.state())
+            : operand,
+        cast.type());
+  }
+
+  /** Binds an expression whose value is displayed or converted to text. */
+  static Expression bindDisplayed(Expr expression, Scope scope) {
+    return display(expression, scope.bind(expression), scope.state());
+  }
+
+  private static Expression display(Expr expression, Expression bound, BindState state) {
+    String typeName =
+        switch (expression) {
+          case Expr.Cast cast when isReferenceType(cast.type()) -> cast.type().name();
+          case Expr.FunctionCall call when call.name().startsWith("to_reg") ->
+              call.name().substring("to_".length());
+          default -> null;
+        };
+    return typeName == null ? bound : call(typeName + "out", bound, state);
+  }
+
+  private static Expression convertToOid(Expression operand, String typeName, BindState state) {
+    if (operand.type().isInteger()
+        || (operand instanceof Expression.Constant(_, Value.BytesValue digits)
+            && digits.toString().matches("\\d+"))) {
+      return state.coerce(operand, Type.BIGINT, CastContext.EXPLICIT);
+    }
+    Expression name = state.coerce(operand, Type.TEXT, CastContext.IMPLICIT);
+    String quotedName =
+        name instanceof Expression.Constant constant ? " \"" + constant.value() + "\"" : "";
+    boolean relation = typeName.equals("regclass");
+    Expression missing =
+        new Expression.Fail(
+            relation ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT,
+            (relation ? "relation" : typeName.substring("reg".length()))
+                + quotedName
+                + " does not exist",
+            Type.BIGINT);
+    Expression failure =
+        Plans.createCase(
+            List.of(
+                new Expression.When(new Expression.IsNull(name), Plans.createNull(Type.BIGINT))),
+            missing);
+    return new Expression.Coalesce(
+        List.of(call("to_" + typeName, name, state), failure), Type.BIGINT);
+  }
+
+  static Expression call(String name, Expression argument, BindState state) {
+    return expand(
+        Objects.requireNonNull(BuiltinCatalog.findFunction(name, 1)), List.of(argument), state);
+  }
+}

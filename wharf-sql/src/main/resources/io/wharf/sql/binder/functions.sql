@@ -1,0 +1,94 @@
+-- The functions of pg_catalog that are defined in SQL. A call is replaced by the RETURN expression.
+-- A definition starts a line, and ends at the first semicolon that ends one.
+
+-- Names and OIDs. A cast to regclass calls to_regclass, and its text is that of regclassout.
+
+CREATE FUNCTION to_regclass(input text) RETURN (
+  SELECT n.oid FROM (
+    SELECT oid, ARRAY[schema_name, name] AS parts FROM system.relations
+    UNION ALL SELECT oid, ARRAY[current_database(), schema_name, name] FROM system.relations
+    UNION ALL SELECT oid, ARRAY['pg_temp', name] FROM system.relations WHERE temporary
+    UNION ALL SELECT oid, ARRAY[name] FROM system.relations WHERE visible) n
+  WHERE n.parts = parse_ident(input));
+CREATE FUNCTION regclassout(id oid) RETURN coalesce(
+  (SELECT CASE WHEN visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(name)
+    FROM system.relations WHERE oid = id),
+  id::text);
+CREATE FUNCTION to_regtype(input text) RETURN (
+  SELECT n.oid FROM (
+    SELECT oid, name FROM system.types UNION SELECT oid, sql_name FROM system.types
+    UNION VALUES (23, 'int'), (701, 'float'), (1700, 'decimal')) n
+  WHERE n.name = regexp_replace(lower(input), '^pg_catalog\.|"| *\(.*\)', '', 'g'));
+CREATE FUNCTION regtypeout(id oid) RETURN format_type(id, NULL);
+CREATE FUNCTION to_regnamespace(input text) RETURN
+  (SELECT oid FROM system.schemas WHERE ARRAY[name] = parse_ident(input));
+CREATE FUNCTION regnamespaceout(id oid) RETURN
+  coalesce((SELECT quote_ident(name) FROM system.schemas WHERE oid = id), id::text);
+-- Drivers recognize an array type by this input function.
+CREATE FUNCTION to_regproc(input text) RETURN
+  CASE WHEN input IN ('array_in', 'pg_catalog.array_in') THEN 750::oid END;
+CREATE FUNCTION regprocout(id oid) RETURN CASE WHEN id = 750 THEN 'array_in' ELSE id::text END;
+
+-- Descriptions of objects.
+
+CREATE FUNCTION format_type(id oid, modifier int) RETURN
+  (SELECT sql_name FROM system.types WHERE oid = id)
+  || CASE WHEN modifier IS NULL OR modifier < 0 THEN ''
+    WHEN id = 1700 THEN '(' || ((modifier - 4) >> 16) || ',' || ((modifier - 4) & 65535) || ')'
+    ELSE '(' || (modifier - 4) || ')' END;
+CREATE FUNCTION pg_get_expr(expression text, id oid) RETURN expression;
+CREATE FUNCTION pg_get_expr(expression text, id oid, pretty bool) RETURN expression;
+CREATE FUNCTION pg_get_viewdef(id regclass) RETURN
+  (SELECT view_query FROM system.relations WHERE oid = id);
+CREATE FUNCTION pg_get_viewdef(id regclass, pretty bool) RETURN pg_get_viewdef(id);
+CREATE FUNCTION pg_get_userbyid(id oid) RETURN current_user;
+CREATE FUNCTION pg_encoding_to_char(encoding int) RETURN CASE encoding WHEN 6 THEN 'UTF8' ELSE '' END;
+CREATE FUNCTION pg_setting(input text) RETURN
+  (SELECT value FROM system.settings WHERE lower(name) = lower(input));
+
+-- Visibility and privileges. Every user may do everything.
+
+CREATE FUNCTION pg_table_is_visible(id oid) RETURN
+  id IN (SELECT oid FROM system.relations WHERE visible);
+CREATE FUNCTION pg_type_is_visible(id oid) RETURN true;
+CREATE FUNCTION pg_function_is_visible(id oid) RETURN true;
+CREATE FUNCTION pg_collation_is_visible(id oid) RETURN true;
+CREATE FUNCTION pg_my_temp_schema() RETURN to_regnamespace((current_schemas(true))[1]);
+CREATE FUNCTION pg_is_other_temp_schema(id oid) RETURN false;
+CREATE FUNCTION has_database_privilege(object text, privilege text) RETURN true;
+CREATE FUNCTION has_schema_privilege(object text, privilege text) RETURN true;
+CREATE FUNCTION has_table_privilege(object text, privilege text) RETURN true;
+CREATE FUNCTION has_type_privilege(object text, privilege text) RETURN true;
+CREATE FUNCTION has_function_privilege(object text, privilege text) RETURN true;
+
+-- Sizes.
+
+CREATE FUNCTION pg_table_size(id regclass) RETURN (
+  SELECT coalesce(sum(f.byte_size), 0)::bigint
+  FROM system.files f JOIN system.relations r ON (r.schema_name, r.name) = (f.schema_name, f.table_name)
+  WHERE r.oid = id);
+CREATE FUNCTION pg_relation_size(id regclass) RETURN pg_table_size(id);
+CREATE FUNCTION pg_total_relation_size(id regclass) RETURN pg_table_size(id);
+CREATE FUNCTION pg_size_pretty(size bigint) RETURN CASE
+  WHEN abs(size) < 10 * 2 ^ 10 THEN size || ' bytes'
+  WHEN abs(size) < 10 * 2 ^ 20 THEN round(size / 2 ^ 10) || ' kB'
+  WHEN abs(size) < 10 * 2 ^ 30 THEN round(size / 2 ^ 20) || ' MB'
+  WHEN abs(size) < 10 * 2 ^ 40 THEN round(size / 2 ^ 30) || ' GB'
+  ELSE round(size / 2 ^ 40) || ' TB' END;
+
+-- Wharf has none of these objects, and PostgreSQL returns NULL for one that does not exist.
+
+CREATE FUNCTION obj_description(id oid) RETURN NULL::text;
+CREATE FUNCTION obj_description(id oid, catalog name) RETURN NULL::text;
+CREATE FUNCTION col_description(id oid, number int) RETURN NULL::text;
+CREATE FUNCTION pg_get_constraintdef(id oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_constraintdef(id oid, pretty bool) RETURN NULL::text;
+CREATE FUNCTION pg_get_indexdef(id oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_indexdef(id oid, number int, pretty bool) RETURN NULL::text;
+CREATE FUNCTION pg_get_function_arguments(id oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_function_result(id oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_ruledef(id oid, pretty bool) RETURN NULL::text;
+CREATE FUNCTION pg_get_serial_sequence(relation text, attribute text) RETURN NULL::text;
+CREATE FUNCTION pg_get_statisticsobjdef_columns(id oid) RETURN NULL::text;
+CREATE FUNCTION pg_partition_ancestors(id regclass) RETURN NULL::oid;
+CREATE FUNCTION pg_relation_is_publishable(id regclass) RETURN false;

@@ -1,0 +1,53 @@
+-- The parts of information_schema that clients query.
+
+CREATE VIEW schemata AS
+SELECT current_database() AS catalog_name, name AS schema_name, current_user AS schema_owner
+FROM system.schemas;
+
+CREATE VIEW tables AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
+  CASE WHEN temporary THEN 'LOCAL TEMPORARY' WHEN view_query IS NULL THEN 'BASE TABLE'
+    ELSE 'VIEW' END AS table_type
+FROM system.relations;
+
+CREATE VIEW views AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
+  view_query AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable
+FROM system.relations WHERE view_query IS NOT NULL;
+
+CREATE VIEW columns AS
+SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name,
+  c.name AS column_name, c.position::int AS ordinal_position,
+  c.default_expression AS column_default,
+  CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
+  CASE WHEN t.element_oid = 0 THEN t.sql_name ELSE 'ARRAY' END AS data_type,
+  CASE WHEN t.name = 'varchar' THEN nullif(c.type_modifier, -1)::int - 4 END
+    AS character_maximum_length,
+  CASE t.name WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
+    WHEN 'float8' THEN 53 WHEN 'numeric' THEN (c.type_modifier::int - 4) >> 16 END
+    AS numeric_precision,
+  CASE WHEN t.name = 'numeric' THEN 10 WHEN t.name ~ '^(int|float)[248]' THEN 2 END
+    AS numeric_precision_radix,
+  CASE WHEN t.name = 'numeric' THEN (c.type_modifier::int - 4) & 65535
+    WHEN t.name ~ '^int[248]' THEN 0 END AS numeric_scale,
+  CASE WHEN t.name = 'date' THEN 0 WHEN t.name ~ '^(time|interval)' THEN 6 END
+    AS datetime_precision,
+  NULL::name AS collation_name, NULL::name AS domain_name, current_database() AS udt_catalog,
+  'pg_catalog' AS udt_schema, t.name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
+FROM system.columns c
+  JOIN system.relations r ON r.oid = c.relation_oid
+  JOIN system.types t ON t.oid = c.type_oid;
+
+-- Wharf has none of these objects, so the tables are empty.
+
+CREATE TABLE key_column_usage (constraint_catalog name, constraint_schema name,
+  constraint_name name, table_catalog name, table_schema name, table_name name, column_name name,
+  ordinal_position int, position_in_unique_constraint int);
+CREATE TABLE referential_constraints (constraint_catalog name, constraint_schema name,
+  constraint_name name, unique_constraint_catalog name, unique_constraint_schema name,
+  unique_constraint_name name, match_option text, update_rule text, delete_rule text);
+CREATE TABLE routines (routine_catalog name, routine_schema name, routine_name name,
+  routine_type text, data_type text);
+CREATE TABLE table_constraints (constraint_catalog name, constraint_schema name,
+  constraint_name name, table_catalog name, table_schema name, table_name name,
+  constraint_type text);

@@ -1,0 +1,118 @@
+-- The parts of pg_catalog that clients query, with PostgreSQL 17's column names.
+-- Wharf has no roles, so the current user (OID 10) owns everything.
+
+CREATE VIEW pg_namespace AS
+SELECT oid, name AS nspname, 10::oid AS nspowner, NULL::text[] AS nspacl FROM system.schemas;
+
+CREATE VIEW pg_class AS
+SELECT oid, name AS relname, schema_oid AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype,
+  10::oid AS relowner, (CASE WHEN view_query IS NULL THEN 2 ELSE 0 END)::oid AS relam,
+  0::oid AS reltablespace, 0 AS relpages, row_count::real AS reltuples, 0::oid AS reltoastrelid,
+  false AS relhasindex, false AS relisshared,
+  CASE WHEN temporary THEN 't' ELSE 'p' END AS relpersistence,
+  CASE WHEN view_query IS NULL THEN 'r' ELSE 'v' END AS relkind,
+  0::int2 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
+  false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated,
+  'd' AS relreplident, false AS relispartition, NULL::text[] AS relacl,
+  NULL::text[] AS reloptions, NULL::text AS relpartbound
+FROM system.relations;
+
+CREATE VIEW pg_attribute AS
+SELECT c.relation_oid AS attrelid, c.name AS attname, c.type_oid AS atttypid,
+  t.length::int2 AS attlen, c.position::int2 AS attnum, c.type_modifier::int AS atttypmod,
+  0::int2 AS attndims, 'p' AS attstorage, '' AS attcompression, NOT c.nullable AS attnotnull,
+  c.default_expression IS NOT NULL AS atthasdef, '' AS attidentity, '' AS attgenerated,
+  false AS attisdropped, true AS attislocal, 0::int2 AS attinhcount, 0::oid AS attcollation,
+  NULL::int2 AS attstattarget, NULL::text[] AS attacl, NULL::text[] AS attoptions,
+  NULL::text[] AS attfdwoptions
+FROM system.columns c JOIN system.types t ON t.oid = c.type_oid;
+
+CREATE VIEW pg_attrdef AS
+SELECT relation_oid AS adrelid, position::int2 AS adnum, default_expression AS adbin
+FROM system.columns WHERE default_expression IS NOT NULL;
+
+-- name and oid are spellings of text and bigint. Drivers look them up.
+CREATE VIEW pg_type AS
+SELECT t.oid, t.name AS typname, s.oid AS typnamespace, 10::oid AS typowner,
+  t.length::int2 AS typlen, CASE WHEN t.name = 'unknown' THEN 'p' ELSE 'b' END AS typtype,
+  CASE WHEN element_oid <> 0 THEN 'A'
+    WHEN t.name ~ '^(int[248]|float[48]|numeric|oid)$' THEN 'N'
+    WHEN t.name IN ('text', 'varchar', 'name') THEN 'S'
+    WHEN t.name ~ '^(date|time)' THEN 'D'
+    WHEN t.name = 'interval' THEN 'T' WHEN t.name = 'bool' THEN 'B'
+    WHEN t.name = 'unknown' THEN 'X' ELSE 'U' END AS typcategory,
+  true AS typisdefined, ',' AS typdelim, 0::oid AS typrelid, element_oid AS typelem,
+  array_oid AS typarray, (CASE WHEN element_oid = 0 THEN 0 ELSE 750 END)::oid AS typinput,
+  false AS typnotnull, 0::oid AS typbasetype, -1 AS typtypmod, 0 AS typndims,
+  0::oid AS typcollation, NULL::text AS typdefault, NULL::text[] AS typacl
+FROM (SELECT oid, name, length, array_oid, element_oid FROM system.types
+    UNION ALL VALUES (19, 'name', 64, 0, 0), (26, 'oid', 4, 0, 0)) t
+  JOIN system.schemas s ON s.name = 'pg_catalog';
+
+CREATE VIEW pg_database AS
+SELECT 1::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS encoding,
+  'c' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit,
+  0::oid AS dattablespace, 'C' AS datcollate, 'C' AS datctype, NULL::text AS datlocale,
+  NULL::text AS daticurules, NULL::text[] AS datacl;
+
+CREATE VIEW pg_roles AS
+SELECT current_user AS rolname, true AS rolsuper, true AS rolinherit, false AS rolcreaterole,
+  false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
+  NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, 10::oid AS oid;
+
+CREATE VIEW pg_user AS
+SELECT current_user AS usename, 10::oid AS usesysid, false AS usecreatedb, true AS usesuper;
+
+CREATE VIEW pg_am AS SELECT 2::oid AS oid, 'wharf' AS amname, 't' AS amtype;
+
+CREATE VIEW pg_settings AS SELECT name, value AS setting FROM system.settings;
+
+CREATE VIEW pg_tables AS
+SELECT schema_name AS schemaname, name AS tablename, current_user AS tableowner,
+  NULL::name AS tablespace, false AS hasindexes, false AS hasrules, false AS hastriggers,
+  false AS rowsecurity
+FROM system.relations WHERE view_query IS NULL;
+
+CREATE VIEW pg_views AS
+SELECT schema_name AS schemaname, name AS viewname, current_user AS viewowner,
+  view_query AS definition
+FROM system.relations WHERE view_query IS NOT NULL;
+
+-- Wharf has none of these objects, so the tables are empty.
+
+CREATE TABLE pg_collation (oid oid, collname name, collnamespace oid);
+CREATE TABLE pg_constraint (oid oid, conname name, connamespace oid, contype "char",
+  condeferrable bool, condeferred bool, convalidated bool, conrelid oid, contypid oid,
+  conindid oid, conparentid oid, confrelid oid, confupdtype "char", confdeltype "char",
+  confmatchtype "char", conislocal bool, coninhcount int2, connoinherit bool,
+  conkey int2[], confkey int2[], conbin text);
+CREATE TABLE pg_depend (classid oid, objid oid, objsubid int, refclassid oid, refobjid oid,
+  refobjsubid int, deptype "char");
+CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int, description text);
+CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
+CREATE TABLE pg_extension (oid oid, extname name, extnamespace oid, extversion text);
+CREATE TABLE pg_index (indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2,
+  indisunique bool, indnullsnotdistinct bool, indisprimary bool, indisclustered bool,
+  indisvalid bool, indisreplident bool, indkey int2[], indclass oid[], indoption int2[],
+  indexprs text, indpred text);
+CREATE TABLE pg_indexes (schemaname name, tablename name, indexname name, tablespace name,
+  indexdef text);
+CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
+CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text);
+CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcdefault bool);
+CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool,
+  polroles oid[], polqual text, polwithcheck text);
+CREATE TABLE pg_proc (oid oid, proname name, pronamespace oid, proowner oid, prokind "char",
+  prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes "char"[],
+  proargnames text[]);
+CREATE TABLE pg_publication (oid oid, pubname name, puballtables bool);
+CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
+CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2[]);
+CREATE TABLE pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
+CREATE TABLE pg_rewrite (oid oid, rulename name, ev_class oid, ev_type "char", ev_enabled "char");
+CREATE TABLE pg_sequence (seqrelid oid, seqtypid oid, seqstart bigint, seqincrement bigint,
+  seqmax bigint, seqmin bigint, seqcache bigint, seqcycle bool);
+CREATE TABLE pg_statistic_ext (oid oid, stxrelid oid, stxname name, stxnamespace oid,
+  stxstattarget int2, stxkind "char"[]);
+CREATE TABLE pg_tablespace (oid oid, spcname name);
+CREATE TABLE pg_trigger (oid oid, tgrelid oid, tgname name, tgenabled "char", tgisinternal bool);

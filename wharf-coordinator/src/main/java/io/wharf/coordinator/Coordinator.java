@@ -14,6 +14,7 @@ import io.wharf.coordinator.system.SystemTables;
 import io.wharf.coordinator.validation.ReadPredicates;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
+import io.wharf.storage.ExportFiles;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import java.util.Map;
@@ -54,6 +55,7 @@ public final class Coordinator implements AutoCloseable {
             readPredicates,
             compactor,
             node.externalFiles(),
+            new ExportFiles(node.externalFiles(), configuration.storeUri()),
             systemTables,
             temporarySchemas,
             queries,

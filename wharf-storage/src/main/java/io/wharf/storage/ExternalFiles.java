@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Finds and reads the files that COPY names. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
-  private static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)");
+  static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)");
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{]");
   private static final String FILE_SCHEME = "file://";
 
@@ -69,8 +69,7 @@ public final class ExternalFiles implements AutoCloseable {
   }
 
   private static List<ExternalFile> expandPaths(String pattern) throws IOException {
-    String text =
-        pattern.startsWith(FILE_SCHEME) ? pattern.substring(FILE_SCHEME.length()) : pattern;
+    String text = removeFileScheme(pattern);
     Path literal = Path.of(text).toAbsolutePath();
     if (Files.isRegularFile(literal)) {
       return List.of(new ExternalFile(literal.toString(), Files.size(literal)));
@@ -98,6 +97,10 @@ public final class ExternalFiles implements AutoCloseable {
     return files;
   }
 
+  static String removeFileScheme(String location) {
+    return location.startsWith(FILE_SCHEME) ? location.substring(FILE_SCHEME.length()) : location;
+  }
+
   private static int findLiteralLength(String glob) {
     Matcher special = GLOB_CHARACTER.matcher(glob);
     return special.find() ? special.start() : glob.length();
@@ -115,7 +118,7 @@ public final class ExternalFiles implements AutoCloseable {
         : new LocalFile(file);
   }
 
-  private ObjectStore openBucket(String bucket) {
+  ObjectStore openBucket(String bucket) {
     return storesByBucket.computeIfAbsent(
         bucket,
         _ -> {

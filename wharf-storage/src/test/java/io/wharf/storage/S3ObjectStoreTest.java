@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.memory.MemoryPool;
+import io.wharf.memory.MemoryReservation;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -78,6 +82,34 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 "off"));
     server = command.start();
     createBucket();
+  }
+
+  @Test
+  void exportsBesideTheStoreButNeverIntoItOrOverAnObject() throws IOException {
+    try (ExternalFiles files = new ExternalFiles(options);
+        MemoryReservation memory = new MemoryPool("test", 1 << 20).createReservation()) {
+      ExportFiles exports = new ExportFiles(files, URI.create(location));
+      exports.create(location + "-export/a.csv", memory, output -> output.write(new byte[3]));
+
+      Map.of(
+              "-export/a.csv",
+              SqlState.DUPLICATE_FILE,
+              "/a.csv",
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "-export/../a.csv",
+              SqlState.INVALID_PARAMETER_VALUE)
+          .forEach(
+              (suffix, expected) ->
+                  assertThatThrownBy(
+                          () ->
+                              exports.create(
+                                  location + suffix, memory, output -> output.write(new byte[5])))
+                      .isInstanceOfSatisfying(
+                          WharfException.class,
+                          e -> assertThat(e.getSqlState()).isEqualTo(expected)));
+      assertThat(files.expand(location + "**"))
+          .containsExactly(new ExternalFiles.ExternalFile(location + "-export/a.csv", 3));
+    }
   }
 
   private static void createBucket() throws InterruptedException {

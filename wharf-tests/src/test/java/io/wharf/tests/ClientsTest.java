@@ -98,6 +98,63 @@ final class ClientsTest {
   }
 
   @Test
+  void copySkipsAndKeepsInvalidRowsUpToTheLimit() throws Exception {
+    Path inputs = Files.createDirectory(directory.resolve("inputs"));
+    Files.writeString(inputs.resolve("a.csv"), ",1\nbad,x\nb,2\n");
+    Files.writeString(inputs.resolve("b.csv"), ",\"\"\nshort\nc,3\n");
+    String copy =
+        "COPY tolerant FROM '" + inputs + "/*.csv' (FORMAT csv, ON_ERROR ignore, REJECT_LIMIT %d)";
+    try (Connection connection = cluster.connect(0)) {
+      execute(connection, "CREATE TABLE tolerant (name text, id int)");
+      assertThatThrownBy(() -> execute(connection, copy.formatted(2)))
+          .hasMessageContaining("REJECT_LIMIT (2)");
+
+      execute(connection, copy.formatted(3));
+
+      assertThat(query(connection, "SELECT concat(name, id) FROM tolerant ORDER BY id"))
+          .containsExactly("1", "b2", "c3");
+      assertThat(
+              query(
+                  connection,
+                  "SELECT concat_ws(' ', right(file, 5), line, column_name, sqlstate, fields) FROM system.rejected_rows ORDER BY 1"))
+          .containsExactly("a.csv 2 id 22P02 bad,x", "b.csv 1 id 22P02 ,", "b.csv 2 22P04 short");
+    }
+    assertThat(
+            runPsql(
+                "\\copy tolerant FROM '" + inputs + "/a.csv' (FORMAT csv, ON_ERROR ignore)",
+                "SELECT file, line FROM system.rejected_rows"))
+        .containsExactly("NOTICE:  skipped invalid rows: 1; see system.rejected_rows", "STDIN|2");
+  }
+
+  @Test
+  void copyExportsWholeNewFilesOutsideTheStore() throws Exception {
+    Path outputs = Files.createDirectory(directory.resolve("outputs"));
+    Path link =
+        Files.createSymbolicLink(directory.resolve("link"), directory.resolve("cluster/store"));
+    try (Connection connection = cluster.connect(0)) {
+      execute(connection, "CREATE TABLE exported AS SELECT generate_series(1, 3) AS id");
+      execute(
+          connection,
+          "COPY (TABLE exported ORDER BY id) TO '" + outputs + "/a.csv' (FORMAT csv, HEADER)");
+      execute(connection, "COPY exported TO '" + outputs + "/a.parquet' (FORMAT parquet)");
+      execute(connection, "COPY exported FROM '" + outputs + "/a.parquet' (FORMAT parquet)");
+
+      assertFails(connection, "COPY exported TO '" + outputs + "/a.csv'", "58P02");
+      assertFails(connection, "COPY exported TO '" + outputs + "/a.sh'", "22023");
+      assertFails(connection, "COPY exported TO '" + link + "/a.csv'", "42501");
+      assertFails(
+          connection,
+          "COPY (SELECT 1 / (300000 - x) FROM generate_series(1, 300000) x) TO '"
+              + outputs
+              + "/b.csv'",
+          "22012");
+      assertThat(query(connection, "SELECT sum(id) FROM exported")).containsExactly("12");
+    }
+    assertThat(outputs.resolve("a.csv")).hasContent("id\n1\n2\n3\n");
+    assertThat(outputs.toFile().list()).containsExactlyInAnyOrder("a.csv", "a.parquet");
+  }
+
+  @Test
   void pgbenchRunsCustomScriptInEveryProtocol() throws Exception {
     runPsql("CREATE TABLE visits (client int, amount int)");
     Path script =

@@ -35,6 +35,13 @@ public final class BatchBuilder {
     rowCount++;
   }
 
+  /** Removes the values that were appended since the last finished row. */
+  public void discardRow() {
+    for (ColumnBuilder column : columns) {
+      column.truncate(rowCount);
+    }
+  }
+
   public void appendValues(List<Value> row) {
     for (int i = 0; i < columns.length; i++) {
       columns[i].appendValue(row.get(i));

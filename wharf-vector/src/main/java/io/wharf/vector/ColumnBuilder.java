@@ -62,6 +62,14 @@ public final class ColumnBuilder {
     dataLength = 0;
   }
 
+  /** Removes the rows after the first {@code newRowCount}. */
+  public void truncate(int newRowCount) {
+    if (hasNulls) {
+      Arrays.fill(nulls, newRowCount, rowCount, false);
+    }
+    rowCount = newRowCount;
+  }
+
   public void appendNull() {
     reserveRows(1);
     if (physicalType == PhysicalType.BYTES) {

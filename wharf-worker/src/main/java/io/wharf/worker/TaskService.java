@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.exec.pipeline.PlanExecutor;
 import io.wharf.exec.pipeline.Priority;
@@ -36,6 +37,7 @@ import io.wharf.worker.protocol.TaskOutput;
 import io.wharf.worker.protocol.TaskReply;
 import io.wharf.worker.protocol.WarmFiles;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +132,7 @@ public final class TaskService implements AutoCloseable {
       }
       files.put(entry.getKey(), resolved);
     }
+    List<RejectedRow> rejectedRows = new ArrayList<>();
     Map<Integer, KeySet> keySets = new HashMap<>();
     task.keySets()
         .forEach((filterId, serialized) -> keySets.put(filterId, KeySet.deserialize(serialized)));
@@ -150,7 +153,7 @@ public final class TaskService implements AutoCloseable {
                   case PlanNode.ExternalInput input ->
                       selectColumns(
                           input.distributed()
-                              ? openImport(requireNonNull(task.fileImport()), context)
+                              ? openImport(requireNonNull(task.fileImport()), rejectedRows, context)
                               : localInputs.open(input.sourceName(), context),
                           input.columnIndexes());
                   default ->
@@ -163,7 +166,7 @@ public final class TaskService implements AutoCloseable {
           new FragmentRunner(task, attempt, executor)
               .run(rpc.getAddress(), createWriteContext(attempt));
       retainsOutput = output.isRetained();
-      return new TaskReply.Succeeded(output, attempt.getScanStatistics(), attempt.getOperatorFigures());
+      return new TaskReply.Succeeded(output, attempt.getScanStatistics(), attempt.getOperatorFigures(), rejectedRows);
     } catch (RuntimeException e) {
       if (WharfException.from(e) instanceof ExchangeSource.InputLostException lost) {
         return new TaskReply.InputLost(lost.getNode());
@@ -236,12 +239,14 @@ public final class TaskService implements AutoCloseable {
         store, statement.startSequence(), scheduler.createExecutor(statement.priority()), attempt);
   }
 
-  private BatchSource openImport(FileImport fileImport, TaskContext context) {
+  private BatchSource openImport(
+      FileImport fileImport, List<RejectedRow> rejectedRows, TaskContext context) {
     return CopyReaders.openFiles(
         externalFiles,
         fileImport.files(),
         fileImport.fields(),
         CopyOptions.parse(fileImport.options()),
+        rejectedRows,
         context);
   }
 

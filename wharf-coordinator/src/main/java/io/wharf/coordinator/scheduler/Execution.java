@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.Fragment;
@@ -76,6 +77,14 @@ public final class Execution implements AutoCloseable {
         .map(result -> result.reply().output())
         .filter(outputClass::isInstance)
         .map(outputClass::cast)
+        .toList();
+  }
+
+  /** Returns the rows that a COPY from files skipped. */
+  public List<RejectedRow> listRejectedRows() {
+    return stages.stream()
+        .flatMap(stage -> stage.tasks.stream())
+        .flatMap(task -> task.rejectedRows.stream())
         .toList();
   }
 
@@ -264,6 +273,7 @@ public final class Execution implements AutoCloseable {
                 attempt.request().getAttemptId(),
                 reply,
                 System.nanoTime() - attempt.startNanos());
+        task.rejectedRows = reply.rejectedRows();
         if (reply.output() instanceof TaskOutput.Exchanged exchanged) {
           task.keySets = exchanged.keySets();
         }

@@ -2,6 +2,7 @@ package io.wharf.coordinator.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.FileVersion;
 import io.wharf.worker.protocol.AttemptId;
@@ -53,6 +54,9 @@ final class Task {
 
   /** The serialized key sets of the last accepted attempt, which outlive the loss of its node. */
   Map<Integer, byte[]> keySets = Map.of();
+
+  /** The rows that the last accepted attempt of a COPY skipped. They outlive that loss too. */
+  List<RejectedRow> rejectedRows = List.of();
 
   /** Whether consumers may have read an output that is now lost. */
   boolean outputLost;

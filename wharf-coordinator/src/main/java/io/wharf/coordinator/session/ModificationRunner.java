@@ -8,6 +8,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.DistributedPlan;
@@ -49,6 +50,7 @@ final class ModificationRunner {
   private final LogicalStatement.Modification modification;
   private final String commandName;
   private final Session session;
+  private final List<RejectedRow> rejectedRows = new ArrayList<>();
   private StatementScope scope;
 
   ModificationRunner(StatementScope scope, BoundStatement statement) {
@@ -103,6 +105,9 @@ final class ModificationRunner {
     Execution execution = scope.execute(plan.fragments(), createInputs());
     try {
       observer.accept(plan, execution);
+      if (statement instanceof BoundStatement.CopyFrom copy) {
+        reportRejectedRows(copy, execution);
+      }
       String commandTag = recordChanges(plan, execution);
       if (!modification.returning().isEmpty()) {
         return Results.ofExecution(statement.resultColumns(), execution, _ -> commandTag);
@@ -150,11 +155,12 @@ final class ModificationRunner {
       return scope.createInputs();
     }
     CopyOptions options = CopyOptions.parse(copy.options());
+    session.rejectedRows = List.of();
     if (copy.location() == null) {
       InputStream input = session.channel.beginCopyIn(copy.fields().size());
       return new PlanInputs(
           scope.catalog()::listFiles,
-          (_, task) -> CopyReaders.openStream(input, copy.fields(), options, task),
+          (_, task) -> CopyReaders.openStream(input, copy.fields(), options, rejectedRows, task),
           null,
           Map.of());
     }
@@ -167,6 +173,17 @@ final class ModificationRunner {
       return new PlanInputs(scope.catalog()::listFiles, LocalInputs.NONE, files, Map.of());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Each task has checked only its own rows against the limit. */
+  private void reportRejectedRows(BoundStatement.CopyFrom copy, Execution execution) {
+    rejectedRows.addAll(execution.listRejectedRows());
+    RejectedRow.requireWithinLimit(rejectedRows, CopyOptions.parse(copy.options()).rejectLimit());
+    session.rejectedRows = rejectedRows;
+    if (!rejectedRows.isEmpty()) {
+      session.channel.sendNotice(
+          "skipped invalid rows: %d; see system.rejected_rows".formatted(rejectedRows.size()));
     }
   }
 

@@ -4,6 +4,7 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.system.QueryRegistry;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.Binder;
@@ -42,6 +43,9 @@ public final class Session implements ClientSession {
 
   /** DISCARD ALL replaces it. */
   String temporarySchemaName;
+
+  /** The rows that the last COPY FROM skipped. */
+  List<RejectedRow> rejectedRows = List.of();
 
   final Map<String, BoundStatement.Prepare> preparedStatements = new HashMap<>();
 
@@ -103,6 +107,7 @@ public final class Session implements ClientSession {
     cancellation = new Cancellation(state.getSettings().statementTimeout);
     if (statement instanceof SessionCommand command) {
       if (command instanceof SessionCommand.DiscardAll) {
+        rejectedRows = List.of();
         services.temporarySchemas().releaseSchemaName(temporarySchemaName);
         temporarySchemaName = services.temporarySchemas().allocateSchemaName();
       }

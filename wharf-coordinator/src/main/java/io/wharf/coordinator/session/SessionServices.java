@@ -7,6 +7,7 @@ import io.wharf.coordinator.system.QueryRegistry;
 import io.wharf.coordinator.system.SystemTables;
 import io.wharf.coordinator.validation.ReadPredicates;
 import io.wharf.memory.MemoryPool;
+import io.wharf.storage.ExportFiles;
 import io.wharf.storage.ExternalFiles;
 
 /** The coordinator's services that all sessions share. */
@@ -16,6 +17,7 @@ public record SessionServices(
     ReadPredicates readPredicates,
     Compactor compactor,
     ExternalFiles externalFiles,
+    ExportFiles exportFiles,
     SystemTables systemTables,
     TemporarySchemas temporarySchemas,
     QueryRegistry queries,

@@ -12,6 +12,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.storage.ExportFiles;
 import io.wharf.table.Change;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Executes bound statements in one scope. */
@@ -109,19 +111,25 @@ final class StatementRunner {
 
   private Results runCopyTo(BoundStatement.CopyTo copy) {
     CopyOptions options = CopyOptions.parse(copy.options());
-    if (copy.location() != null) {
-      throw new WharfException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "COPY TO a server file is not supported: use COPY TO STDOUT, or psql's \\copy");
-    }
-    List<ResultColumn> columns = copy.select().resultColumns();
+    AtomicLong rowCount = new AtomicLong();
     try (Results rows = runSelect(copy.select());
-        MemoryReservation memory = session.services.memory().createReservation()) {
-      OutputStream output = session.channel.beginCopyOut(columns.size());
-      BatchSink writer = CopyWriter.open(output, columns, options, session.getTimeZone(), memory);
-      long rowCount = rows.drain(writer::accept);
-      writer.finish();
-      output.close();
+        MemoryReservation writerMemory = session.services.memory().createReservation();
+        MemoryReservation fileMemory = session.services.memory().createReservation()) {
+      List<ResultColumn> columns = copy.select().resultColumns();
+      ExportFiles.Content content =
+          output -> {
+            BatchSink writer =
+                CopyWriter.open(output, columns, options, session.getTimeZone(), writerMemory);
+            rowCount.set(rows.drain(writer::accept));
+            writer.finish();
+          };
+      if (copy.location() == null) {
+        OutputStream output = session.channel.beginCopyOut(columns.size());
+        content.writeTo(output);
+        output.close();
+      } else {
+        session.services.exportFiles().create(copy.location(), fileMemory, content);
+      }
       return Results.ofTag("COPY " + rowCount);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -4,6 +4,7 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.system.SessionView;
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.pipeline.Priority;
 import io.wharf.sql.binder.BoundStatement;
@@ -116,6 +117,11 @@ record StatementScope(
   @Override
   public String getTemporarySchemaName() {
     return session.temporarySchemaName;
+  }
+
+  @Override
+  public List<RejectedRow> listRejectedRows() {
+    return session.rejectedRows;
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.wharf.coordinator.system;
 
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.sql.binder.BindContext;
 import io.wharf.table.Snapshot;
+import java.util.List;
 import java.util.Map;
 
 /** What the system tables can see of the statement that reads them. */
@@ -10,4 +12,7 @@ public interface SessionView extends BindContext {
 
   /** Returns the values of the session's settings, by name. */
   Map<String, String> listSettings();
+
+  /** Returns the rows that the session's last COPY FROM skipped. */
+  List<RejectedRow> listRejectedRows();
 }

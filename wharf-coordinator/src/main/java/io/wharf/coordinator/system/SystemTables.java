@@ -2,6 +2,7 @@ package io.wharf.coordinator.system;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.system.SystemTable.Column;
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
@@ -58,6 +59,7 @@ public final class SystemTables {
                 createQueries(queries),
                 createCommits(commits),
                 createFiles(),
+                createRejectedRows(),
                 createCompactions(commits)));
     tablesByName =
         catalogTables.getTables().stream()
@@ -140,6 +142,19 @@ public final class SystemTables {
             Column.ofText("command", commit -> commit.summary().commandTag()),
             Column.ofBigint("row_count", commit -> commit.summary().rowCount()),
             Column.ofText("idempotency_key", commit -> commit.summary().idempotencyKey())));
+  }
+
+  private static SystemTable<RejectedRow> createRejectedRows() {
+    return new SystemTable<>(
+        "system.rejected_rows",
+        SessionView::listRejectedRows,
+        List.of(
+            Column.ofText("file", RejectedRow::inputName),
+            Column.ofBigint("line", RejectedRow::lineNumber),
+            Column.ofText("column_name", RejectedRow::columnName),
+            Column.ofText("sqlstate", row -> row.sqlState().getCode()),
+            Column.ofText("message", RejectedRow::message),
+            Column.ofText("fields", RejectedRow::fields)));
   }
 
   private static SystemTable<FileRow> createFiles() {

@@ -15,6 +15,7 @@ import java.util.Map;
  * @param encoding a Java charset name
  * @param forceQuote column names, or {@code *} for all; likewise {@code forceNotNull} and {@code
  *     forceNull}
+ * @param rejectLimit how many invalid records COPY FROM may skip
  */
 public record CopyOptions(
     Format format,
@@ -28,11 +29,16 @@ public record CopyOptions(
     List<String> forceNotNull,
     List<String> forceNull,
     DateOrder dateOrder,
-    EmptyRows emptyRows) {
+    EmptyRows emptyRows,
+    int rejectLimit) {
+  // Every rejected row is kept in memory.
+  private static final int DEFAULT_REJECT_LIMIT = 10_000;
+  private static final int MAX_REJECT_LIMIT = 100_000;
+
   private static final List<String> CSV_OPTIONS =
       List.of("quote", "escape", "force_quote", "force_not_null", "force_null", "empty_rows");
   private static final List<String> TEXT_OPTIONS =
-      List.of("header", "delimiter", "null", "encoding", "date_order");
+      List.of("header", "delimiter", "null", "encoding", "date_order", "on_error", "reject_limit");
 
   /** The layout of the data. */
   public enum Format {
@@ -95,7 +101,27 @@ public record CopyOptions(
         parseColumnNames(options, "force_not_null"),
         parseColumnNames(options, "force_null"),
         parseConstant(options, "date_order", DateOrder.values(), "MDY or DMY"),
-        parseConstant(options, "empty_rows", EmptyRows.values(), "skip or keep"));
+        parseConstant(options, "empty_rows", EmptyRows.values(), "skip or keep"),
+        parseRejectLimit(options));
+  }
+
+  private static int parseRejectLimit(Map<String, String> options) {
+    String action = options.getOrDefault("on_error", "stop");
+    String limit = options.get("reject_limit");
+    if (!action.equalsIgnoreCase("ignore")) {
+      if (!action.equalsIgnoreCase("stop") || limit != null) {
+        throw createValueError(
+            "on_error", action, limit == null ? "stop or ignore" : "ignore with REJECT_LIMIT");
+      }
+      return 0;
+    }
+    if (limit == null) {
+      return DEFAULT_REJECT_LIMIT;
+    }
+    if (!limit.matches("[1-9]\\d{0,8}") || Integer.parseInt(limit) > MAX_REJECT_LIMIT) {
+      throw createValueError("reject_limit", limit, "an integer from 1 to " + MAX_REJECT_LIMIT);
+    }
+    return Integer.parseInt(limit);
   }
 
   Charset getCharset() {

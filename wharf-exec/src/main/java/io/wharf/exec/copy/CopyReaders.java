@@ -17,7 +17,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Opens the input of COPY FROM. Batches have one column for each field, of its type. */
+/**
+ * Opens the input of COPY FROM. Batches have one column for each field, of its type. Skipped
+ * records are added to {@code rejectedRows}, which may be read once the source has ended.
+ */
 public final class CopyReaders {
   private static final String STREAM_NAME = "STDIN";
 
@@ -34,6 +37,7 @@ public final class CopyReaders {
       List<ExternalFile> files,
       List<Field> fields,
       CopyOptions options,
+      List<RejectedRow> rejectedRows,
       TaskContext context) {
     List<RangeReader> readers = files.stream().map(externalFiles::open).toList();
     if (options.format() == CopyOptions.Format.PARQUET) {
@@ -47,14 +51,18 @@ public final class CopyReaders {
           Collections.nCopies(
               Math.clamp(file.getSize() / BYTES_PER_MORSEL, 1, MAX_MORSELS_PER_INPUT), input));
     }
-    return new RecordSource(morselInputs, fields, options, context);
+    return new RecordSource(morselInputs, fields, options, rejectedRows, context);
   }
 
   /**
    * The source reads {@code input} to its end, from one thread at a time, and does not close it.
    */
   public static BatchSource openStream(
-      InputStream input, List<Field> fields, CopyOptions options, TaskContext context) {
+      InputStream input,
+      List<Field> fields,
+      CopyOptions options,
+      List<RejectedRow> rejectedRows,
+      TaskContext context) {
     if (options.format() == CopyOptions.Format.PARQUET) {
       byte[] content = MorselScheduler.callBlocking(() -> readParquetStream(input, context));
       return new ParquetImportSource(
@@ -65,6 +73,7 @@ public final class CopyReaders {
             MAX_MORSELS_PER_INPUT, new RecordInput(STREAM_NAME, input, listNames(fields), options)),
         fields,
         options,
+        rejectedRows,
         context);
   }
 

@@ -37,11 +37,12 @@ public final class CopyWriter {
       ZoneId timeZone,
       MemoryReservation memory) {
     if (options.header() == CopyOptions.Header.MATCH
+        || options.rejectLimit() > 0
         || !options.forceNull().isEmpty()
         || !options.forceNotNull().isEmpty()) {
       throw new WharfException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "HEADER match, FORCE_NULL and FORCE_NOT_NULL cannot be used with COPY TO");
+          "HEADER match, ON_ERROR, FORCE_NULL and FORCE_NOT_NULL cannot be used with COPY TO");
     }
     return options.format() == CopyOptions.Format.PARQUET
         ? openParquet(output, columns, memory)
@@ -57,6 +58,12 @@ public final class CopyWriter {
         throw WharfException.format(
             SqlState.DUPLICATE_COLUMN,
             "column \"%s\" occurs twice, but Parquet needs distinct names",
+            column.name());
+      }
+      if (column.type().isArray()) {
+        throw WharfException.format(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "column \"%s\" is an array, which cannot be written as Parquet",
             column.name());
       }
       fields.add(new Field(fields.size() + 1, column.name(), column.type(), true, null));

@@ -1,5 +1,7 @@
 package io.wharf.exec.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.TextBuffer;
@@ -7,6 +9,7 @@ import io.wharf.text.Utf8;
 import io.wharf.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 
 /**
@@ -114,6 +117,21 @@ final class RecordChunk {
   boolean isEmpty(int record) {
     return getStart(record, 0) == getStart(record + 1, 0)
         && IntStream.range(0, getFieldCount(record)).noneMatch(field -> isLiteral(record, field));
+  }
+
+  /** Joins the fields up to about {@code maxBytes}, replacing bytes that are not valid text. */
+  String abbreviateRecord(int record, char delimiter, int maxBytes) {
+    StringJoiner text = new StringJoiner(String.valueOf(delimiter));
+    for (int field = 0; field < getFieldCount(record) && text.length() < maxBytes; field++) {
+      int start = getStart(record, field);
+      text.add(
+          new String(
+              data.getData(),
+              start,
+              Math.min(getEnd(record, field) - start, maxBytes - text.length()),
+              UTF_8));
+    }
+    return text.toString().replace('\0', '\uFFFD');
   }
 
   List<String> decodeFields(int record) {

@@ -10,10 +10,14 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Converts the fields of records to typed columns. Not thread-safe. */
 final class RecordConverter {
+  private static final int MAX_REJECTED_BYTES = 1000;
+
+  private final Consumer<RejectedRow> rejectHandler;
   private final List<Field> fields;
   private final CopyOptions options;
   private final TextCodec codec;
@@ -22,7 +26,12 @@ final class RecordConverter {
   private final boolean[] forceNotNull;
   private final boolean[] forceNull;
 
-  RecordConverter(List<Field> fields, CopyOptions options, ZoneId timeZone) {
+  RecordConverter(
+      List<Field> fields,
+      CopyOptions options,
+      ZoneId timeZone,
+      Consumer<RejectedRow> rejectHandler) {
+    this.rejectHandler = rejectHandler;
     this.fields = fields;
     this.options = options;
     codec = new TextCodec(timeZone, options.dateOrder());
@@ -49,22 +58,23 @@ final class RecordConverter {
         }
         builder.finishRow();
       } catch (WharfException e) {
-        String column =
-            field < 0 ? "" : ", column \"" + fields.get(columnIndexes[field]).name() + "\"";
-        String hint =
-            e.getSqlState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE
-                ? "; set ENCODING if the input is not UTF-8"
-                : "";
-        throw new WharfException(
-            e.getSqlState(),
-            inputName
-                + ", line "
-                + chunk.getLineNumber(record)
-                + column
-                + ": "
-                + e.getMessage()
-                + hint,
-            e);
+        RejectedRow row =
+            new RejectedRow(
+                inputName,
+                chunk.getLineNumber(record),
+                field < 0 ? null : fields.get(columnIndexes[field]).name(),
+                e.getSqlState(),
+                String.valueOf(e.getMessage()),
+                chunk.abbreviateRecord(record, options.delimiter(), MAX_REJECTED_BYTES));
+        if (e.getSqlState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE) {
+          // A wrong encoding is a fault of the whole input, so it is never ignored.
+          throw row.toError("; set ENCODING if the input is not UTF-8");
+        }
+        if (options.rejectLimit() == 0) {
+          throw row.toError("");
+        }
+        builder.discardRow();
+        rejectHandler.accept(row);
       }
     }
     return builder.getView();

@@ -18,12 +18,14 @@ final class RecordSource implements BatchSource {
   private final List<RecordInput> morselInputs;
   private final List<Field> fields;
   private final CopyOptions options;
+  private final List<RejectedRow> rejectedRows;
   private final TaskContext context;
 
   RecordSource(
       List<RecordInput> morselInputs,
       List<Field> fields,
       CopyOptions options,
+      List<RejectedRow> rejectedRows,
       TaskContext context) {
     if (options.escape() != options.quote()) {
       throw new WharfException(
@@ -37,7 +39,13 @@ final class RecordSource implements BatchSource {
     this.morselInputs = morselInputs;
     this.fields = fields;
     this.options = options;
+    this.rejectedRows = rejectedRows;
     this.context = context;
+  }
+
+  private synchronized void rejectRow(RejectedRow row) {
+    rejectedRows.add(row);
+    RejectedRow.requireWithinLimit(rejectedRows, options.rejectLimit());
   }
 
   @Override
@@ -49,7 +57,8 @@ final class RecordSource implements BatchSource {
   public Reader openReader() {
     RecordChunk chunk = new RecordChunk();
     RecordConverter converter =
-        new RecordConverter(fields, options, context.getEvaluationContext().timeZone());
+        new RecordConverter(
+            fields, options, context.getEvaluationContext().timeZone(), this::rejectRow);
     return (morselIndex, sink) -> {
       RecordInput input = morselInputs.get(morselIndex);
       while (true) {

@@ -173,7 +173,11 @@ class CopyTest {
             () ->
                 readAll(
                     CopyReaders.openStream(
-                        input, FIELDS, parseOptions("format=csv"), new Context())))
+                        input,
+                        FIELDS,
+                        parseOptions("format=csv"),
+                        new ArrayList<>(),
+                        new Context())))
         .isInstanceOfSatisfying(
             WharfException.class,
             e -> assertThat(e.getSqlState()).isEqualTo(SqlState.QUERY_CANCELED));
@@ -245,6 +249,7 @@ class CopyTest {
               files.expand(directory + "/*.csv"),
               FIELDS,
               parseOptions("format=csv"),
+              new ArrayList<>(),
               new Context());
       assertThat(source.getMorselCount()).isGreaterThan(1);
       long[] ids =
@@ -280,7 +285,11 @@ class CopyTest {
   private static List<List<Value>> read(byte[] bytes, List<Field> fields, String options) {
     return readAll(
         CopyReaders.openStream(
-            new ByteArrayInputStream(bytes), fields, parseOptions(options), new Context()));
+            new ByteArrayInputStream(bytes),
+            fields,
+            parseOptions(options),
+            new ArrayList<>(),
+            new Context()));
   }
 
   private static List<List<Value>> readAll(BatchSource source) {

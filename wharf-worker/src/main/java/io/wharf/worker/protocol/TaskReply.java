@@ -1,14 +1,15 @@
 package io.wharf.worker.protocol;
 
-import java.util.List;
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.pipeline.OperatorFigures;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.rpc.NodeAddress;
+import java.util.List;
 
 /** The outcome of an attempt that raised no error of its own. */
 public sealed interface TaskReply {
   /** The attempt produced {@code output}. {@code operatorFigures} is empty without profiling. */
-  record Succeeded(TaskOutput output, ScanStatistics scanStatistics, List<OperatorFigures> operatorFigures) implements TaskReply {}
+  record Succeeded(TaskOutput output, ScanStatistics scanStatistics, List<OperatorFigures> operatorFigures, List<RejectedRow> rejectedRows) implements TaskReply {}
 
   /** The node lacks descriptors that a {@link FileList} omitted. */
   record UnknownFiles() implements TaskReply {}

@@ -124,7 +124,7 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
         Arrays.fill(bytes, 0, random.nextInt(bytes.length + 1), (byte) (bitCount % 2 - 1));
         yield new Value.BytesValue(bytes);
       }
-      case VARCHAR, TEXT, UNKNOWN -> {
+      default -> {
         StringBuilder text = new StringBuilder();
         for (int length = random.nextInt(bitCount / 2 + 2); length > 0; length--) {
           text.appendCodePoint(CODE_POINTS[random.nextInt(CODE_POINTS.length)]);

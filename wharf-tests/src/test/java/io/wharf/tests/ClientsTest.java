@@ -155,6 +155,29 @@ final class ClientsTest {
   }
 
   @Test
+  void replacesModelsByRenamingAndMergingFromTemporaryTable() throws SQLException {
+    try (Connection connection = cluster.connect(0)) {
+      execute(
+          connection,
+          """
+    BEGIN;
+    CREATE TABLE model AS (SELECT 1 AS id, 'old' AS state);
+    CREATE VIEW report_next AS (SELECT id || state AS line FROM wharf.public.model);
+    ALTER TABLE wharf.public.report_next RENAME TO report_staged;
+    ALTER VIEW report_staged RENAME TO report;
+    COMMIT;
+    CREATE TEMPORARY TABLE increment AS (SELECT generate_series(1, 2) AS id, 'new' AS state);
+    MERGE INTO model m USING increment i ON m.id = i.id
+      WHEN MATCHED THEN UPDATE SET state = i.state WHEN NOT MATCHED THEN INSERT VALUES (i.id, i.state)
+    """);
+
+      assertThat(query(connection, "TABLE report ORDER BY 1")).containsExactly("1new", "2new");
+      assertFails(connection, "TABLE report_staged", "42P01");
+      assertFails(connection, "ALTER VIEW model RENAME TO other", "42809");
+    }
+  }
+
+  @Test
   void pgbenchRunsCustomScriptInEveryProtocol() throws Exception {
     runPsql("CREATE TABLE visits (client int, amount int)");
     Path script =

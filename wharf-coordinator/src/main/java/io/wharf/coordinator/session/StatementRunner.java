@@ -88,6 +88,10 @@ final class StatementRunner {
               create.replace()
                   ? List.of(dropView(create.view()), new Change.CreateView(create.view()))
                   : List.of(new Change.CreateView(create.view())));
+      case BoundStatement.RenameView rename ->
+          define(
+              rename.commandTag(),
+              List.of(dropView(rename.previous()), new Change.CreateView(rename.view())));
       case BoundStatement.DropViews drop ->
           define("DROP VIEW", drop.views().stream().map(StatementRunner::dropView).toList());
     };

@@ -56,8 +56,9 @@ public sealed interface Definition extends Statement {
   /** DROP SCHEMA. */
   record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements Definition {}
 
-  /** ALTER TABLE. */
-  record AlterTable(QualifiedName name, boolean ifExists, List<Alteration> alterations)
+  /** ALTER VIEW if {@code view}, else ALTER TABLE, which can rename a view too. */
+  record AlterTable(
+      boolean view, QualifiedName name, boolean ifExists, List<Alteration> alterations)
       implements Definition {}
 
   /** One action of ALTER TABLE. */

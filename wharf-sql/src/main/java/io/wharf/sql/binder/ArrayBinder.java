@@ -90,6 +90,10 @@ final class ArrayBinder {
       throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
     PlanNode ordered = rows.plan() instanceof PlanNode.Limit limit ? limit.input() : rows.plan();
+    if (!query.orderBy().isEmpty() && !(ordered instanceof PlanNode.Sort)) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "ARRAY does not support this LIMIT or FETCH clause");
+    }
     List<SortExpression> ordering =
         PlanNodes.mapAll(
             ordered instanceof PlanNode.Sort sort ? sort.keys() : List.<SortKey>of(),

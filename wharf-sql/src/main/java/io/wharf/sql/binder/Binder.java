@@ -91,7 +91,14 @@ public final class Binder {
             select.windows());
     return new BoundStatement.SetConfig(
         bindSelect(
-            new Query(query.with(), body, query.orderBy(), query.limit(), query.offset()), state),
+            new Query(
+                query.with(),
+                body,
+                query.orderBy(),
+                query.limit(),
+                query.withTies(),
+                query.offset()),
+            state),
         ColumnNames.deriveName(select.items().getFirst()));
   }
 

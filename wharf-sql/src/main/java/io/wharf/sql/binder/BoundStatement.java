@@ -98,6 +98,10 @@ public sealed interface BoundStatement {
   /** ALTER TABLE. {@code table} has the id of {@code previous} and the next schema version. */
   record AlterTable(TableDefinition previous, TableDefinition table) implements BoundStatement {}
 
+  /** ALTER VIEW or ALTER TABLE with RENAME TO, on a view. */
+  record RenameView(ViewDefinition previous, ViewDefinition view, String commandTag)
+      implements BoundStatement {}
+
   /** CREATE SCHEMA. */
   record CreateSchema(String name) implements BoundStatement {}
 

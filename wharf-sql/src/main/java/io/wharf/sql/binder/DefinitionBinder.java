@@ -248,8 +248,16 @@ final class DefinitionBinder {
   }
 
   private BoundStatement bindAlterTable(Definition.AlterTable alter) {
+    String commandTag = alter.view() ? "ALTER VIEW" : "ALTER TABLE";
     if (alter.ifExists() && relations.findRelation(alter.name(), catalog) == null) {
-      return new BoundStatement.NoOperation("ALTER TABLE");
+      return new BoundStatement.NoOperation(commandTag);
+    }
+    if (relations.resolveRelation(alter.name(), catalog).relation()
+        instanceof Catalog.View(ViewDefinition view)) {
+      return bindRenameView(view, alter.alterations(), commandTag);
+    }
+    if (alter.view()) {
+      throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", alter.name());
     }
     TableDefinition previous = relations.resolveTable(alter.name());
     TableDefinitionBuilder definition = new TableDefinitionBuilder(previous);
@@ -286,6 +294,21 @@ final class DefinitionBinder {
           previous.name());
     }
     return new BoundStatement.AlterTable(previous, table);
+  }
+
+  private BoundStatement bindRenameView(
+      ViewDefinition view, List<Definition.Alteration> alterations, String commandTag) {
+    RelationResolver.checkWritable(view.schemaName());
+    if (alterations.size() != 1
+        || !(alterations.getFirst() instanceof Definition.RenameTable(String newName))) {
+      throw WharfException.format(
+          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, which can only be renamed", view.name());
+    }
+    checkNameAvailable(view.schemaName(), newName);
+    return new BoundStatement.RenameView(
+        view,
+        new ViewDefinition(view.schemaName(), newName, view.columnNames(), view.queryText()),
+        commandTag);
   }
 
   private static void addColumnToExistingRows(

@@ -80,13 +80,14 @@ final class DefinitionParser {
 
   Definition parseAlter() {
     tokens.expect("alter");
-    if (!tokens.accept("table")) {
+    boolean view = tokens.accept("view");
+    if (!view && !tokens.accept("table")) {
       throw createObjectError("ALTER");
     }
     boolean ifExists = tokens.accept("if", "exists");
     tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
-    return new Definition.AlterTable(name, ifExists, tokens.parseList(this::parseAlteration));
+    return new Definition.AlterTable(view, name, ifExists, tokens.parseList(this::parseAlteration));
   }
 
   private WharfException createObjectError(String command) {

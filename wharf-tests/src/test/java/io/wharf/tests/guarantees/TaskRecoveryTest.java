@@ -15,7 +15,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,22 @@ class TaskRecoveryTest extends InProcessClusterTest {
     assertDurableResult(
         "SELECT count(*), count(DISTINCT id), max(v), sum(v) FROM t",
         "100000 100000 1 " + rowCount);
+  }
+
+  /** F9: a source this small would otherwise be scanned by every task. */
+  @Test
+  void smallVolatileSourceIsEvaluatedOnce() {
+    createWideTable();
+    first.execute(
+        "CREATE TABLE s AS SELECT 100 * id + id % 50 AS id FROM generate_series(1, 900) id");
+    long rowCount =
+        first.execute(
+            """
+        MERGE INTO t USING (SELECT id FROM s WHERE random() < 0.5) s ON t.id = s.id
+        WHEN MATCHED THEN UPDATE SET v = v + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 7, 0, '')
+        """);
+    assertThat(rowCount).isBetween(300L, 600L);
+    assertDurableResult("SELECT count(*), sum(v) FROM t", "100000 " + rowCount);
   }
 
   @Test
@@ -204,6 +222,20 @@ class TaskRecoveryTest extends InProcessClusterTest {
     assertThat(client.tryExecute("OPTIMIZE t")).isEqualTo("XX001");
     cluster.store.put(name, List.of(ByteBuffer.wrap(original)));
     assertDurableResult(query, expected);
+  }
+
+  @Test
+  void collectionRemovesAbandonedWrites() {
+    Set<String> methodNames = ConcurrentHashMap.newKeySet();
+    cluster.setInterceptor(
+        call -> {
+          methodNames.add(call.methodName());
+          return call.action().call();
+        });
+    first.execute("VACUUM DRY RUN");
+    assertThat(methodNames).doesNotContain("removeAbandonedWrites");
+    first.execute("VACUUM");
+    assertThat(methodNames).contains("removeAbandonedWrites");
   }
 
   private static boolean isDataFileOfWorker(StoreCall call) {

@@ -208,6 +208,23 @@ class TransactionTest extends InProcessClusterTest {
     assertDurableResult(ROWS, "2 1");
   }
 
+  /** The key set is stored after the statement's first snapshot, and before its reservation. */
+  @Test
+  void longStatementPinsItsSnapshotAfterItsReservation() {
+    first.execute(
+        "CREATE TABLE s AS SELECT id FROM generate_series(1, 50000) id",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE");
+    Pause pause = cluster.pauseNextCall(call -> call.writes(".keys"));
+    CompletableFuture<String> merge =
+        first.startExecution(
+            "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = v + 1; COMMIT");
+    pause.awaitCall();
+    second.execute("DELETE FROM t WHERE id = 1");
+    pause.resume();
+    assertThat(merge.join()).isEqualTo(SUCCESS);
+    assertDurableResult(ROWS, "2 1, 3 1");
+  }
+
   @Test
   void reservationOfIdleTransactionExpires() {
     first.execute("BEGIN");

@@ -56,6 +56,7 @@ public final class TaskService implements AutoCloseable {
   private final MemoryPool operatorMemory;
   private final MemoryPool exchangeMemory;
   private final FileDirectory fileDirectory = new FileDirectory();
+  private final StoredKeySets storedKeySets;
   private final AttemptRegistry attempts;
 
   /** Registers the runtime's handlers with {@code rpc}. */
@@ -76,6 +77,7 @@ public final class TaskService implements AutoCloseable {
     this.exchangeMemory = new MemoryPool("exchange output", configuration.queryMemoryBytes() / 4);
     this.operatorMemory =
         new MemoryPool("node", configuration.queryMemoryBytes() - exchangeMemory.getLimitBytes());
+    this.storedKeySets = new StoredKeySets(store);
     this.attempts = new AttemptRegistry(rpc);
     rpc.register(RunTask.class, task -> runTask(task, LocalInputs.NONE));
     rpc.register(
@@ -136,6 +138,8 @@ public final class TaskService implements AutoCloseable {
     Map<Integer, KeySet> keySets = new HashMap<>();
     task.keySets()
         .forEach((filterId, serialized) -> keySets.put(filterId, KeySet.deserialize(serialized)));
+    task.keySetObjectNames()
+        .forEach((filterId, name) -> keySets.put(filterId, storedKeySets.getKeySet(name)));
     Attempt attempt =
         startAttempt(
             task.statement(),
@@ -166,7 +170,8 @@ public final class TaskService implements AutoCloseable {
           new FragmentRunner(task, attempt, executor)
               .run(rpc.getAddress(), createWriteContext(attempt));
       retainsOutput = output.isRetained();
-      return new TaskReply.Succeeded(output, attempt.getScanStatistics(), attempt.getOperatorFigures(), rejectedRows);
+      return new TaskReply.Succeeded(
+          output, attempt.getScanStatistics(), attempt.getOperatorFigures(), rejectedRows);
     } catch (RuntimeException e) {
       if (WharfException.from(e) instanceof ExchangeSource.InputLostException lost) {
         return new TaskReply.InputLost(lost.getNode());

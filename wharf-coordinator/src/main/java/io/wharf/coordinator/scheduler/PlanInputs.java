@@ -15,9 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param fileLister returns the files that a scan's filter does not prune
  * @param fileImport the files of a distributed ExternalInput; null if the plan has none
  * @param keySets serialized key sets that no fragment of the plan produces, by filter id
+ * @param keySetObjectNames likewise, the key sets that are in the store
  */
 public record PlanInputs(
     Function<PlanNode.Scan, List<FileVersion>> fileLister,
     LocalInputs localInputs,
     @Nullable FileImport fileImport,
-    Map<Integer, byte[]> keySets) {}
+    Map<Integer, byte[]> keySets,
+    Map<Integer, String> keySetObjectNames) {
+  /** Creates the inputs of a plan that produces all of its key sets. */
+  public PlanInputs(
+      Function<PlanNode.Scan, List<FileVersion>> fileLister,
+      LocalInputs localInputs,
+      @Nullable FileImport fileImport) {
+    this(fileLister, localInputs, fileImport, Map.of(), Map.of());
+  }
+}

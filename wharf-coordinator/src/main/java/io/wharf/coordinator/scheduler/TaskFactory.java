@@ -99,6 +99,7 @@ final class TaskFactory {
         files,
         pageSets,
         keySets,
+        inputs.keySetObjectNames(),
         task.share.fileImport());
   }
 

@@ -28,7 +28,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -161,8 +160,7 @@ final class ModificationRunner {
       return new PlanInputs(
           scope.catalog()::listFiles,
           (_, task) -> CopyReaders.openStream(input, copy.fields(), options, rejectedRows, task),
-          null,
-          Map.of());
+          null);
     }
     try {
       FileImport files =
@@ -170,7 +168,7 @@ final class ModificationRunner {
               session.services.externalFiles().expand(copy.location()),
               copy.fields(),
               copy.options());
-      return new PlanInputs(scope.catalog()::listFiles, LocalInputs.NONE, files, Map.of());
+      return new PlanInputs(scope.catalog()::listFiles, LocalInputs.NONE, files);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

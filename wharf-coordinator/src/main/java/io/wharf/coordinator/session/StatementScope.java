@@ -31,8 +31,14 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the values of $1, $2 and so on
  */
 record StatementScope(
-    Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation, boolean profilesOperators) implements SessionView {
-  StatementScope(Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation) {
+    Session session,
+    SnapshotCatalog catalog,
+    List<Value> parameters,
+    Cancellation cancellation,
+    boolean profilesOperators)
+    implements SessionView {
+  StatementScope(
+      Session session, SnapshotCatalog catalog, List<Value> parameters, Cancellation cancellation) {
     this(session, catalog, parameters, cancellation, false);
   }
 
@@ -45,7 +51,9 @@ record StatementScope(
     return new StatementScope(
         session,
         new SnapshotCatalog(session.services, session.state.beginStatement(true)),
-        parameters, cancellation, profilesOperators);
+        parameters,
+        cancellation,
+        profilesOperators);
   }
 
   StatementScope withParameters(List<Value> values) {
@@ -63,12 +71,12 @@ record StatementScope(
         (sourceName, _) ->
             Objects.requireNonNull(session.services.systemTables().findTable(sourceName))
                 .open(this),
-        null,
-        Map.of());
+        null);
   }
 
   Execution execute(List<Fragment> fragments, PlanInputs inputs) {
-    StatementContext context = profilesOperators ? createContext().withProfiling() : createContext();
+    StatementContext context =
+        profilesOperators ? createContext().withProfiling() : createContext();
     return session.services.scheduler().execute(fragments, inputs, context, cancellation);
   }
 

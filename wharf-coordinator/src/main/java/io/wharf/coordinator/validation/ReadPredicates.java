@@ -2,15 +2,10 @@ package io.wharf.coordinator.validation;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
-import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.Priority;
 import io.wharf.rpc.MessageCodec;
@@ -24,18 +19,15 @@ import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.FileVersion;
-import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.ScanRead;
 import io.wharf.table.commit.PredicateEvaluator;
-import io.wharf.table.format.Envelope;
 import io.wharf.type.Domain;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.worker.LocalInputs;
+import io.wharf.worker.StoredKeySets;
 import io.wharf.worker.protocol.StatementContext;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -52,7 +44,6 @@ public final class ReadPredicates implements PredicateEvaluator {
   private static final int FORMAT_VERSION = 1;
 
   private static final int MAX_INLINE_KEY_SET_BYTES = 32 << 10;
-  private static final long KEY_SET_CACHE_BYTES = 256 << 20;
   private static final Expression ONE_ROW = new Expression.Constant(Type.BIGINT, Value.of(1));
   private static final Expression NO_OFFSET = new Expression.Constant(Type.BIGINT, Value.NULL);
 
@@ -65,12 +56,6 @@ public final class ReadPredicates implements PredicateEvaluator {
 
   private final ObjectStore store;
   private final Scheduler scheduler;
-  private final Cache<String, byte[]> keySetsByName =
-      Caffeine.newBuilder()
-          .maximumWeight(KEY_SET_CACHE_BYTES)
-          .<String, byte[]>weigher((_, serialized) -> serialized.length)
-          .expireAfterAccess(Duration.ofMinutes(1))
-          .build();
 
   public ReadPredicates(ObjectStore store, Scheduler scheduler) {
     this.store = store;
@@ -107,7 +92,8 @@ public final class ReadPredicates implements PredicateEvaluator {
         inlineKeySets.put(filter.filterId(), serialized);
       } else {
         objectNames.put(
-            filter.filterId(), storeKeySet(table.id(), context.startSequence(), serialized));
+            filter.filterId(),
+            StoredKeySets.writeKeySet(store, table.id(), context.startSequence(), serialized));
       }
     }
     byte[] predicate =
@@ -139,11 +125,6 @@ public final class ReadPredicates implements PredicateEvaluator {
     ReadPredicate predicate =
         MessageCodec.decode(
             Arrays.copyOfRange(read.predicate(), 1, read.predicate().length), ReadPredicate.class);
-    Map<Integer, byte[]> keySets = new HashMap<>(predicate.inlineKeySets());
-    predicate
-        .keySetObjectNames()
-        .forEach(
-            (filterId, name) -> keySets.put(filterId, keySetsByName.get(name, this::loadKeySet)));
     Fragment fragment =
         new Fragment(
             0,
@@ -155,7 +136,12 @@ public final class ReadPredicates implements PredicateEvaluator {
     try (Execution execution =
         scheduler.execute(
             List.of(fragment),
-            new PlanInputs(_ -> files, LocalInputs.NONE, null, keySets),
+            new PlanInputs(
+                _ -> files,
+                LocalInputs.NONE,
+                null,
+                predicate.inlineKeySets(),
+                predicate.keySetObjectNames()),
             context,
             new Cancellation(Duration.ZERO))) {
       return execution.openCursor().nextBatch() != null;
@@ -190,33 +176,5 @@ public final class ReadPredicates implements PredicateEvaluator {
         keyFilters,
         false,
         List.of());
-  }
-
-  private String storeKeySet(long tableId, long startSequence, byte[] serialized) {
-    String name = ObjectNames.create(tableId, startSequence, ObjectNames.Kind.KEYS);
-    try {
-      store.put(
-          name,
-          List.of(
-              ByteBuffer.wrap(
-                  Envelope.KEY_SET.wrap(BytesValue.of(ByteString.copyFrom(serialized))))));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    keySetsByName.put(name, serialized);
-    return name;
-  }
-
-  private byte[] loadKeySet(String name) {
-    try {
-      byte[] stored = store.get(name);
-      if (stored == null) {
-        throw WharfException.format(
-            SqlState.SNAPSHOT_TOO_OLD, "key set %s has been collected", name);
-      }
-      return Envelope.KEY_SET.unwrap(name, stored, BytesValue.parser()).getValue().toByteArray();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -254,7 +254,7 @@ class TransactionTest extends InProcessClusterTest {
 
   /** Returns while a MERGE of ids 1 and 2 holds its reservation. */
   private Reserved startReservedMerge() {
-    second.execute("CREATE TABLE s AS SELECT id FROM generate_series(1, 20000) id WHERE id <> 3");
+    second.execute("CREATE TABLE s AS SELECT id FROM generate_series(1, 50000) id WHERE id <> 3");
     Pause pause = cluster.pauseNextCall(call -> call.writes(".parquet"));
     CompletableFuture<String> merge =
         first.startExecution(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param files by scan id
  * @param inputs by exchange id
  * @param keySets serialized, by filter id
+ * @param keySetObjectNames the key sets that are in the store, by filter id
  * @param fileImport the share of a distributed ExternalInput; null if the fragment has none
  */
 public record RunTask(
@@ -27,6 +28,7 @@ public record RunTask(
     Map<Integer, FileList> files,
     Map<Integer, List<PageSet>> inputs,
     Map<Integer, byte[]> keySets,
+    Map<Integer, String> keySetObjectNames,
     @Nullable FileImport fileImport)
     implements Request<TaskReply> {
   public AttemptId getAttemptId() {

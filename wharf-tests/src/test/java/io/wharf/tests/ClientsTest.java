@@ -81,6 +81,8 @@ final class ClientsTest {
       }
       assertFails(connection, "SELECT 'missing'::regclass", "42P01");
       assertFails(connection, "DROP VIEW pg_class", "42501");
+      assertFails(
+          connection, "CREATE TABLE sized (a bigint DEFAULT pg_table_size('pg_class'))", "0A000");
     }
   }
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogTables {
   /** PostgreSQL's types have lower OIDs. */
-  private static final int FIRST_OID = 16384;
+  private static final long FIRST_OID = 16384;
 
   private record SchemaRow(long oid, String name) {}
 

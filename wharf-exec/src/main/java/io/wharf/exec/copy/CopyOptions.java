@@ -15,12 +15,14 @@ import java.util.Map;
  * @param encoding a Java charset name
  * @param forceQuote column names, or {@code *} for all; likewise {@code forceNotNull} and {@code
  *     forceNull}
+ * @param hasDefaultDelimiter whether the statement leaves the delimiter open
  * @param rejectLimit how many invalid records COPY FROM may skip
  */
 public record CopyOptions(
     Format format,
     Header header,
     char delimiter,
+    boolean hasDefaultDelimiter,
     String nullText,
     char quote,
     char escape,
@@ -30,13 +32,15 @@ public record CopyOptions(
     List<String> forceNull,
     DateOrder dateOrder,
     EmptyRows emptyRows,
+    Spaces spaces,
     int rejectLimit) {
   // Every rejected row is kept in memory.
   private static final int DEFAULT_REJECT_LIMIT = 10_000;
   private static final int MAX_REJECT_LIMIT = 100_000;
 
   private static final List<String> CSV_OPTIONS =
-      List.of("quote", "escape", "force_quote", "force_not_null", "force_null", "empty_rows");
+      List.of(
+          "quote", "escape", "force_quote", "force_not_null", "force_null", "empty_rows", "spaces");
   private static final List<String> TEXT_OPTIONS =
       List.of("header", "delimiter", "null", "encoding", "date_order", "on_error", "reject_limit");
 
@@ -67,6 +71,13 @@ public record CopyOptions(
     KEEP
   }
 
+  /** What the spaces around a CSV field mean: padding to people, and data to PostgreSQL. */
+  public enum Spaces {
+    UNSPECIFIED,
+    TRIM,
+    KEEP
+  }
+
   /** Validates options by lower-case name. */
   public static CopyOptions parse(Map<String, String> options) {
     Format format = parseFormat(options.getOrDefault("format", "text"));
@@ -93,6 +104,7 @@ public record CopyOptions(
         format,
         options.containsKey("header") ? parseHeader(options.get("header")) : Header.UNSPECIFIED,
         delimiter,
+        !options.containsKey("delimiter"),
         nullText,
         quote,
         parseCharacter(options, "escape", quote),
@@ -102,6 +114,7 @@ public record CopyOptions(
         parseColumnNames(options, "force_null"),
         parseConstant(options, "date_order", DateOrder.values(), "MDY or DMY"),
         parseConstant(options, "empty_rows", EmptyRows.values(), "skip or keep"),
+        parseConstant(options, "spaces", Spaces.values(), "trim or keep"),
         parseRejectLimit(options));
   }
 

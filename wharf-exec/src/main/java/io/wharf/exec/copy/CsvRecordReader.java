@@ -21,14 +21,17 @@ import org.jspecify.annotations.Nullable;
  * and malformed UTF-8 is then found where the line and the column are known.
  */
 final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements RecordReader {
+  private final boolean trimsSpaces;
   private final Iterator<RecordChunk> records;
   private @Nullable RecordChunk chunk; // Null before the first record.
   private long lineNumber;
 
-  CsvRecordReader(InputStream input, CopyOptions options) {
+  CsvRecordReader(InputStream input, char delimiter, CopyOptions options) {
+    trimsSpaces = options.spaces() == CopyOptions.Spaces.TRIM;
     records =
         CsvReader.builder()
-            .fieldSeparator(options.delimiter())
+            .fieldSeparator(delimiter)
+            .trimWhitespacesAroundQuotes(trimsSpaces)
             .quoteCharacter(options.quote())
             .skipEmptyLines(false)
             .allowUnclosedQuote(false)
@@ -71,6 +74,14 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
 
   @Override
   protected void addField(char[] characters, int offset, int length, boolean quoted) {
+    if (trimsSpaces && !quoted) {
+      for (; length > 0 && characters[offset] == ' '; length--) {
+        offset++;
+      }
+      while (length > 0 && characters[offset + length - 1] == ' ') {
+        length--;
+      }
+    }
     RecordChunk target = buildRecord();
     TextBuffer buffer = target.getBuffer();
     byte[] bytes = buffer.reserve(length);

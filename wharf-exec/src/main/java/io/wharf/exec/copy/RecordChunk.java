@@ -119,6 +119,14 @@ final class RecordChunk {
         && IntStream.range(0, getFieldCount(record)).noneMatch(field -> isLiteral(record, field));
   }
 
+  /** Returns whether the record is one unquoted field of spaces. */
+  boolean isBlankLine(int record) {
+    return getFieldCount(record) == 1
+        && !isLiteral(record, 0)
+        && IntStream.range(getStart(record, 0), getEnd(record, 0))
+            .allMatch(index -> data.getData()[index] == ' ');
+  }
+
   /** Joins the fields up to about {@code maxBytes}, replacing bytes that are not valid text. */
   String abbreviateRecord(int record, char delimiter, int maxBytes) {
     StringJoiner text = new StringJoiner(String.valueOf(delimiter));

@@ -49,12 +49,21 @@ final class RecordConverter {
     for (int record = layout.firstRecord(); record < chunk.getRecordCount(); record++) {
       int field = -1;
       try {
-        if (chunk.isEmpty(record) && shouldSkipEmptyRecord(chunk.getFieldCount(record))) {
+        if (chunk.isEmpty(record)
+            ? shouldSkipEmptyRecord(chunk.getFieldCount(record))
+            : fields.size() > 1 && chunk.isBlankLine(record)) {
           continue;
         }
         requireFieldCount(chunk, record, columnIndexes);
         for (field = 0; field < columnIndexes.length; field++) {
-          convertField(chunk, record, field, columnIndexes[field]);
+          if (columnIndexes[field] >= 0) {
+            convertField(chunk, record, field, columnIndexes[field]);
+          } else if (chunk.getEnd(record, field) > chunk.getStart(record, field)) {
+            throw WharfException.format(
+                SqlState.BAD_COPY_FILE_FORMAT,
+                "field %d has a value, but no name in the header",
+                field + 1);
+          }
         }
         builder.finishRow();
       } catch (WharfException e) {
@@ -62,7 +71,9 @@ final class RecordConverter {
             new RejectedRow(
                 inputName,
                 chunk.getLineNumber(record),
-                field < 0 ? null : fields.get(columnIndexes[field]).name(),
+                field < 0 || columnIndexes[field] < 0
+                    ? null
+                    : fields.get(columnIndexes[field]).name(),
                 e.getSqlState(),
                 String.valueOf(e.getMessage()),
                 chunk.abbreviateRecord(record, options.delimiter(), MAX_REJECTED_BYTES));
@@ -103,9 +114,13 @@ final class RecordConverter {
     int fieldCount = chunk.getFieldCount(record);
     if (fieldCount != columnIndexes.length) {
       String problem =
-          fieldCount < columnIndexes.length
-              ? "missing data for column \"" + fields.get(columnIndexes[fieldCount]).name() + "\""
-              : "extra data after last expected column";
+          fieldCount > columnIndexes.length
+              ? "extra data after last expected column"
+              : columnIndexes[fieldCount] < 0
+                  ? "fewer fields than in the header"
+                  : "missing data for column \""
+                      + fields.get(columnIndexes[fieldCount]).name()
+                      + "\"";
       throw WharfException.format(
           SqlState.BAD_COPY_FILE_FORMAT,
           "%s (%d fields for %d columns)%s",

@@ -1,7 +1,10 @@
 package io.wharf.exec.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordInput {
   static final byte[] END_MARKER = {'\\', '.'};
+
+  private static final int MAX_HEADER_BYTES = 64 << 10;
 
   private final String name;
   private final InputStream input;
@@ -51,7 +56,7 @@ final class RecordInput {
       InputStream utf8 = InputStreams.convertToUtf8(input, options.getCharset());
       reader =
           options.format() == CopyOptions.Format.CSV
-              ? new CsvRecordReader(utf8, options)
+              ? openCsv(new BufferedInputStream(utf8))
               : new TextRecordReader(utf8, options);
       fillChunk(chunk);
       RecordLayout firstLayout = RecordLayout.detect(chunk, columnNames, options);
@@ -69,6 +74,18 @@ final class RecordInput {
               : new WharfException(error.getSqlState(), name + ": " + error.getMessage(), error);
       throw failure;
     }
+  }
+
+  private RecordReader openCsv(BufferedInputStream utf8) throws IOException {
+    char delimiter = options.delimiter();
+    if (options.hasDefaultDelimiter() && options.header() != CopyOptions.Header.ABSENT) {
+      utf8.mark(MAX_HEADER_BYTES);
+      delimiter =
+          RecordLayout.findDelimiter(
+              new String(utf8.readNBytes(MAX_HEADER_BYTES), UTF_8), columnNames, options);
+      utf8.reset();
+    }
+    return new CsvRecordReader(utf8, delimiter, options);
   }
 
   private boolean fillChunk(RecordChunk chunk) throws IOException {

@@ -14,10 +14,12 @@ import java.util.stream.IntStream;
  * Where the data of a text input starts, and which target column each field belongs to.
  *
  * @param firstRecord the index of the first data record in the first chunk
- * @param columnIndexes for each field of a record, the index of its column
+ * @param columnIndexes for each field of a record, the index of its column, or -1 if the header
+ *     leaves the field unnamed
  */
 record RecordLayout(int firstRecord, int[] columnIndexes) {
   private static final int MAX_TITLE_RECORD_COUNT = 20;
+  private static final List<Character> DELIMITERS = List.of(',', '\t', ';', '|');
   private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\s_-]+");
 
   /** Derives the layout from the first chunk of an input. */
@@ -38,6 +40,7 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
     }
     if (header >= 0 && (header == 0 || columnNames.size() > 1)) {
       requireTitle(chunk, header);
+      requireUnpadded(chunk, header, options);
       return new RecordLayout(header + 1, matchNames(chunk.decodeFields(header), columnNames));
     }
     // The names differ. As in PostgreSQL the fields are taken in order, unless a name contradicts
@@ -70,16 +73,61 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
     for (int record = 0;
         record < Math.min(chunk.getRecordCount(), MAX_TITLE_RECORD_COUNT);
         record++) {
-      if (chunk.getFieldCount(record) == columnNames.size()
-          && Arrays.stream(matchNames(chunk.decodeFields(record), columnNames))
-                  .filter(index -> index >= 0)
-                  .distinct()
-                  .count()
-              == columnNames.size()) {
+      if (chunk.getFieldCount(record) >= columnNames.size()
+          && namesColumns(chunk.decodeFields(record), columnNames)) {
         return record;
       }
     }
     return -1;
+  }
+
+  /**
+   * Returns the delimiter with which a line of {@code prefix} names the columns, or else the
+   * default.
+   */
+  static char findDelimiter(String prefix, List<String> columnNames, CopyOptions options) {
+    for (String line : prefix.lines().limit(MAX_TITLE_RECORD_COUNT).toList()) {
+      String unquoted = line.replace(String.valueOf(options.quote()), "");
+      for (char delimiter : DELIMITERS) {
+        if (columnNames.size() > 1
+            && delimiter != options.quote()
+            && namesColumns(
+                List.of(unquoted.split(Pattern.quote(String.valueOf(delimiter)), -1)),
+                columnNames)) {
+          return delimiter;
+        }
+      }
+    }
+    return options.delimiter();
+  }
+
+  /** Ignores blank names, which spreadsheets save for empty columns. */
+  private static boolean namesColumns(List<String> fields, List<String> columnNames) {
+    List<String> names = fields.stream().filter(name -> !name.isBlank()).toList();
+    return names.size() == columnNames.size()
+        && Arrays.stream(matchNames(names, columnNames))
+                .filter(index -> index >= 0)
+                .distinct()
+                .count()
+            == columnNames.size();
+  }
+
+  /** Fails if a space follows each delimiter of the header, and one in the next record. */
+  private static void requireUnpadded(RecordChunk chunk, int header, CopyOptions options) {
+    List<String> names = chunk.decodeFields(header);
+    if (options.format() == CopyOptions.Format.CSV
+        && options.spaces() == CopyOptions.Spaces.UNSPECIFIED
+        && names.size() > 1
+        && names.stream().skip(1).allMatch(name -> name.startsWith(" "))
+        && header + 1 < chunk.getRecordCount()
+        && chunk.decodeFields(header + 1).stream()
+            .skip(1)
+            .anyMatch(value -> value.startsWith(" "))) {
+      throw WharfException.format(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "line %d has a space after each delimiter: add SPACES trim to remove the spaces around values, or SPACES keep to load them",
+          chunk.getLineNumber(header));
+    }
   }
 
   /** Fails if a record above the header could be data. */
@@ -117,8 +165,10 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
     return names.stream()
         .mapToInt(
             name ->
-                exactIndexes.getOrDefault(
-                    name, normalizedIndexes.getOrDefault(normalizeName(name), -1)))
+                name.isBlank()
+                    ? -1
+                    : exactIndexes.getOrDefault(
+                        name, normalizedIndexes.getOrDefault(normalizeName(name), -1)))
         .toArray();
   }
 
@@ -132,7 +182,7 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
    */
   static String suggestDelimiter(List<String> fields, CopyOptions options) {
     String text = String.join("", fields);
-    for (char delimiter : new char[] {'\t', ';', '|', ','}) {
+    for (char delimiter : DELIMITERS) {
       if (delimiter != options.delimiter() && text.indexOf(delimiter) >= 0) {
         return "; if that is the separator, add "
             + (options.format() == CopyOptions.Format.TEXT ? "FORMAT csv, " : "")

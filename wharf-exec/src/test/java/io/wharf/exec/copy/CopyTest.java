@@ -88,11 +88,17 @@ class CopyTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,full_name\n1,Zoë\n2,b\n", "\uFEFFid,full_name\r\n1,Zoë\r\n2,b",
-            "\uFEFF\"id\",\"full_name\"\r\"1\",Zoë\r2,b\r",
-        "Full Name, ID\nZoë,1\nb,2\n", "\nid,full_name\n\n1,Zoë\n\n2,b\n\n",
-            "Quarterly report\n\nFULL_NAME,id\nZoë,1\nb,2\n",
-        "Report,\n,\nid,full_name\n1,Zoë\n2,b\n", "number,label\n1,Zoë\n2,b\n\\.\n"
+        "id,full_name\n1,Zoë\n2,b\n",
+        "\uFEFFid,full_name\r\n1,Zoë\r\n2,b",
+        "\uFEFF\"id\",\"full_name\"\r\"1\",Zoë\r2,b\r",
+        "Full Name, ID\nZoë,1\nb,2\n",
+        "\nid,full_name\n\n1,Zoë\n\n2,b\n\n",
+        "Quarterly report\n\nFULL_NAME,id\nZoë,1\nb,2\n",
+        "id;full_name\n1;Zoë\n2;b\n",
+        "Report\n\"id\"\t\"full_name\"\n1\tZoë\n2\tb\n",
+        "id,,full_name,\n1,,Zoë,\n  \n2,,b,\n",
+        "Report,\n,\nid,full_name\n1,Zoë\n2,b\n",
+        "number,label\n1,Zoë\n2,b\n\\.\n"
       })
   void loadsCsvAsPeopleSaveIt(String text) {
     assertThat(read(text, "format=csv header=true")).isEqualTo(EXPECTED);
@@ -112,8 +118,18 @@ class CopyTest {
   }
 
   @Test
+  void trimsSpacesOutsideQuotes() {
+    assertThat(read("id, full_name\n1 , Zoë \n2, \"b\"\n", "format=csv header=true spaces=trim"))
+        .isEqualTo(EXPECTED);
+  }
+
+  @Test
   void namesTheCauseOfAmbiguousInput() {
-    assertFails("id;full_name\n1;a\n", "format=csv header=true", "22P04", "DELIMITER ';'");
+    assertFails("number;label\n1;a\n", "format=csv header=true", "22P04", "DELIMITER ';'");
+    assertFails(
+        "id;full_name\n1;a\n", "format=csv header=true delimiter=,", "22P04", "DELIMITER ';'");
+    assertFails("id, full_name\n1, a\n", "format=csv header=true", "22P04", "SPACES trim");
+    assertFails("id,full_name,\n1,a,b\n", "format=csv header=true", "22P04", "field 3 has a value");
     assertFails("1,a\n", "format=text", "22P04", "FORMAT csv, DELIMITER ','");
     assertFails("\"1\";\"a\"\n", "format=csv", "22P04", "';'");
     assertFails("id,full_name\n1,a\n", "format=csv", "22P04", "add HEADER");

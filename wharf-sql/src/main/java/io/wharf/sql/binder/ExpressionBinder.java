@@ -49,6 +49,10 @@ final class ExpressionBinder {
   /** Binds an expression that refers to no column and has no subquery. */
   static Expression bindConstant(Expr expression, BindState state) {
     Expression bound = bind(expression, Scope.createRoot(state));
+    if (Expressions.containsMatch(bound, Expression.Subquery.class::isInstance)) {
+      throw Clause.CONSTANT.createMisplacedError(
+          SqlState.FEATURE_NOT_SUPPORTED, "functions that read the catalog");
+    }
     if (state.getSharedOperands().isUsedBy(bound)) {
       throw Clause.CONSTANT.createMisplacedError(
           SqlState.FEATURE_NOT_SUPPORTED, "repeated volatile operands");

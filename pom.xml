@@ -22,6 +22,7 @@
     <module>wharf-rpc</module>
     <module>wharf-worker</module>
     <module>wharf-coordinator</module>
+    <module>wharf-iceberg</module>
     <module>wharf-server</module>
     <module>wharf-bench</module>
     <module>wharf-simulator</module>
@@ -78,6 +79,11 @@
       <dependency>
         <groupId>io.wharf</groupId>
         <artifactId>wharf-coordinator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.wharf</groupId>
+        <artifactId>wharf-iceberg</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

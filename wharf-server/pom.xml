@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.wharf</groupId>
-      <artifactId>wharf-coordinator</artifactId>
+      <artifactId>wharf-iceberg</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -88,6 +88,11 @@ final class Options {
   boolean skipsFirstLoad;
 
   @Option(
+      names = "--adopt",
+      description = "Wharf adopts the generated files instead of copying them.")
+  boolean adoptsFiles;
+
+  @Option(
       names = "--store",
       description =
           "For history's orphan check: the store's directory, or the URL of a simulated store's bucket.")

@@ -251,7 +251,9 @@ final class Scenarios {
                 "sorted_by = 'shipment_id'",
                 "index_columns = 'customer_id'"));
     if (options.scale == Options.Scale.WIDE) {
-      tableOptions.add("target_file_rows = 1000");
+      tableOptions.add(
+          "target_file_rows = "
+              + options.getDataset().rowCount() / options.getDataset().fileCount());
     }
     if (!autoCompaction) {
       tableOptions.add("auto_compaction = false");
@@ -263,7 +265,7 @@ final class Scenarios {
       long startNanos = System.nanoTime();
       for (Table table : Table.values()) {
         System.out.println("loading " + table.getName());
-        dialect.loadTable(statement, table, directory, tableOptions);
+        dialect.loadTable(statement, table, directory, tableOptions, options.adoptsFiles);
       }
       report.metrics.put("load_seconds", getSecondsSince(startNanos));
     }

@@ -1,5 +1,7 @@
 package io.wharf.coordinator;
 
+import io.wharf.coordinator.adopt.AdoptionService;
+import io.wharf.coordinator.adopt.TableImporter;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.MaintenanceLoop;
@@ -15,6 +17,8 @@ import io.wharf.coordinator.validation.ReadPredicates;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.storage.ExportFiles;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.ObjectStores;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import java.util.Map;
@@ -28,7 +32,11 @@ public final class Coordinator implements AutoCloseable {
   private final PeriodicTask temporaryTableSweep;
   private final SessionServices services;
 
-  private Coordinator(NodeConfiguration configuration, Node node, boolean previousListIsStopped) {
+  private Coordinator(
+      NodeConfiguration configuration,
+      Node node,
+      boolean previousListIsStopped,
+      TableImporter importer) {
     this.node = node;
     this.membership = new Membership(node.rpc());
     Scheduler scheduler = new Scheduler(node, membership);
@@ -54,6 +62,11 @@ public final class Coordinator implements AutoCloseable {
             scheduler,
             readPredicates,
             compactor,
+            new AdoptionService(
+                scheduler,
+                node.externalFiles(),
+                ObjectStores.getLocation(configuration.storeUri()),
+                importer),
             node.externalFiles(),
             new ExportFiles(node.externalFiles(), configuration.storeUri()),
             systemTables,
@@ -68,8 +81,19 @@ public final class Coordinator implements AutoCloseable {
    * @param previousListIsStopped see {@link CommitService#start}
    */
   public static Coordinator start(
-      NodeConfiguration configuration, Node node, boolean previousListIsStopped) {
-    return new Coordinator(configuration, node, previousListIsStopped);
+      NodeConfiguration configuration,
+      Node node,
+      boolean previousListIsStopped,
+      TableImporter importer) {
+    return new Coordinator(configuration, node, previousListIsStopped, importer);
+  }
+
+  public CommitService getCommits() {
+    return commits;
+  }
+
+  public ObjectStore getStore() {
+    return node.store();
   }
 
   public ClientSession openSession(

@@ -2,7 +2,9 @@ package io.wharf.storage;
 
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Value;
+import java.security.SecureRandom;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable Parquet file of a table.
@@ -10,6 +12,8 @@ import java.util.List;
  * @param id a random positive number chosen by the writer, and never reused
  * @param partitionValues one for each partition field of the table
  * @param indexedFieldIds the columns that the file's key index covers
+ * @param adoption null if Wharf wrote the file; otherwise {@code objectName} is an absolute
+ *     location
  */
 public record DataFile(
     long id,
@@ -18,4 +22,28 @@ public record DataFile(
     long byteSize,
     List<Value> partitionValues,
     List<ColumnStatistics> statistics,
-    List<Integer> indexedFieldIds) {}
+    List<Integer> indexedFieldIds,
+    @Nullable Adoption adoption) {
+  private static final SecureRandom ID_GENERATOR = new SecureRandom();
+
+  /** Describes a file that Wharf wrote. */
+  public DataFile(
+      long id,
+      String objectName,
+      int rowCount,
+      long byteSize,
+      List<Value> partitionValues,
+      List<ColumnStatistics> statistics,
+      List<Integer> indexedFieldIds) {
+    this(id, objectName, rowCount, byteSize, partitionValues, statistics, indexedFieldIds, null);
+  }
+
+  public static long createId() {
+    return ID_GENERATOR.nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Returns the value of a field that the file has no column for. */
+  public Value getConstant(int fieldId) {
+    return adoption == null ? Value.NULL : adoption.constants().getOrDefault(fieldId, Value.NULL);
+  }
+}

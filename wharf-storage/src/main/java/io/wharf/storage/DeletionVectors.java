@@ -31,11 +31,21 @@ public final class DeletionVectors {
   /** The deleted positions of one data file. */
   public record Entry(String dataFileName, RoaringBitmap positions) {}
 
+  /** The bytes of a Puffin object, and the location of each of its vectors. */
+  public record EncodedObject(List<ByteBuffer> parts, List<DeletionVectorReference> references) {}
+
   private DeletionVectors() {}
 
   /** Stores {@code entries} as one object, and returns their locations in the same order. */
   public static List<DeletionVectorReference> write(
       ObjectStore store, String objectName, List<Entry> entries) throws IOException {
+    EncodedObject encoded = encodeObject(objectName, entries);
+    store.put(objectName, encoded.parts());
+    return encoded.references();
+  }
+
+  /** Returns the object that {@link #write} stores. */
+  public static EncodedObject encodeObject(String objectName, List<Entry> entries) {
     List<ByteBuffer> parts = new ArrayList<>(List.of(ByteBuffer.wrap(PUFFIN_MAGIC)));
     List<DeletionVectorReference> references = new ArrayList<>(entries.size());
     long offset = PUFFIN_MAGIC.length;
@@ -48,8 +58,7 @@ public final class DeletionVectors {
       offset += blob.remaining();
     }
     parts.add(encodeFooter(entries, references));
-    store.put(objectName, parts);
-    return references;
+    return new EncodedObject(parts, references);
   }
 
   private static ByteBuffer encodeFooter(

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 
-/** Finds and reads the files that COPY names. One instance serves a node. Thread-safe. */
+/** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
   static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)");
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{]");
@@ -29,6 +29,11 @@ public final class ExternalFiles implements AutoCloseable {
 
   /** A file that any node can open: an absolute path or an {@code s3://} URI. */
   public record ExternalFile(String location, long size) {}
+
+  /** Returns whether {@code name} is the location of an external file, not an object's name. */
+  public static boolean isLocation(String name) {
+    return name.startsWith("/") || name.startsWith("s3://");
+  }
 
   public ExternalFiles(S3Options options) {
     this.options = options;
@@ -70,12 +75,12 @@ public final class ExternalFiles implements AutoCloseable {
 
   private static List<ExternalFile> expandPaths(String pattern) throws IOException {
     String text = removeFileScheme(pattern);
-    Path literal = Path.of(text).toAbsolutePath();
+    Path literal = Path.of(text).toAbsolutePath().normalize();
     if (Files.isRegularFile(literal)) {
       return List.of(new ExternalFile(literal.toString(), Files.size(literal)));
     }
     int globStart = text.lastIndexOf('/', findLiteralLength(text)) + 1;
-    Path directory = Path.of(text.substring(0, globStart)).toAbsolutePath();
+    Path directory = Path.of(text.substring(0, globStart)).toAbsolutePath().normalize();
     if (!Files.isDirectory(directory)) {
       return List.of();
     }

@@ -34,6 +34,17 @@ public final class ObjectStores {
         uri);
   }
 
+  /**
+   * Returns the absolute path or {@code s3://} URI that precedes the names of a store's objects.
+   */
+  public static String getLocation(URI uri) {
+    String location =
+        "s3".equals(uri.getScheme())
+            ? "s3://" + uri.getAuthority() + "/" + uri.getPath().replaceAll("^/+", "")
+            : Path.of(uri.getPath()).toAbsolutePath().normalize().toString();
+    return location.replaceAll("/+$", "") + "/";
+  }
+
   /** The start-up check: fails unless {@code store} honours put-if-absent. */
   public static void verifyPutIfAbsent(ObjectStore store) throws IOException {
     String name = CHECK_PREFIX + UUID.randomUUID();

@@ -84,6 +84,8 @@ public final class CheckpointCodec {
         Stored.Checkpoint.Table.newBuilder()
             .setDefinition(DefinitionCodec.encodeTable(table.definition))
             .setNextRowId(table.nextRowId);
+    table.files.adoptedLocations.forEach(
+        digest -> stored.addAdoptedLocations(ValueCodec.encodeUuid(digest)));
     for (FileVersion file : table.getFiles()) {
       long fileId = file.file().id();
       stored.addFiles(
@@ -105,6 +107,9 @@ public final class CheckpointCodec {
             stored.getNextRowId(),
             Map.of());
     TableEditor editor = new TableEditor(empty, 0, 0);
+    stored
+        .getAdoptedLocationsList()
+        .forEach(digest -> editor.restoreAdoptedLocation(ValueCodec.decodeUuid(digest)));
     for (Stored.Checkpoint.File file : stored.getFilesList()) {
       editor.restoreFile(
           new FileVersion(

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.storage.DataFile;
@@ -12,10 +13,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
+import org.pcollections.PSet;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * The live files of one table, in chunks of 64 slots with column-wise bounds. Immutable: an edit
@@ -23,7 +27,8 @@ import org.pcollections.TreePMap;
  * copies no bounds.
  */
 final class FileIndex {
-  static final FileIndex EMPTY = new FileIndex(new Chunk[0], TreePMap.empty(), 0, 0);
+  static final FileIndex EMPTY =
+      new FileIndex(new Chunk[0], TreePMap.empty(), 0, 0, TreePSet.empty());
 
   private static final int CHUNK_SLOTS = Long.SIZE;
 
@@ -43,12 +48,24 @@ final class FileIndex {
   /** No earlier chunk has a free slot. */
   private final int firstOpenChunk;
 
+  /** The digest of each location that was ever adopted, which outlives its file. */
+  final PSet<UUID> adoptedLocations;
+
   private FileIndex(
-      Chunk[] chunks, PMap<Long, Integer> slotsByFileId, long liveRowCount, int firstOpenChunk) {
+      Chunk[] chunks,
+      PMap<Long, Integer> slotsByFileId,
+      long liveRowCount,
+      int firstOpenChunk,
+      PSet<UUID> adoptedLocations) {
+    this.adoptedLocations = adoptedLocations;
     this.chunks = chunks;
     this.slotsByFileId = slotsByFileId;
     this.liveRowCount = liveRowCount;
     this.firstOpenChunk = firstOpenChunk;
+  }
+
+  static UUID digestLocation(String location) {
+    return UUID.nameUUIDFromBytes(location.getBytes(UTF_8));
   }
 
   int getFileCount() {
@@ -110,7 +127,10 @@ final class FileIndex {
     private long liveRowCount;
     private int firstOpenChunk;
 
+    private PSet<UUID> adoptedLocations;
+
     Editor(FileIndex base) {
+      adoptedLocations = base.adoptedLocations;
       sharedChunks = base.chunks;
       chunks = base.chunks.clone();
       slotsByFileId = base.slotsByFileId;
@@ -160,6 +180,13 @@ final class FileIndex {
       chunk.firstDeleteMillis[slot] = firstDeleteMillis;
       slotsByFileId = slotsByFileId.plus(version.file().id(), firstOpenChunk * CHUNK_SLOTS + slot);
       liveRowCount += version.getLiveRowCount();
+      if (version.file().adoption() != null) {
+        addAdoptedLocation(digestLocation(version.file().objectName()));
+      }
+    }
+
+    void addAdoptedLocation(UUID digest) {
+      adoptedLocations = adoptedLocations.plus(digest);
     }
 
     /**
@@ -203,7 +230,8 @@ final class FileIndex {
           chunkCount == chunks.length ? chunks : Arrays.copyOf(chunks, chunkCount),
           slotsByFileId,
           liveRowCount,
-          Math.min(firstOpenChunk, chunkCount));
+          Math.min(firstOpenChunk, chunkCount),
+          adoptedLocations);
     }
 
     private Chunk getOwnChunk(int index) {

@@ -14,6 +14,7 @@ import io.wharf.type.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the next state of one table. */
@@ -81,6 +82,10 @@ final class TableEditor {
     index(version, firstDeleteMillis, true);
   }
 
+  void restoreAdoptedLocation(UUID digest) {
+    files.addAdoptedLocation(digest);
+  }
+
   TableState build() {
     return new TableState(definition, files.build(), nextRowId, columnStatistics);
   }
@@ -118,7 +123,8 @@ final class TableEditor {
             PackedStatistics.pack(file.statistics()),
             file.indexedFieldIds().equals(definition.indexFieldIds())
                 ? definition.indexFieldIds()
-                : file.indexedFieldIds());
+                : file.indexedFieldIds(),
+            file.adoption());
     files.add(
         new FileVersion(
             packedFile,

@@ -48,6 +48,18 @@ public final class TableState {
     return files.getLiveRowCount();
   }
 
+  /** Returns a row id above that of every row that the table has had. */
+  public long getNextRowId() {
+    return nextRowId;
+  }
+
+  /**
+   * Returns whether the file at {@code location} was adopted since the last TRUNCATE, live or not.
+   */
+  public boolean hasAdopted(String location) {
+    return files.adoptedLocations.contains(FileIndex.digestLocation(location));
+  }
+
   public List<FileVersion> getFiles() {
     return files.prune(Map.of());
   }

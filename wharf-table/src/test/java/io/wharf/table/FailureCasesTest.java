@@ -174,11 +174,11 @@ class FailureCasesTest {
     node.clockMillis.addAndGet(Duration.ofDays(2).toMillis());
     List<CommitOutcome> outcomes = new ArrayList<>();
     node.store.setInterceptor(
-        (operation, _, call) -> {
+        (operation, name, call) -> {
           String point =
               switch (operation) {
                 case PUT_IF_ABSENT -> "before fence";
-                case LIST -> "before listing";
+                case LIST -> name.startsWith("data/") ? "before listing" : "";
                 case DELETE -> "before deletions";
                 default -> "";
               };

@@ -53,4 +53,19 @@ public record TableDefinition(
   public <T> T getProperty(TableProperty<T> property) {
     return property.parse(properties.getOrDefault(property.name(), property.defaultText()));
   }
+
+  /** Returns the next version of this definition, with {@code newProperties}. */
+  public TableDefinition withProperties(Map<String, String> newProperties) {
+    return new TableDefinition(
+        id,
+        schemaName,
+        name,
+        schemaVersion + 1,
+        fields,
+        lastFieldId,
+        partitioning,
+        sortFieldIds,
+        indexFieldIds,
+        newProperties);
+  }
 }

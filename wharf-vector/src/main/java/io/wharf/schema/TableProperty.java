@@ -15,8 +15,13 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
   public static final TableProperty<Integer> PURGE_DEADLINE_DAYS =
       new TableProperty<>("purge_deadline_days", "30", TableProperty::parsePositiveInteger);
 
+  public static final TableProperty<Integer> PUBLICATION_RETENTION_SECONDS =
+      new TableProperty<>(
+          "publication_retention_seconds", "3600", TableProperty::parsePositiveInteger);
+
   public static final List<TableProperty<?>> ALL =
-      List.of(TARGET_FILE_ROWS, AUTO_COMPACTION, PURGE_DEADLINE_DAYS);
+      List.of(
+          PUBLICATION_RETENTION_SECONDS, TARGET_FILE_ROWS, AUTO_COMPACTION, PURGE_DEADLINE_DAYS);
 
   public T parse(String text) {
     try {

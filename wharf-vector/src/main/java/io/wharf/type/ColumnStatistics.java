@@ -13,4 +13,11 @@ package io.wharf.type;
 public record ColumnStatistics(
     int fieldId, Value minimum, Value maximum, long nullCount, long nanCount) {
   public static final long UNKNOWN_COUNT = -1;
+
+  /** Describes {@code rowCount} rows that all have {@code value}, which may be NULL. */
+  public static ColumnStatistics ofConstant(int fieldId, Value value, long rowCount) {
+    return value instanceof Value.DoubleValue(double number) && Double.isNaN(number)
+        ? new ColumnStatistics(fieldId, Value.NULL, Value.NULL, 0, rowCount)
+        : new ColumnStatistics(fieldId, value, value, value.isNull() ? rowCount : 0, 0);
+  }
 }

@@ -2,6 +2,7 @@ package io.wharf.worker;
 
 import io.wharf.exec.cache.DiskCachingObjectStore;
 import io.wharf.rpc.RpcNode;
+import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
@@ -46,7 +47,12 @@ public record Node(ObjectStore store, ExternalFiles externalFiles, RpcNode rpc, 
         store,
         externalFiles,
         rpc,
-        new TaskService(configuration, rpc, scannedStore, externalFiles, spillDirectory));
+        new TaskService(
+            configuration,
+            rpc,
+            new AdoptingObjectStore(scannedStore, externalFiles),
+            externalFiles,
+            spillDirectory));
   }
 
   @Override

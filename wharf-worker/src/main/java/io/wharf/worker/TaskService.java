@@ -3,6 +3,7 @@ package io.wharf.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
+import io.wharf.exec.adopt.FileAdopter;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
 import io.wharf.exec.copy.RejectedRow;
@@ -23,6 +24,7 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
 import io.wharf.vector.BatchSource;
+import io.wharf.worker.protocol.AdoptFiles;
 import io.wharf.worker.protocol.AttemptId;
 import io.wharf.worker.protocol.FetchPages;
 import io.wharf.worker.protocol.FetchResults;
@@ -107,6 +109,11 @@ public final class TaskService implements AutoCloseable {
                 request.attemptNumber(),
                 request.table(),
                 rewriter -> rewriter.foldDeletedSets(request.files())));
+    rpc.register(
+        AdoptFiles.class,
+        request ->
+            new FileAdopter(request.table(), externalFiles)
+                .adoptFiles(request.sources(), store, request.startSequence()));
     rpc.register(
         WarmFiles.class,
         request -> {

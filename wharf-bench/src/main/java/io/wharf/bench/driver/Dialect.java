@@ -21,9 +21,13 @@ public enum Dialect {
     return url.startsWith("jdbc:trino:") ? TRINO : WHARF;
   }
 
-  /** Replaces {@code table} with the generated files. Only Wharf takes {@code shipmentOptions}. */
+  /** Replaces {@code table} with the generated files. Only Wharf takes the last two parameters. */
   public void loadTable(
-      Statement statement, Table table, Path directory, List<String> shipmentOptions)
+      Statement statement,
+      Table table,
+      Path directory,
+      List<String> shipmentOptions,
+      boolean adoptsFiles)
       throws SQLException {
     String name = table.getName();
     String files = directory.resolve(name).toString().replace("'", "''") + "/*.parquet";
@@ -35,7 +39,10 @@ public enum Dialect {
             table == Table.SHIPMENTS
                 ? create + " WITH (" + String.join(", ", shipmentOptions) + ")"
                 : create);
-        statement.execute("COPY %s FROM '%s' (FORMAT parquet)".formatted(name, files));
+        statement.execute(
+            adoptsFiles
+                ? "ALTER TABLE %s ADD FILES '%s'".formatted(name, files)
+                : "COPY %s FROM '%s' (FORMAT parquet)".formatted(name, files));
       }
       case DUCKDB -> {
         statement.execute(create);

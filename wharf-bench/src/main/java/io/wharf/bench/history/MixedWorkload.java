@@ -53,7 +53,7 @@ final class MixedWorkload implements Workload {
     Path directory = ParquetGenerator.generate(dataset, dataDirectory);
     try (Statement statement = session.session.getConnection().createStatement()) {
       for (Table table : Table.values()) {
-        Dialect.WHARF.loadTable(statement, table, directory, TABLE_OPTIONS);
+        Dialect.WHARF.loadTable(statement, table, directory, TABLE_OPTIONS, false);
       }
     }
   }

@@ -59,8 +59,8 @@ final class CompactionPolicy {
   }
 
   /**
-   * Returns the rewrites that leave no deleted row, and no two files of a partition that would fit
-   * in one.
+   * Returns the rewrites that leave no deleted row, no adopted file, and no two files of a
+   * partition that would fit in one.
    */
   static List<List<FileVersion>> chooseAllGroups(TableState table) {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
@@ -81,7 +81,11 @@ final class CompactionPolicy {
       }
       groups.add(group);
     }
-    groups.removeIf(group -> group.size() == 1 && group.getFirst().deleted().cardinality() == 0);
+    groups.removeIf(
+        group ->
+            group.size() == 1
+                && group.getFirst().deleted().cardinality() == 0
+                && group.getFirst().file().adoption() == null);
     return groups;
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.session;
 
+import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.scheduler.Scheduler;
@@ -16,6 +17,7 @@ public record SessionServices(
     Scheduler scheduler,
     ReadPredicates readPredicates,
     Compactor compactor,
+    AdoptionService adoptions,
     ExternalFiles externalFiles,
     ExportFiles exportFiles,
     SystemTables systemTables,

@@ -1,5 +1,8 @@
 package io.wharf.coordinator.session;
 
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -31,6 +34,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Executes bound statements in one scope. */
@@ -68,6 +72,30 @@ final class StatementRunner {
           define("CREATE TABLE", List.of(new Change.CreateTable(create.table())));
       case BoundStatement.AlterTable alter ->
           define("ALTER TABLE", List.of(new Change.AlterTable(alter.table())));
+      case BoundStatement.AddFiles add ->
+          runAdoption(
+              "ALTER TABLE",
+              snapshot ->
+                  session
+                      .services
+                      .adoptions()
+                      .planAddFiles(
+                          requireNonNull(snapshot.findTable(add.table().id())),
+                          add.pattern(),
+                          snapshot.getSequence(),
+                          scope.cancellation()));
+      case BoundStatement.ImportTable create ->
+          runAdoption(
+              "CREATE TABLE",
+              snapshot ->
+                  session
+                      .services
+                      .adoptions()
+                      .planImport(
+                          create.target(),
+                          create.location(),
+                          snapshot.getSequence(),
+                          scope.cancellation()));
       case BoundStatement.DropTables drop ->
           define("DROP TABLE", drop.tables().stream().map(StatementRunner::dropTable).toList());
       case BoundStatement.Truncate truncate ->
@@ -202,6 +230,16 @@ final class StatementRunner {
     return new StatementRunner(
         scope.withParameters(
             execute.arguments().stream().map(scope.getConstantEvaluator()::evaluate).toList()));
+  }
+
+  private Results runAdoption(
+      String commandTag, Function<Snapshot, AdoptionService.AdoptionPlan> planner) {
+    session.state.requireWritable(commandTag);
+    AdoptionService.AdoptionPlan plan = planner.apply(scope.catalog().getSnapshot());
+    session.state.recordWrite(List.of(), plan.changes(), commandTag, plan.rowCount());
+    session.channel.sendNotice(
+        "adopted %d files with %d rows".formatted(plan.fileCount(), plan.rowCount()));
+    return Results.ofTag(commandTag);
   }
 
   private Results runOptimize(BoundStatement.Optimize optimize) {

@@ -3,6 +3,7 @@ package io.wharf.exec.cache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.storage.Adoption;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  * The footer of a data file and its division into segments. Immutable.
  *
  * @param content the whole file if it is small; else null
+ * @param adoption null if the footer has the field ids
  */
 public record CachedFile(
-    ParquetFooter footer, List<Segment> segments, @Nullable RangeReader content) {
+    ParquetFooter footer,
+    List<Segment> segments,
+    @Nullable RangeReader content,
+    @Nullable Adoption adoption) {
   /** The most rows in a segment, the unit of caching and of parallel work. */
   public static final int MAX_SEGMENT_ROWS = 1 << 17;
 
@@ -50,12 +55,29 @@ public record CachedFile(
       }
     }
     return new CachedFile(
-        footer, List.copyOf(segments), input instanceof RangeReader.LoadedObject ? input : null);
+        footer,
+        List.copyOf(segments),
+        input instanceof RangeReader.LoadedObject ? input : null,
+        file.adoption());
   }
 
-  /** Returns null if the file lacks {@code field}, which then reads as NULL. */
+  int getFieldId(int columnIndex) {
+    return adoption == null
+        ? footer.getColumns().get(columnIndex).getFieldId()
+        : adoption.fieldIds().get(columnIndex);
+  }
+
+  private @Nullable ParquetColumn findColumn(int fieldId) {
+    if (adoption == null) {
+      return footer.findColumn(fieldId);
+    }
+    int columnIndex = adoption.fieldIds().indexOf(fieldId);
+    return columnIndex < 0 ? null : footer.getColumns().get(columnIndex);
+  }
+
+  /** Returns null if the file lacks {@code field}: see {@link DataFile#getConstant}. */
   public @Nullable ColumnChunk findChunk(Segment segment, Field field) {
-    ParquetColumn column = footer.findColumn(field.id());
+    ParquetColumn column = findColumn(field.id());
     if (column == null) {
       return null;
     }

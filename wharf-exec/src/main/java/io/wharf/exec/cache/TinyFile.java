@@ -1,6 +1,7 @@
 package io.wharf.exec.cache;
 
 import io.wharf.schema.Field;
+import io.wharf.schema.NameMapping;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
@@ -11,6 +12,7 @@ import io.wharf.type.Type;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +30,25 @@ public final class TinyFile {
 
   TinyFile(CachedFile file, RangeReader input) {
     List<ParquetColumn> storedColumns = file.footer().getColumns();
-    fieldIds = new int[storedColumns.size()];
+    int[] columnIndexes =
+        IntStream.range(0, storedColumns.size())
+            .filter(
+                index ->
+                    storedColumns.get(index).isSupported()
+                        && file.getFieldId(index) != NameMapping.NO_FIELD)
+            .toArray();
+    fieldIds = new int[columnIndexes.length];
     types = new Type[fieldIds.length];
     columns = new ColumnVector[fieldIds.length];
     ColumnReader reader = new ColumnReader();
     long bytes = 0;
     for (int i = 0; i < fieldIds.length; i++) {
-      fieldIds[i] = storedColumns.get(i).getFieldId();
-      types[i] = storedColumns.get(i).getType();
+      ParquetColumn column = storedColumns.get(columnIndexes[i]);
+      fieldIds[i] = file.getFieldId(columnIndexes[i]);
+      types[i] = column.getType();
       ColumnBuilder builder = new ColumnBuilder(types[i]);
       for (CachedFile.Segment segment : file.segments()) {
-        ColumnChunk chunk = segment.rowGroup().getChunk(storedColumns.get(i));
+        ColumnChunk chunk = segment.rowGroup().getChunk(column);
         reader.open(input, chunk);
         builder.appendRange(reader.readRange(0, segment.rowCount()), 0, segment.rowCount());
       }

@@ -5,7 +5,9 @@ import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
 import io.wharf.type.PhysicalType;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.FlatBytesColumn;
@@ -59,6 +61,17 @@ interface ColumnCursor {
     @Override
     public ColumnVector read(RowSelection selection) {
       return nulls;
+    }
+  }
+
+  /** A column whose rows all have {@code value}. {@code copies} grows to the largest read. */
+  record Repeated(Value value, ColumnBuilder copies) implements ColumnCursor {
+    @Override
+    public ColumnVector read(RowSelection selection) {
+      while (copies.getRowCount() < selection.getCount()) {
+        copies.appendValue(value);
+      }
+      return copies.getView();
     }
   }
 

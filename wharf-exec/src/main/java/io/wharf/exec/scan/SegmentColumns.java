@@ -9,6 +9,7 @@ import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import io.wharf.type.Value;
+import io.wharf.vector.ColumnBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of one segment, each opened at its first use. Not thread-safe. */
@@ -64,8 +65,8 @@ final class SegmentColumns implements ScanColumns {
     ColumnChunk chunk = file.findChunk(segment, field);
     return chunk != null
         ? chunk.getStatistics()
-        : new ColumnStatistics(
-            field.id(), Value.NULL, Value.NULL, segment.rowGroup().getRowCount(), 0);
+        : ColumnStatistics.ofConstant(
+            field.id(), version.file().getConstant(field.id()), segment.rowGroup().getRowCount());
   }
 
   private ColumnCursor openCursor(int columnIndex) {
@@ -83,7 +84,11 @@ final class SegmentColumns implements ScanColumns {
               new StoredColumn(this, columnIndex, field, chunk), inherited);
     }
     if (chunk == null) {
-      return ColumnCursor.Absent.of(field.type().getPhysicalType());
+      return switch (version.file().getConstant(field.id())) {
+        case Value.NullValue() -> ColumnCursor.Absent.of(field.type().getPhysicalType());
+        case Value.LongValue(long value) -> new ColumnCursor.Linear(value, 0, buffers);
+        case Value value -> new ColumnCursor.Repeated(value, new ColumnBuilder(field.type()));
+      };
     }
     return isConstantLong(chunk.getStatistics())
         ? new ColumnCursor.Linear(

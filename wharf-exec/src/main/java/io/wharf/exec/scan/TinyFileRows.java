@@ -5,6 +5,7 @@ import io.wharf.exec.cache.TinyFile;
 import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
 import io.wharf.type.Domain;
+import io.wharf.type.Value;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import java.util.Arrays;
@@ -49,13 +50,14 @@ final class TinyFileRows {
     for (int i = 0; i < columns.length; i++) {
       Field field = fields.get(i);
       ColumnVector stored = file.findColumn(field);
+      Value constant = version.file().getConstant(field.id());
       long base = SystemColumns.getBase(field, version);
       for (int index = 0; index < liveCount; index++) {
         int position = liveRows[index];
         if (stored != null && !stored.isNull(position)) {
           columns[i].appendRow(stored, position);
         } else if (base == FileVersion.UNASSIGNED) {
-          columns[i].appendNull();
+          columns[i].appendValue(constant);
         } else {
           columns[i].appendLong(base + SystemColumns.getStep(field) * position);
         }

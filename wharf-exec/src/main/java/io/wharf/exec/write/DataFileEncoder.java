@@ -11,7 +11,6 @@ import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.Gatherer;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of one partition, in order, as data files with key indexes. Not thread-safe. */
 final class DataFileEncoder {
-  private static final SecureRandom FILE_ID_GENERATOR = new SecureRandom();
 
   private final TableDefinition table;
   private final List<Field> fields;
@@ -103,7 +101,7 @@ final class DataFileEncoder {
     }
     files.add(
         new DataFile(
-            FILE_ID_GENERATOR.nextLong(1, Long.MAX_VALUE),
+            DataFile.createId(),
             name,
             written.rowCount(),
             written.byteSize(),

@@ -3,10 +3,14 @@ package io.wharf.server.cli;
 import io.wharf.coordinator.Coordinator;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.iceberg.IcebergImporter;
+import io.wharf.iceberg.RestCatalog;
+import io.wharf.server.http.HttpReply;
 import io.wharf.server.http.HttpServer;
 import io.wharf.server.http.Route;
 import io.wharf.server.protocol.PostgresServer;
 import io.wharf.server.protocol.ServerOptions;
+import io.wharf.storage.ObjectStores;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import java.io.IOException;
@@ -59,10 +63,12 @@ final class CoordinatorCommand extends NodeCommand {
     ServerOptions serverOptions = clientOptions.toServerOptions(port);
     NodeConfiguration configuration = createConfiguration(DEFAULT_CACHE_PERCENT);
     Coordinator coordinator =
-        Coordinator.start(configuration, Node.open(configuration), previousListIsStopped);
+        Coordinator.start(
+            configuration, Node.open(configuration), previousListIsStopped, new IcebergImporter());
     HttpServer httpServer =
         new HttpServer(
-            clientOptions.toServerOptions(httpPort.orElse(port + HTTP_PORT_OFFSET)), listRoutes());
+            clientOptions.toServerOptions(httpPort.orElse(port + HTTP_PORT_OFFSET)),
+            listRoutes(coordinator));
     PostgresServer server = new PostgresServer(serverOptions, coordinator::openSession);
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
     return awaitShutdown(
@@ -73,8 +79,23 @@ final class CoordinatorCommand extends NodeCommand {
         });
   }
 
-  private static List<Route> listRoutes() {
+  private List<Route> listRoutes(Coordinator coordinator) {
     List<Route> routes = new ArrayList<>();
+    RestCatalog catalog =
+        new RestCatalog(
+            coordinator.getCommits(), coordinator.getStore(), ObjectStores.getLocation(storeUri));
+    routes.add(
+        new Route(
+            "*",
+            "/iceberg/**",
+            call -> {
+              RestCatalog.Reply reply =
+                  catalog.handleRequest(
+                      call.method(),
+                      call.pathSegments().subList(1, call.pathSegments().size()),
+                      call.findQueryParameter("parent"));
+              return HttpReply.of(reply.statusCode(), "application/json", reply.body());
+            }));
     return routes;
   }
 }

@@ -61,6 +61,12 @@ public sealed interface Definition extends Statement {
       boolean view, QualifiedName name, boolean ifExists, List<Alteration> alterations)
       implements Definition {}
 
+  /** ALTER TABLE ... ADD FILES. */
+  record AddFiles(QualifiedName name, boolean ifExists, String pattern) implements Definition {}
+
+  /** CREATE TABLE ... FROM ICEBERG. */
+  record ImportTable(TableHeader header, String location) implements Definition {}
+
   /** One action of ALTER TABLE. */
   sealed interface Alteration {}
 

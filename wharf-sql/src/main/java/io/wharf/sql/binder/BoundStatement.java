@@ -102,6 +102,12 @@ public sealed interface BoundStatement {
   record RenameView(ViewDefinition previous, ViewDefinition view, String commandTag)
       implements BoundStatement {}
 
+  /** ALTER TABLE ... ADD FILES. */
+  record AddFiles(TableDefinition table, String pattern) implements BoundStatement {}
+
+  /** CREATE TABLE ... FROM ICEBERG. {@code target} has an id and a name, but no columns. */
+  record ImportTable(TableDefinition target, String location) implements BoundStatement {}
+
   /** CREATE SCHEMA. */
   record CreateSchema(String name) implements BoundStatement {}
 

@@ -51,6 +51,16 @@ final class DefinitionBinder {
       case Definition.DropRelations drop -> bindDropRelations(drop);
       case Definition.DropSchemas drop -> bindDropSchemas(drop);
       case Definition.AlterTable alter -> bindAlterTable(alter);
+      case Definition.AddFiles add ->
+          add.ifExists() && relations.findRelation(add.name(), catalog) == null
+              ? new BoundStatement.NoOperation("ALTER TABLE")
+              : new BoundStatement.AddFiles(relations.resolveTable(add.name()), add.pattern());
+      case Definition.ImportTable create -> {
+        TableDefinitionBuilder target = startTable(create.header());
+        yield target == null
+            ? new BoundStatement.NoOperation("CREATE TABLE")
+            : new BoundStatement.ImportTable(target.build(), create.location());
+      }
     };
   }
 

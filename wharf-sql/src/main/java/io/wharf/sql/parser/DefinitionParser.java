@@ -87,6 +87,11 @@ final class DefinitionParser {
     boolean ifExists = tokens.accept("if", "exists");
     tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
+    if (!view && tokens.isAt("add", "files") && tokens.peek(2).kind() == Token.Kind.STRING) {
+      tokens.next();
+      tokens.next();
+      return new Definition.AddFiles(name, ifExists, tokens.expectString());
+    }
     return new Definition.AlterTable(view, name, ifExists, tokens.parseList(this::parseAlteration));
   }
 
@@ -119,6 +124,10 @@ final class DefinitionParser {
           new TableHeader(name, temporary, ifNotExists, parseTableOptions()),
           source,
           copiesDefaults);
+    }
+    if (tokens.accept("from", "iceberg")) {
+      return new Definition.ImportTable(
+          new TableHeader(name, temporary, ifNotExists, Map.of()), tokens.expectString());
     }
     boolean namesOnly = tokens.peek(2).is(",") || tokens.peek(2).is(")");
     if (tokens.isAt("(") && !namesOnly) {

@@ -7,6 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
@@ -58,6 +59,27 @@ public final class ParquetColumn {
    */
   public Type getType() {
     return getFormat().type();
+  }
+
+  /**
+   * Returns whether every decoded value is, without conversion, the same value of {@code target}.
+   */
+  public boolean isReadableAs(Type target) {
+    Type stored = getType();
+    return switch (target.kind()) {
+      case SMALLINT, INTEGER, BIGINT ->
+          stored.isInteger() && stored.kind().compareTo(target.kind()) <= 0;
+      case DOUBLE -> stored.getPhysicalType() == PhysicalType.DOUBLE;
+      case DECIMAL ->
+          stored.kind() == TypeKind.DECIMAL
+              && stored.scale() == target.scale()
+              && stored.precision() <= target.precision()
+              && stored.getPhysicalType() == target.getPhysicalType();
+      case VARCHAR -> stored.isString() && target.precision() == 0;
+      // INT96 does not say whether it is an instant.
+      case TIMESTAMPTZ -> stored.equals(target) || getFormat().storedType() == StoredType.INT96;
+      default -> stored.equals(target);
+    };
   }
 
   public boolean isNullable() {

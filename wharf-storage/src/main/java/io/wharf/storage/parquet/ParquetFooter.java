@@ -6,6 +6,9 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.RangeReader;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -171,6 +174,46 @@ public final class ParquetFooter {
           matches.stream().map(ParquetColumn::getName).toList());
     }
     return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  /** Returns what the row groups' statistics prove about the whole of {@code column}. */
+  public ColumnStatistics computeStatistics(ParquetColumn column, int fieldId) {
+    List<ColumnStatistics> parts = new ArrayList<>();
+    boolean hasBounds = true;
+    boolean hasNullCount = true;
+    boolean hasNanCount = true;
+    for (RowGroup group : rowGroups) {
+      ColumnStatistics part = group.getChunk(column).getStatistics();
+      boolean isAllNull = part.nullCount() == group.getRowCount();
+      hasBounds &= isAllNull || !(part.minimum().isNull() || part.maximum().isNull());
+      hasNullCount &= part.nullCount() >= 0;
+      hasNanCount &= part.nanCount() >= 0;
+      parts.add(
+          isAllNull || !hasBounds
+              ? new ColumnStatistics(
+                  fieldId, Value.NULL, Value.NULL, part.nullCount(), part.nanCount())
+              : part);
+    }
+    ColumnStatistics union = Bounds.unite(column.getType(), parts);
+    return new ColumnStatistics(
+        fieldId,
+        hasBounds ? union.minimum() : Value.NULL,
+        hasBounds ? union.maximum() : Value.NULL,
+        hasNullCount ? union.nullCount() : ColumnStatistics.UNKNOWN_COUNT,
+        hasNanCount ? union.nanCount() : ColumnStatistics.UNKNOWN_COUNT);
+  }
+
+  /** Shortens string bounds as the writer does. */
+  public static ColumnStatistics truncateBounds(Type type, ColumnStatistics statistics) {
+    return statistics.minimum() instanceof Value.BytesValue(byte[] minimum)
+            && statistics.maximum() instanceof Value.BytesValue(byte[] maximum)
+        ? new ColumnStatistics(
+            statistics.fieldId(),
+            Bounds.truncateMinimum(type, minimum, 0, minimum.length),
+            Bounds.truncateMaximum(type, maximum, 0, maximum.length),
+            statistics.nullCount(),
+            statistics.nanCount())
+        : statistics;
   }
 
   public List<RowGroup> getRowGroups() {

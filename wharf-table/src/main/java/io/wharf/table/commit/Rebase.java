@@ -2,6 +2,7 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.table.Change;
 import io.wharf.table.CommitRecord;
@@ -106,8 +107,12 @@ final class Rebase {
     boolean mayShareMarkers = markerDigest.mayIntersect(commit.markerDigest());
     for (int i = 0; i < changes.size(); i++) {
       switch (changes.get(i)) {
-        case Change.WriteRows own when mayShareMarkers && own.tableId() == write.tableId() ->
+        case Change.WriteRows own when own.tableId() == write.tableId() -> {
+          if (mayShareMarkers) {
             requireDisjoint(otherId, own.markers(), write.markers(), loader);
+          }
+          requireDistinctAdoptions(otherId, own, write);
+        }
         case Change.Rewrite own when own.tableId() == write.tableId() -> {
           Map<Long, DeletedSet> carried = loader.translate(write.markers(), own);
           if (!carried.isEmpty()) {
@@ -136,6 +141,20 @@ final class Rebase {
             read.coveredByMarkers() ? null : commit.markedFiles()::get,
             openChecks);
       }
+    }
+  }
+
+  private void requireDistinctAdoptions(
+      UUID otherId, Change.WriteRows own, Change.WriteRows other) {
+    Set<String> locations = new HashSet<>();
+    for (DataFile file : other.addedFiles()) {
+      if (file.adoption() != null) {
+        locations.add(file.objectName());
+      }
+    }
+    if (!locations.isEmpty()
+        && own.addedFiles().stream().anyMatch(file -> locations.contains(file.objectName()))) {
+      throw createConflict(otherId, "adopted one of the same files");
     }
   }
 

@@ -2,12 +2,15 @@ package io.wharf.table.format;
 
 import static io.wharf.table.format.ValueCodec.convertAll;
 
+import io.wharf.storage.Adoption;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
+import io.wharf.type.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The stored form of data files and sets of positions. */
@@ -15,7 +18,17 @@ public final class FileCodec {
   private FileCodec() {}
 
   public static Stored.DataFile encodeFile(DataFile file) {
-    return Stored.DataFile.newBuilder()
+    Stored.DataFile.Builder stored = Stored.DataFile.newBuilder();
+    Adoption adoption = file.adoption();
+    if (adoption != null) {
+      Stored.Adoption.Builder storedAdoption =
+          stored.getAdoptionBuilder().addAllFieldIds(adoption.fieldIds());
+      new TreeMap<>(adoption.constants())
+          .forEach(
+              (fieldId, value) ->
+                  storedAdoption.putConstants(fieldId, ValueCodec.encodeValue(value)));
+    }
+    return stored
         .setId(file.id())
         .setObjectName(file.objectName())
         .setRowCount(file.rowCount())
@@ -34,7 +47,16 @@ public final class FileCodec {
         file.getByteSize(),
         convertAll(file.getPartitionValuesList(), ValueCodec::decodeValue),
         new PackedStatistics(file.getStatistics()),
-        List.copyOf(file.getIndexedFieldIdsList()));
+        List.copyOf(file.getIndexedFieldIdsList()),
+        file.hasAdoption() ? decodeAdoption(file.getAdoption()) : null);
+  }
+
+  private static Adoption decodeAdoption(Stored.Adoption stored) {
+    Map<Integer, Value> constants = new HashMap<>();
+    stored
+        .getConstantsMap()
+        .forEach((fieldId, value) -> constants.put(fieldId, ValueCodec.decodeValue(value)));
+    return new Adoption(List.copyOf(stored.getFieldIdsList()), Map.copyOf(constants));
   }
 
   public static Stored.Positions encodePositions(long fileId, DeletedSet positions) {

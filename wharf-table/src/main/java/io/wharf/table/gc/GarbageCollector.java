@@ -19,6 +19,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,8 @@ public final class GarbageCollector {
           SqlState.INVALID_PARAMETER_VALUE, "retention %s is negative", retention);
     }
     Snapshot before = log.readToTail();
-    Fence target = chooseFence(before, retention);
+    Fence target =
+        Publications.list(environment, tableId).limitFence(chooseFence(before, retention));
     Fence current = getFence(before, tableId);
     Snapshot fenced = before;
     if (!current.raiseTo(target).equals(current)) {
@@ -87,7 +89,8 @@ public final class GarbageCollector {
       }
     }
     List<ObjectStore.ObjectInfo> garbage =
-        findGarbage(tableId, fenced, (dryRun ? before : fenced).getSequence());
+        new ArrayList<>(findGarbage(tableId, fenced, (dryRun ? before : fenced).getSequence()));
+    Publications.adjustGarbage(environment, tableId, fenced, garbage);
     if (!dryRun) {
       expireLog(fenced.getWarehouseFence().snapshotSequence(), tableId.isEmpty());
       environment.runInParallel(garbage, object -> environment.store().delete(object.name()));

@@ -371,7 +371,8 @@ class ClusterUnderLoadTest {
               List.of(
                   "partitioning = 'ship_date'",
                   "sorted_by = 'shipment_id'",
-                  "index_columns = 'customer_id'"));
+                  "index_columns = 'customer_id'"),
+              false);
         }
       }
     }

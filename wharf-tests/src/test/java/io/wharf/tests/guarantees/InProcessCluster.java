@@ -3,6 +3,7 @@ package io.wharf.tests.guarantees;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.Coordinator;
+import io.wharf.iceberg.IcebergImporter;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.server.protocol.PostgresServer;
 import io.wharf.server.protocol.ServerOptions;
@@ -191,7 +192,7 @@ final class InProcessCluster implements AutoCloseable {
     if (index >= COORDINATOR_COUNT) {
       return Worker.start(configuration, node)::close;
     }
-    Coordinator coordinator = Coordinator.start(configuration, node, false);
+    Coordinator coordinator = Coordinator.start(configuration, node, false, new IcebergImporter());
     PostgresServer server =
         new PostgresServer(
             new ServerOptions(

@@ -1,0 +1,157 @@
+package io.wharf.coordinator.adopt;
+
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.adopt.AdoptionResult;
+import io.wharf.exec.adopt.SourceFile;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.schema.NameMapping;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.storage.ObjectNames;
+import io.wharf.table.Change;
+import io.wharf.table.TableState;
+import io.wharf.worker.protocol.AdoptFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+
+/** Computes the changes that adopt files. The caller commits them. Thread-safe. */
+public final class AdoptionService {
+  private static final int MAX_FILES_PER_REQUEST = 512;
+  private static final int REQUESTS_PER_WORKER = 4;
+
+  /**
+   * The changes of one statement, which adds {@code rowCount} live rows in {@code fileCount} files.
+   */
+  public record AdoptionPlan(List<Change> changes, int fileCount, long rowCount) {}
+
+  private final Scheduler scheduler;
+  private final ExternalFiles externalFiles;
+  private final String storeLocation;
+  private final TableImporter importer;
+
+  /** {@code storeLocation} is that of the warehouse: see {@link ObjectStores#getLocation}. */
+  public AdoptionService(
+      Scheduler scheduler,
+      ExternalFiles externalFiles,
+      String storeLocation,
+      TableImporter importer) {
+    this.scheduler = scheduler;
+    this.externalFiles = externalFiles;
+    this.storeLocation = storeLocation;
+    this.importer = importer;
+  }
+
+  /** Adopts the files that match {@code pattern} and that {@code table} has never adopted. */
+  public AdoptionPlan planAddFiles(
+      TableState table, String pattern, long startSequence, Cancellation cancellation) {
+    List<SourceFile> sources = new ArrayList<>();
+    try {
+      for (ExternalFile file :
+          externalFiles.expand(pattern.endsWith("/") ? pattern + "**/*.parquet" : pattern)) {
+        if (!table.hasAdopted(file.location()) && !isStagingFile(pattern, file.location())) {
+          sources.add(
+              new SourceFile(
+                  file, DirectoryValues.parseValues(table.getDefinition(), file.location()), null));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return planAdoption(List.of(), table.getDefinition(), sources, startSequence, cancellation);
+  }
+
+  /** Creates {@code target} with the columns and rows of the table at {@code location}. */
+  public AdoptionPlan planImport(
+      TableDefinition target, String location, long startSequence, Cancellation cancellation) {
+    TableImporter.SourceTable source = importer.readTable(location, target, externalFiles);
+    return planAdoption(
+        List.of(new Change.CreateTable(source.definition())),
+        source.definition(),
+        source.files(),
+        startSequence,
+        cancellation);
+  }
+
+  /** Hadoop's committers keep the output of unfinished tasks in {@code _temporary}. */
+  private static boolean isStagingFile(String pattern, String location) {
+    return location.contains("/_temporary/") && !pattern.contains("/_temporary/");
+  }
+
+  private AdoptionPlan planAdoption(
+      List<Change> earlierChanges,
+      TableDefinition table,
+      List<SourceFile> sources,
+      long startSequence,
+      Cancellation cancellation) {
+    for (SourceFile source : sources) {
+      if (source.file().location().startsWith(storeLocation + ObjectNames.DATA_PREFIX)) {
+        throw WharfException.format(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "cannot adopt file \"%s\": it belongs to this warehouse, whose VACUUM may delete it",
+            source.file().location());
+      }
+    }
+    List<DataFile> files = new ArrayList<>();
+    Map<Long, DeletedSet> markers = new HashMap<>();
+    Map<String, Integer> addedNames = new HashMap<>();
+    for (AdoptionResult result : runOnWorkers(table, sources, startSequence, cancellation)) {
+      files.addAll(result.files());
+      markers.putAll(result.markers());
+      addedNames.putAll(result.addedNames());
+    }
+    List<Change> changes = new ArrayList<>(earlierChanges);
+    TableDefinition mapped = table;
+    if (!addedNames.isEmpty()) {
+      mapped = NameMapping.addNames(table, addedNames);
+      changes.add(new Change.AlterTable(mapped));
+    }
+    changes.add(new Change.WriteRows(table.id(), mapped.schemaVersion(), files, Map.of()));
+    changes.add(new Change.WriteRows(table.id(), mapped.schemaVersion(), List.of(), markers));
+    return new AdoptionPlan(
+        changes,
+        files.size(),
+        files.stream().mapToLong(DataFile::rowCount).sum()
+            - markers.values().stream().mapToLong(DeletedSet::cardinality).sum());
+  }
+
+  private List<AdoptionResult> runOnWorkers(
+      TableDefinition table,
+      List<SourceFile> sources,
+      long startSequence,
+      Cancellation cancellation) {
+    int parallelism = REQUESTS_PER_WORKER * Math.max(1, scheduler.getWorkerCount());
+    return sources.stream()
+        .gather(
+            Gatherers.<SourceFile>windowFixed(
+                Math.clamp(sources.size() / parallelism, 1, MAX_FILES_PER_REQUEST)))
+        .gather(
+            Gatherers.mapConcurrent(
+                parallelism,
+                batch -> {
+                  cancellation.throwIfRequested();
+                  return scheduler.callOwner(
+                      DataFile.createId(),
+                      scheduler.createContext(
+                          new EvaluationContext(ZoneOffset.UTC, 0),
+                          startSequence,
+                          Priority.BACKGROUND,
+                          false),
+                      new AdoptFiles(startSequence, table, batch),
+                      cancellation);
+                }))
+        .toList();
+  }
+}

@@ -1,0 +1,100 @@
+package io.wharf.exec.adopt;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.NameMapping;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Finds the table field that each column of a file holds. Thread-safe. */
+final class ColumnMatcher {
+  private final TableDefinition table;
+  private final Map<String, Integer> knownNames;
+  private final Map<String, Integer> addedNames = new ConcurrentHashMap<>();
+
+  ColumnMatcher(TableDefinition table) {
+    this.table = table;
+    this.knownNames = NameMapping.getFieldIdsByName(table);
+  }
+
+  Map<String, Integer> getAddedNames() {
+    return Map.copyOf(addedNames);
+  }
+
+  /** Matches as Iceberg does: by field id, or by the name mapping if the file has no ids. */
+  List<Integer> matchByFieldId(ParquetFooter footer) {
+    boolean hasIds = hasFieldIds(footer);
+    return footer.getColumns().stream()
+        .map(
+            column ->
+                hasIds
+                    ? column.getFieldId()
+                    : knownNames.getOrDefault(column.getName(), NameMapping.NO_FIELD))
+        .map(
+            fieldId ->
+                fieldId < 0 || fieldId > table.lastFieldId() ? NameMapping.NO_FIELD : fieldId)
+        .toList();
+  }
+
+  /** Matches by name, and refuses a file that Iceberg readers of the table would read otherwise. */
+  List<Integer> matchByName(ParquetFooter footer) {
+    boolean hasIds = hasFieldIds(footer);
+    List<Integer> fieldIds = new ArrayList<>();
+    for (ParquetColumn column : footer.getColumns()) {
+      int fieldId = resolveName(column.getName());
+      if (fieldId != NameMapping.NO_FIELD && fieldIds.contains(fieldId)) {
+        throw WharfException.format(
+            SqlState.AMBIGUOUS_COLUMN,
+            "columns \"%s\" and \"%s\" match the same table column",
+            footer.getColumns().get(fieldIds.indexOf(fieldId)).getName(),
+            column.getName());
+      }
+      if (hasIds && column.getFieldId() != fieldId) {
+        throw WharfException.format(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" has Iceberg field id %d, which is not the table's: use CREATE TABLE ... FROM ICEBERG, or COPY",
+            column.getName(),
+            column.getFieldId());
+      }
+      if (!hasIds && !knownNames.containsKey(column.getName())) {
+        addedNames.put(column.getName(), fieldId);
+      }
+      fieldIds.add(fieldId);
+    }
+    return fieldIds;
+  }
+
+  private int resolveName(String name) {
+    Field field = table.findField(name);
+    if (field == null) {
+      field =
+          table.fields().stream()
+              .filter(other -> other.name().equalsIgnoreCase(name))
+              .findFirst()
+              .orElse(null);
+    }
+    Integer knownId = knownNames.get(name);
+    if (field == null) {
+      return knownId == null ? NameMapping.NO_FIELD : knownId;
+    }
+    if (knownId != null && knownId != field.id()) {
+      throw WharfException.format(
+          SqlState.AMBIGUOUS_COLUMN,
+          "in files adopted earlier, \"%s\" is not the table's present column \"%s\": use COPY",
+          name,
+          field.name());
+    }
+    return field.id();
+  }
+
+  private static boolean hasFieldIds(ParquetFooter footer) {
+    return footer.getColumns().stream()
+        .anyMatch(column -> column.getFieldId() != ParquetColumn.NO_FIELD_ID);
+  }
+}

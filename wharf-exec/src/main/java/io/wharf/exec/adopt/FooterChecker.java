@@ -1,0 +1,185 @@
+package io.wharf.exec.adopt;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.NameMapping;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.Adoption;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.DateTimes;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Proves from a footer that a file's rows are valid rows of a table, and belong to one partition.
+ */
+final class FooterChecker {
+  private final TableDefinition table;
+  private final SourceFile source;
+  private final ParquetFooter footer;
+  private final List<Integer> fieldIds;
+  private final Map<Integer, Value> constants = new HashMap<>();
+
+  /** {@code fieldIds} has the field of each of the file's columns. */
+  FooterChecker(
+      TableDefinition table, SourceFile source, ParquetFooter footer, List<Integer> fieldIds) {
+    this.table = table;
+    this.source = source;
+    this.footer = footer;
+    this.fieldIds = fieldIds;
+  }
+
+  /** Describes the file, which has at least one row. */
+  DataFile createDataFile() {
+    if (footer.getRowCount() > Integer.MAX_VALUE) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "it has %d rows, and the limit is %d",
+          footer.getRowCount(),
+          Integer.MAX_VALUE);
+    }
+    if (table.fields().stream().noneMatch(field -> fieldIds.contains(field.id()))
+        && (source.entry() == null
+            || fieldIds.stream().allMatch(id -> id == NameMapping.NO_FIELD))) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_COLUMN,
+          "none of its columns %s is a column of table \"%s\"",
+          footer.getColumns().stream().map(ParquetColumn::getName).toList(),
+          table.name());
+    }
+    Map<Integer, ColumnStatistics> statistics = new LinkedHashMap<>();
+    table.fields().forEach(field -> statistics.put(field.id(), checkField(field)));
+    List<Value> partitionValues =
+        source.entry() != null
+            ? source.entry().partitionValues()
+            : table.partitioning().stream()
+                .map(
+                    partition ->
+                        derivePartitionValue(
+                            partition, requireNonNull(statistics.get(partition.fieldId()))))
+                .toList();
+    return new DataFile(
+        DataFile.createId(),
+        source.file().location(),
+        (int) footer.getRowCount(),
+        source.file().size(),
+        partitionValues,
+        table.fields().stream()
+            .map(
+                field ->
+                    ParquetFooter.truncateBounds(
+                        field.type(), requireNonNull(statistics.get(field.id()))))
+            .toList(),
+        List.of(),
+        new Adoption(fieldIds, Map.copyOf(constants)));
+  }
+
+  private ColumnStatistics checkField(Field field) {
+    int columnIndex = fieldIds.indexOf(field.id());
+    ColumnStatistics statistics;
+    if (columnIndex < 0) {
+      statistics =
+          ColumnStatistics.ofConstant(field.id(), resolveConstant(field), footer.getRowCount());
+    } else {
+      ParquetColumn column = footer.getColumns().get(columnIndex);
+      if (!column.isReadableAs(field.type())) {
+        throw WharfException.format(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" is stored as %s, which cannot be read in place as %s: change the table's type, or use COPY",
+            field.name(),
+            column.getType(),
+            field.type());
+      }
+      statistics = footer.computeStatistics(column, field.id());
+    }
+    if (!field.nullable() && statistics.nullCount() != 0) {
+      throw WharfException.format(
+          SqlState.NOT_NULL_VIOLATION,
+          "column \"%s\" is NOT NULL, but %s",
+          field.name(),
+          statistics.nullCount() < 0
+              ? "the footer has no count of its NULLs"
+              : "has " + statistics.nullCount() + " NULLs");
+    }
+    return statistics;
+  }
+
+  /** Iceberg has a constant for each file only in a partition column. */
+  private Value resolveConstant(Field field) {
+    Value value = source.constants().get(field.id());
+    if (value == null
+        && source.entry() != null
+        && source.entry().defaultedFieldIds().contains(field.id())) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "it lacks column \"%s\", and an initial-default is not supported",
+          field.name());
+    }
+    if (value == null || value.isNull()) {
+      return Value.NULL;
+    }
+    if (!table
+        .partitioning()
+        .contains(new PartitionField(field.id(), PartitionField.Transform.IDENTITY))) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "only its directory or partition has the value of column \"%s\", so the table must be partitioned by that column",
+          field.name());
+    }
+    constants.put(field.id(), value);
+    return value;
+  }
+
+  private Value derivePartitionValue(PartitionField partition, ColumnStatistics statistics) {
+    Field field = table.getField(partition.fieldId());
+    if (statistics.nullCount() == footer.getRowCount()) {
+      return Value.NULL;
+    }
+    if (statistics.nullCount() < 0
+        || statistics.nanCount() != 0
+        || statistics.minimum().isNull()
+        || statistics.maximum().isNull()) {
+      throw WharfException.format(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "its footer has no complete statistics for partition column \"%s\": use an unpartitioned table, or COPY",
+          field.name());
+    }
+    Value value = applyTransform(partition.transform(), field.type(), statistics.minimum());
+    if (statistics.nullCount() > 0
+        || !value.equals(
+            applyTransform(partition.transform(), field.type(), statistics.maximum()))) {
+      throw WharfException.format(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "its rows belong to several partitions of column \"%s\": use a coarser partitioning, or COPY",
+          field.name());
+    }
+    return value;
+  }
+
+  private static Value applyTransform(PartitionField.Transform transform, Type type, Value value) {
+    return switch (transform) {
+      case IDENTITY -> value;
+      case DAY -> Value.of(toDate(type, value).toEpochDay());
+      case MONTH -> Value.of(toDate(type, value).withDayOfMonth(1).toEpochDay());
+      case YEAR -> Value.of(toDate(type, value).withDayOfYear(1).toEpochDay());
+    };
+  }
+
+  private static LocalDate toDate(Type type, Value value) {
+    long stored = ((Value.LongValue) value).value();
+    return LocalDate.ofEpochDay(type.kind() == TypeKind.DATE ? stored : DateTimes.getDate(stored));
+  }
+}

@@ -1,0 +1,43 @@
+package io.wharf.exec.adopt;
+
+import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.type.Value;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file to adopt.
+ *
+ * @param constants by field id, the values of columns that the file may lack
+ * @param entry null unless the file belongs to an Iceberg table
+ */
+public record SourceFile(
+    ExternalFile file, Map<Integer, Value> constants, @Nullable IcebergEntry entry) {
+  /**
+   * What an Iceberg table records about the file.
+   *
+   * @param path the location as the table's position deletes spell it
+   * @param partitionValues one for each partition field of the Wharf table
+   * @param defaultedFieldIds the fields with an {@code initial-default}
+   * @param deletes those that apply to the file
+   */
+  public record IcebergEntry(
+      String path,
+      List<Value> partitionValues,
+      List<Integer> defaultedFieldIds,
+      List<Deletes> deletes) {}
+
+  /** An Iceberg delete file. */
+  public sealed interface Deletes {}
+
+  /** A deletion vector. */
+  public record VectorDeletes(ExternalFile file, long offset, int length, int cardinality)
+      implements Deletes {}
+
+  /** A Parquet file of paths and positions. */
+  public record PositionDeletes(ExternalFile file) implements Deletes {}
+
+  /** A Parquet file of values of {@code fieldIds}. */
+  public record EqualityDeletes(ExternalFile file, List<Integer> fieldIds) implements Deletes {}
+}

@@ -1,0 +1,72 @@
+package io.wharf.iceberg;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes tables on demand, so that commits do no work for it. Thread-safe. */
+final class PublicationService {
+  /** Bounds the CPU time that publication takes from the coordinator's sessions. */
+  private static final int WRITER_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+
+  private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
+
+  private static final class TableSlot {
+    /** Null before the first request and after a failure. Guarded by this. */
+    @Nullable Publisher publisher;
+  }
+
+  private final CommitService commits;
+  private final ObjectStore store;
+  private final String storeLocation;
+  private final Executor executor =
+      Executors.newFixedThreadPool(
+          WRITER_THREAD_COUNT, Thread.ofPlatform().name("publisher-", 0).daemon().factory());
+  private final LoadingCache<Long, TableSlot> slotsByTableId =
+      Caffeine.newBuilder().expireAfterAccess(IDLE_TIMEOUT).build(_ -> new TableSlot());
+
+  PublicationService(CommitService commits, ObjectStore store, String storeLocation) {
+    this.commits = commits;
+    this.store = store;
+    this.storeLocation = storeLocation;
+  }
+
+  /** Publishes the newest state that this node knows, or returns null if the table is dropped. */
+  Publisher.@Nullable Publication publishTable(long tableId) throws IOException {
+    TableSlot slot = slotsByTableId.get(tableId);
+    synchronized (slot) {
+      Publisher publisher = slot.publisher;
+      slot.publisher = null;
+      while (true) {
+        Snapshot snapshot = commits.getLastKnownSnapshot();
+        TableState table = snapshot.findTable(tableId);
+        if (table == null) {
+          return null;
+        }
+        long nowMillis = System.currentTimeMillis();
+        if (publisher == null || !publisher.isUsable(table, nowMillis)) {
+          publisher = new Publisher(store, storeLocation, tableId, executor);
+        }
+        // A collector that raised the fence past the snapshot may not have seen the new lease.
+        if (publisher.renewLease(table, snapshot.getSequence(), nowMillis)
+            && commits.getFreshSnapshot().getFence(tableId).snapshotSequence()
+                > snapshot.getSequence()) {
+          publisher = null;
+          continue;
+        }
+        Publisher.Publication publication = publisher.publish(snapshot, table, nowMillis);
+        slot.publisher = publisher;
+        return publication;
+      }
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.wharf.iceberg;
+
+import static java.util.Objects.requireNonNull;
+import static org.apache.iceberg.mapping.NameMapping.of;
+
+import io.wharf.schema.NameMapping;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionField.Transform;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.DataFile;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Ordering;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+
+/** A table's definition in Iceberg's terms, and the conversion of its files' values. Immutable. */
+final class PublishedSchema {
+  final TableDefinition table;
+  final Schema schema;
+  final PartitionSpec spec;
+
+  private final Map<Integer, Type> typesByFieldId = new HashMap<>();
+
+  /** For each field of {@code spec}, its index in the table's partitioning. */
+  private final List<Integer> partitionIndexes = new ArrayList<>();
+
+  PublishedSchema(TableDefinition table) {
+    this.table = table;
+    table.fields().forEach(field -> typesByFieldId.put(field.id(), field.type()));
+    schema =
+        new Schema(
+            table.fields().stream()
+                .map(
+                    field ->
+                        Types.NestedField.builder()
+                            .withId(field.id())
+                            .withName(field.name())
+                            .isOptional(field.nullable())
+                            .ofType(IcebergTypes.exportType(field.type()))
+                            .build())
+                .toList());
+    PartitionSpec.Builder builder = PartitionSpec.builderFor(schema);
+    // Iceberg allows one period for each column.
+    Set<Integer> periodicFieldIds = new HashSet<>();
+    for (int i = 0; i < table.partitioning().size(); i++) {
+      PartitionField partition = table.partitioning().get(i);
+      if (partition.transform() == Transform.IDENTITY
+          || periodicFieldIds.add(partition.fieldId())) {
+        addPartitionField(builder, partition);
+        partitionIndexes.add(i);
+      }
+    }
+    spec = builder.build();
+  }
+
+  private void addPartitionField(PartitionSpec.Builder builder, PartitionField partition) {
+    String columnName = table.getField(partition.fieldId()).name();
+    String name = columnName + "_" + partition.transform().name().toLowerCase(Locale.ROOT);
+    while (table.findField(name) != null) {
+      name += "_";
+    }
+    switch (partition.transform()) {
+      case IDENTITY -> builder.identity(columnName);
+      case DAY -> builder.day(columnName, name);
+      case MONTH -> builder.month(columnName, name);
+      case YEAR -> builder.year(columnName, name);
+    }
+  }
+
+  /**
+   * Returns the value of {@code schema.name-mapping.default}, for adopted files without field ids.
+   */
+  String formatNameMapping() {
+    Map<Integer, List<String>> namesByFieldId = new TreeMap<>();
+    NameMapping.getFieldIdsByName(table)
+        .forEach(
+            (name, fieldId) ->
+                namesByFieldId.computeIfAbsent(fieldId, _ -> new ArrayList<>()).add(name));
+    // PyIceberg cannot read a file that has a column without an id, so ignored columns get unused
+    // ids.
+    List<MappedField> fields = new ArrayList<>();
+    namesByFieldId.forEach(
+        (fieldId, names) -> {
+          if (fieldId != NameMapping.NO_FIELD) {
+            fields.add(MappedField.of(fieldId, names));
+          } else {
+            names.forEach(
+                name -> fields.add(MappedField.of(table.lastFieldId() + 1 + fields.size(), name)));
+          }
+        });
+    return NameMappingParser.toJson(of(MappedFields.of(fields)));
+  }
+
+  PartitionData convertPartition(DataFile file) {
+    PartitionData data = new PartitionData(spec.partitionType());
+    for (int i = 0; i < partitionIndexes.size(); i++) {
+      PartitionField partition = table.partitioning().get(partitionIndexes.get(i));
+      Value value = file.partitionValues().get(partitionIndexes.get(i));
+      if (partition.transform() != Transform.IDENTITY
+          && value instanceof Value.LongValue(long firstDay)) {
+        ChronoUnit unit = ChronoUnit.valueOf(partition.transform().name() + "S");
+        data.set(i, Math.toIntExact(unit.between(LocalDate.EPOCH, LocalDate.ofEpochDay(firstDay))));
+      } else {
+        data.set(i, IcebergTypes.exportValue(table.getField(partition.fieldId()).type(), value));
+      }
+    }
+    return data;
+  }
+
+  /** Orders files by partition, so that a manifest covers few partitions. */
+  int comparePartitions(DataFile left, DataFile right) {
+    for (int i = 0; i < table.partitioning().size(); i++) {
+      PartitionField partition = table.partitioning().get(i);
+      Value leftValue = left.partitionValues().get(i);
+      Value rightValue = right.partitionValues().get(i);
+      int order =
+          leftValue.isNull() || rightValue.isNull()
+              ? Boolean.compare(leftValue.isNull(), rightValue.isNull())
+              : Ordering.compare(
+                  partition.transform() == Transform.IDENTITY
+                      ? requireNonNull(typesByFieldId.get(partition.fieldId()))
+                      : Type.DATE,
+                  leftValue,
+                  rightValue);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  Metrics convertStatistics(DataFile file) {
+    Map<Integer, Long> valueCounts = new HashMap<>();
+    Map<Integer, Long> nullCounts = new HashMap<>();
+    Map<Integer, Long> nanCounts = new HashMap<>();
+    Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
+    Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
+    Long rowCount = (long) file.rowCount();
+    for (ColumnStatistics column : file.statistics()) {
+      Type type = typesByFieldId.get(column.fieldId());
+      if (type == null) {
+        continue;
+      }
+      valueCounts.put(column.fieldId(), rowCount);
+      if (column.nullCount() >= 0) {
+        nullCounts.put(column.fieldId(), column.nullCount());
+      }
+      if (column.nanCount() >= 0 && type.getPhysicalType() == PhysicalType.DOUBLE) {
+        nanCounts.put(column.fieldId(), column.nanCount());
+      }
+      // Readers disagree about the order of UUIDs, and about whether NaN exceeds an upper bound.
+      if (type.kind() != TypeKind.UUID
+          && type.kind() != TypeKind.INTERVAL
+          && column.nanCount() == 0
+          && !column.minimum().isNull()
+          && !column.maximum().isNull()) {
+        lowerBounds.put(column.fieldId(), encodeBound(type, column.minimum(), -0.0));
+        upperBounds.put(column.fieldId(), encodeBound(type, column.maximum(), 0.0));
+      }
+    }
+    return new Metrics(
+        rowCount, null, valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
+  }
+
+  /** Iceberg orders -0 before +0, so a bound of either sign is replaced by {@code zero}. */
+  private static ByteBuffer encodeBound(Type type, Value bound, double zero) {
+    if (bound instanceof Value.BytesValue(byte[] bytes)) {
+      return ByteBuffer.wrap(bytes);
+    }
+    Value value =
+        bound instanceof Value.DoubleValue(double number) && number == 0
+            ? new Value.DoubleValue(zero)
+            : bound;
+    return Conversions.toByteBuffer(
+        IcebergTypes.exportType(type), IcebergTypes.exportValue(type, value));
+  }
+}

@@ -1,0 +1,166 @@
+package io.wharf.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.schema.NameMapping;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.table.gc.PublicationLease;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One series of publications of one table, each of which reuses the manifests of the last. Not
+ * thread-safe, and it must be discarded after a failure.
+ *
+ * <p>Invariant: everything that a returned publication names outlives the table's {@code
+ * publication_retention_seconds}.
+ */
+final class Publisher {
+  /** A lease outlasts the retention by its renewal interval, which is this fraction of it. */
+  private static final int RENEWALS_PER_RETENTION = 6;
+
+  /** A table metadata file. */
+  record Publication(String location, String json) {}
+
+  private record ReplacedObjects(long deletionMillis, List<String> names) {}
+
+  private final UUID seriesId = UUID.randomUUID();
+  private final SeriesDirectory directory;
+  private final Executor executor;
+  private final ManifestSet dataManifests = new ManifestSet(ManifestContent.DATA);
+  private final ManifestSet deleteManifests = new ManifestSet(ManifestContent.DELETES);
+  private final Deque<ReplacedObjects> replacedObjects = new ArrayDeque<>();
+  private List<String> rootNames = List.of();
+  private long leaseExpiryMillis;
+
+  /** Both are null before the first publication. */
+  private @Nullable TableState publishedTable;
+
+  private @Nullable Publication publication;
+
+  Publisher(ObjectStore store, String storeLocation, long tableId, Executor executor) {
+    this.directory =
+        new SeriesDirectory(
+            store, storeLocation, PublicationLease.getSeriesPrefix(tableId, seriesId));
+    this.executor = executor;
+  }
+
+  /** Returns false once the lease is so near its expiry that a collector may remove the series. */
+  boolean isUsable(TableState table, long nowMillis) {
+    return nowMillis + getRetentionMillis(table) / RENEWALS_PER_RETENTION < leaseExpiryMillis;
+  }
+
+  /** Writes a lease unless the last one covers the retention, and returns whether it did. */
+  boolean renewLease(TableState table, long sequence, long nowMillis) throws IOException {
+    long retentionMillis = getRetentionMillis(table);
+    if (nowMillis + retentionMillis <= leaseExpiryMillis) {
+      return false;
+    }
+    leaseExpiryMillis = nowMillis + retentionMillis + retentionMillis / RENEWALS_PER_RETENTION;
+    directory.storeObject(
+        new PublicationLease(table.getDefinition().id(), sequence, leaseExpiryMillis, seriesId)
+            .getObjectName(),
+        new byte[0]);
+    return true;
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // Snapshots share the state of a table that did not change.
+  Publication publish(Snapshot snapshot, TableState table, long nowMillis) throws IOException {
+    while (!replacedObjects.isEmpty() && replacedObjects.getFirst().deletionMillis() < nowMillis) {
+      for (String name : replacedObjects.removeFirst().names()) {
+        directory.store().delete(name);
+      }
+    }
+    if (publication != null && table == publishedTable) {
+      return publication;
+    }
+    ManifestEncoder encoder =
+        new ManifestEncoder(
+            directory, new PublishedSchema(table.getDefinition()), snapshot.getSequence());
+    List<FileVersion> files = table.getFiles();
+    List<String> replacedNames = new ArrayList<>(rootNames);
+    replacedNames.addAll(dataManifests.update(files, encoder, executor));
+    replacedNames.addAll(
+        deleteManifests.update(
+            files.stream().filter(file -> file.deleted().cardinality() > 0).toList(),
+            encoder,
+            executor));
+    replacedObjects.addLast(
+        new ReplacedObjects(nowMillis + getRetentionMillis(table), replacedNames));
+    List<ManifestFile> manifests = new ArrayList<>(dataManifests.listManifests());
+    manifests.addAll(deleteManifests.listManifests());
+    String listName = encoder.writeManifestList(manifests);
+    String metadataName = directory.createName(".metadata.json");
+    String json = formatMetadata(snapshot, table, encoder.schema(), listName);
+    directory.storeObject(metadataName, json.getBytes(UTF_8));
+    rootNames = List.of(listName, metadataName);
+    publishedTable = table;
+    publication = new Publication(directory.getUri(metadataName), json);
+    return publication;
+  }
+
+  private String formatMetadata(
+      Snapshot snapshot, TableState table, PublishedSchema schema, String listName) {
+    TableDefinition definition = table.getDefinition();
+    ObjectNode snapshotJson =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("snapshot-id", snapshot.getSequence())
+            .put("sequence-number", snapshot.getSequence())
+            .put("timestamp-ms", snapshot.getTimestampMillis())
+            .put("manifest-list", directory.getUri(listName))
+            .put("schema-id", schema.schema.schemaId())
+            .put("first-row-id", 0)
+            .put("added-rows", table.getNextRowId());
+    snapshotJson.putObject("summary").put("operation", "overwrite");
+    Map<String, String> properties = new HashMap<>(Map.of(TableProperties.GC_ENABLED, "false"));
+    if (!NameMapping.getFieldIdsByName(definition).isEmpty()) {
+      properties.put(TableProperties.DEFAULT_NAME_MAPPING, schema.formatNameMapping());
+    }
+    return TableMetadataParser.toJson(
+        TableMetadata.buildFromEmpty(ManifestEncoder.FORMAT_VERSION)
+            .assignUUID(
+                UUID.nameUUIDFromBytes(
+                        (snapshot.getWarehouseId() + "/" + definition.id()).getBytes(UTF_8))
+                    .toString())
+            .setLocation(directory.getUri(ObjectNames.DATA_PREFIX + definition.id()))
+            .setCurrentSchema(schema.schema, definition.lastFieldId())
+            .setDefaultPartitionSpec(schema.spec)
+            .setDefaultSortOrder(SortOrder.unsorted())
+            .setProperties(properties)
+            .setBranchSnapshot(
+                SnapshotParser.fromJson(snapshotJson.toString()), SnapshotRef.MAIN_BRANCH)
+            .build());
+  }
+
+  private static long getRetentionMillis(TableState table) {
+    return TimeUnit.SECONDS.toMillis(
+        table.getDefinition().getProperty(TableProperty.PUBLICATION_RETENTION_SECONDS));
+  }
+}

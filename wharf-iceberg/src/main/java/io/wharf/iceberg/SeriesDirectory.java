@@ -1,0 +1,35 @@
+package io.wharf.iceberg;
+
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+
+/**
+ * Where the objects of one series of publications are written.
+ *
+ * @param storeLocation see {@link ObjectStores#getLocation}
+ */
+record SeriesDirectory(ObjectStore store, String storeLocation, String prefix) {
+  String createName(String suffix) {
+    return prefix + UUID.randomUUID() + suffix;
+  }
+
+  /** Returns the URI of an object or an adopted file. Iceberg does not percent-encode locations. */
+  String getUri(String name) {
+    String location = ExternalFiles.isLocation(name) ? name : storeLocation + name;
+    return location.startsWith("/") ? "file://" + location : location;
+  }
+
+  /** Returns a buffer that the library can fill, for {@link #storeObject}. */
+  InMemoryOutputFile createBuffer(String name) {
+    return new InMemoryOutputFile(getUri(name));
+  }
+
+  void storeObject(String name, byte[] content) throws IOException {
+    store.put(name, List.of(ByteBuffer.wrap(content)));
+  }
+}

@@ -1,0 +1,39 @@
+package io.wharf.table.gc;
+
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An empty object whose name keeps a table's snapshots from {@code sequence} on, and one series of
+ * Iceberg publications, from being collected.
+ *
+ * @param seriesId names the directory of the publications that share manifests
+ */
+public record PublicationLease(long tableId, long sequence, long expiryMillis, UUID seriesId) {
+  static final String LEASE_PREFIX = "iceberg/leases/";
+  static final String TABLE_PREFIX = "iceberg/tables/";
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile(LEASE_PREFIX + "(\\d{1,19})_(\\d{1,19})_(\\d{1,19})_([0-9a-f-]{36})");
+
+  public String getObjectName() {
+    return LEASE_PREFIX + tableId + "_" + sequence + "_" + expiryMillis + "_" + seriesId;
+  }
+
+  public static String getSeriesPrefix(long tableId, UUID seriesId) {
+    return TABLE_PREFIX + tableId + "/" + seriesId + "/";
+  }
+
+  /** Returns null if {@code objectName} is not the name of a lease. */
+  static @Nullable PublicationLease parse(String objectName) {
+    Matcher matcher = NAME_PATTERN.matcher(objectName);
+    return matcher.matches()
+        ? new PublicationLease(
+            Long.parseLong(matcher.group(1)),
+            Long.parseLong(matcher.group(2)),
+            Long.parseLong(matcher.group(3)),
+            UUID.fromString(matcher.group(4)))
+        : null;
+  }
+}

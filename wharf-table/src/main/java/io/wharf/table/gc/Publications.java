@@ -1,0 +1,80 @@
+package io.wharf.table.gc;
+
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore.ObjectInfo;
+import io.wharf.table.Environment;
+import io.wharf.table.Fence;
+import io.wharf.table.Snapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * The publication leases in the store at one time.
+ *
+ * <p>Invariant: a publisher writes a lease and then reads the fence, and a collector raises the
+ * fence and then lists the leases, so at least one of them sees the other.
+ */
+record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredLeases) {
+  /** Lists the leases of one table, or of all if {@code tableId} is empty. */
+  static Publications list(Environment environment, OptionalLong tableId) throws IOException {
+    Publications publications = new Publications(new ArrayList<>(), new ArrayList<>());
+    long nowMillis = environment.clockMillis().getAsLong();
+    for (ObjectInfo object :
+        environment
+            .store()
+            .list(
+                PublicationLease.LEASE_PREFIX
+                    + (tableId.isPresent() ? tableId.getAsLong() + "_" : ""))) {
+      PublicationLease lease = PublicationLease.parse(object.name());
+      if (lease != null && lease.expiryMillis() > nowMillis) {
+        publications.liveLeases.add(lease);
+      } else if (lease != null) {
+        publications.expiredLeases.add(object);
+      }
+    }
+    return publications;
+  }
+
+  Fence limitFence(Fence fence) {
+    return new Fence(
+        fence.statementSequence(),
+        liveLeases.stream()
+            .mapToLong(PublicationLease::sequence)
+            .reduce(fence.snapshotSequence(), Math::min));
+  }
+
+  /**
+   * Adds the series without a live lease to {@code garbage}, and removes the objects of each table
+   * whose lease was written too late to limit the fence.
+   */
+  static void adjustGarbage(
+      Environment environment, OptionalLong tableId, Snapshot fenced, List<ObjectInfo> garbage)
+      throws IOException {
+    // A series gets its lease before its first object, so the objects are listed first.
+    List<ObjectInfo> published =
+        environment
+            .store()
+            .list(
+                PublicationLease.TABLE_PREFIX
+                    + (tableId.isPresent() ? tableId.getAsLong() + "/" : ""));
+    Publications publications = list(environment, tableId);
+    Set<String> liveSeries = new HashSet<>();
+    for (PublicationLease lease : publications.liveLeases) {
+      liveSeries.add(PublicationLease.getSeriesPrefix(lease.tableId(), lease.seriesId()));
+      if (lease.sequence() < fenced.getFence(lease.tableId()).snapshotSequence()) {
+        garbage.removeIf(
+            object -> object.name().startsWith(ObjectNames.getTablePrefix(lease.tableId())));
+      }
+    }
+    for (ObjectInfo object : published) {
+      if (!liveSeries.contains(object.name().substring(0, object.name().lastIndexOf('/') + 1))) {
+        garbage.add(object);
+      }
+    }
+    garbage.addAll(publications.expiredLeases);
+  }
+}

@@ -1,0 +1,483 @@
+package io.wharf.tests.iceberg;
+
+import static io.wharf.tests.iceberg.Warehouse.executeInDuckDb;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Adoption, import and publication, with the Iceberg library as the independent reader. */
+class IcebergTest {
+  private static final Path ROOT = Path.of(System.getProperty("wharf.root"));
+  private static final Path READERS = ROOT.resolve("wharf-tests/src/test/resources/iceberg");
+  private static final String TYPED_COLUMNS =
+      "id bigint NOT NULL, small smallint, flag boolean, single real, wide double precision, price numeric(9,2), total numeric(30,4), label text, blob bytea, day date, local timestamp, instant timestamptz";
+  private static final String TYPED_VALUES =
+      """
+      i, i % 100, i % 2 = 0, i / 8.0, CASE WHEN i % 97 = 0 THEN 'NaN'::float8 ELSE i / 4.0 END, i / 100.0, i * 12345678901234567.8901,
+      CASE WHEN i % 11 > 0 THEN 'région ' || i % 3 END, '\\x00ff'::bytea, DATE '1969-12-30' + (i % 4)::int,
+      TIMESTAMP '1969-12-31 23:00' + i % 2 * INTERVAL '400 days', TIMESTAMPTZ '1969-11-30 23:00Z' + i % 3 * INTERVAL '20 days'""";
+
+  @TempDir static Path clusterDirectory;
+  private static Warehouse warehouse;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    warehouse = new Warehouse(clusterDirectory);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    warehouse.close();
+  }
+
+  @Test
+  void importsPositionAndEqualityDeletesBySequenceNumber() throws Exception {
+    LibraryTable source = new LibraryTable(directory, 2);
+    DataFile east = source.writeRows("east", 0, 300);
+    DataFile unknown = source.writeRows(null, 0, 20);
+    source
+        .table
+        .newAppend()
+        .appendFile(east)
+        .appendFile(unknown)
+        .appendFile(source.writeRows("west", 0, 50))
+        .commit();
+    // Position deletes reach the rows of their own commit, and equality deletes do not.
+    DataFile sameCommit = source.writeRows("east", 0, 10);
+    source
+        .table
+        .newRowDelta()
+        .addRows(sameCommit)
+        .addDeletes(source.writePositionDeletes(sameCommit, 9))
+        .addDeletes(source.writePositionDeletes(east, 1, 299))
+        .addDeletes(source.writePositionDeletes(unknown, LongStream.range(0, 20).toArray()))
+        .addDeletes(source.writeEqualityDeletes("east", "id", 1L, 2L, 3L))
+        .addDeletes(source.writeEqualityDeletes("west", "label", null, "label 1"))
+        .commit();
+    source
+        .table
+        .updateSchema()
+        .renameColumn("label", "title")
+        .addColumn("added", Types.IntegerType.get())
+        .commit();
+
+    assertImported(source, "positions");
+    assertThat(warehouse.queryRow("SELECT count(*), count(*) FILTER (WHERE id = 2) FROM positions"))
+        .isEqualTo("339 2");
+    warehouse.execute("UPDATE positions SET added = 1 WHERE id < 5");
+    warehouse.assertPublished("positions");
+  }
+
+  @Test
+  void importsVectorsAndGlobalDeletesOnDroppedColumn() throws Exception {
+    LibraryTable source = new LibraryTable(directory, 3);
+    DataFile east = source.writeRows("east", 0, 9000);
+    source.table.newAppend().appendFile(east).appendFile(source.writeRows("west", 0, 40)).commit();
+    source.table.newRowDelta().addDeletes(source.writeVector(east, 0, 8999)).commit();
+    source.table.updateSpec().removeField("region").removeField("day_month").commit();
+    source
+        .table
+        .newRowDelta()
+        .addDeletes(source.writeEqualityDeletes(null, "label", "label 2"))
+        .commit();
+    source.table.newAppend().appendFile(source.writeRows("north", 0, 10)).commit();
+    assertImported(source, "vectors");
+
+    source.table.updateSchema().deleteColumn("label").commit();
+    warehouse.execute("CREATE TABLE dropped FROM ICEBERG '" + source.getMetadataLocation() + "'");
+    assertThat(warehouse.queryRow("SELECT count(*), sum(id) FROM dropped"))
+        .isEqualTo(warehouse.queryRow("SELECT count(*), sum(id) FROM vectors"));
+    warehouse.execute("DELETE FROM dropped WHERE id % 10 = 1");
+    warehouse.assertPublished("dropped");
+  }
+
+  @Test
+  void refusesIcebergTablesThatItWouldMisread() throws Exception {
+    LibraryTable source = new LibraryTable(directory, 3);
+    source.table.newAppend().appendFile(source.writeRows("east", 0, 1)).commit();
+    source
+        .table
+        .updateSchema()
+        .addColumn("rank", Types.IntegerType.get(), Expressions.lit(7))
+        .commit();
+    warehouse.assertRefused(
+        "CREATE TABLE refused FROM ICEBERG '" + source.getMetadataLocation() + "'", "0A000");
+    source.table.updateSchema().deleteColumn("rank").commit();
+    source
+        .table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(source.table.spec())
+                .copy(source.writeRows("east", 0, 1))
+                .withFormat(FileFormat.ORC)
+                .build())
+        .commit();
+    warehouse.assertRefused(
+        "CREATE TABLE refused FROM ICEBERG '" + source.getMetadataLocation() + "'", "0A000");
+    warehouse.assertRefused("CREATE TABLE refused FROM ICEBERG '" + directory + "'", "58P01");
+  }
+
+  @Test
+  void adoptsEachFileOnceAndNeverDeletesIt() throws Exception {
+    String addFiles = createAdoptedTable("adopted");
+    String totals =
+        "SELECT count(*), sum(id), count(name), count(*) FILTER (WHERE region = 'a/b'), count(region) FROM adopted";
+    assertThat(warehouse.queryRow(totals)).isEqualTo("20000 199990000 20000 19900 19990");
+    long version = warehouse.loadTable("adopted").currentSnapshot().snapshotId();
+    List<Path> files = listFiles(directory);
+
+    warehouse.execute(
+        "ALTER TABLE adopted RENAME name TO title",
+        "DELETE FROM adopted WHERE id < 10 OR id = 500",
+        "UPDATE adopted SET title = region WHERE id IN (50, 5000)",
+        addFiles);
+    warehouse.assertPublished("adopted");
+    warehouse.execute("OPTIMIZE adopted", addFiles);
+    assertThat(
+            warehouse.queryRow("SELECT count(*), max(title) FILTER (WHERE id = 5000) FROM adopted"))
+        .isEqualTo("19989 a/b");
+    assertThat(
+            warehouse.queryRow(
+                "SELECT count(*), sum(id) FROM adopted FOR VERSION AS OF " + version))
+        .isEqualTo("20000 199990000");
+
+    executeInDuckDb(
+        "COPY (SELECT [1] AS nested, -1 AS id, 'old name' AS \"Name\") TO '"
+            + directory
+            + "/late.parquet'");
+    warehouse.execute(addFiles);
+    assertThat(warehouse.queryRow("SELECT title FROM adopted WHERE id < 0")).isEqualTo("old name");
+    warehouse.assertPublished("adopted");
+    warehouse.execute("DROP TABLE adopted", "VACUUM RETAIN '0 seconds'");
+    assertThat(listFiles(directory)).containsAll(files);
+  }
+
+  @Test
+  void refusesFilesThatBreakTheTableDefinition() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE strict (id integer NOT NULL, day date, note text) WITH (partitioning = 'month(day)')");
+    Map<String, String> sqlStatesByQuery =
+        Map.of(
+            "(SELECT NULL::int AS id)", "23502",
+            "(SELECT 'no id' AS note)", "23502",
+            "(SELECT 1::bigint AS id)", "42804",
+            "(SELECT 1 AS other)", "42703",
+            "(SELECT 1 AS id, DATE '2026-01-31' + i::int AS day FROM range(2) t(i))", "42P16",
+            "(SELECT 1 AS id, [1] AS note)", "0A000");
+    for (Map.Entry<String, String> refusal : sqlStatesByQuery.entrySet()) {
+      executeInDuckDb("COPY " + refusal.getKey() + " TO '" + directory + "/file.parquet'");
+      warehouse.assertRefused(
+          "ALTER TABLE strict ADD FILES '" + directory + "/'", refusal.getValue());
+    }
+    executeInDuckDb(
+        "COPY (SELECT 1 AS id) TO '" + directory + "/file.parquet' (FIELD_IDS {id: 2})");
+    warehouse.assertRefused("ALTER TABLE strict ADD FILES '" + directory + "/'", "42804");
+    Files.writeString(directory.resolve("file.parquet"), "not Parquet");
+    warehouse.assertRefused("ALTER TABLE strict ADD FILES '" + directory + "/'", "XX001");
+    warehouse.execute("INSERT INTO strict VALUES (1)");
+    warehouse.assertRefused(
+        "ALTER TABLE strict ADD FILES '" + clusterDirectory + "/store/data/'", "22023");
+    assertThat(warehouse.queryRow("SELECT count(*) FROM strict")).isEqualTo("1");
+  }
+
+  @Test
+  void validatesTransactionsAgainstConcurrentAdoption() throws Exception {
+    String addFiles = createAdoptedTable("raced");
+    executeInDuckDb("COPY (SELECT -1 AS id) TO '" + directory + "/second.parquet'");
+    assertConflicts(addFiles, addFiles);
+    executeInDuckDb("COPY (SELECT -2 AS id) TO '" + directory + "/third.parquet'");
+    assertConflicts("DELETE FROM raced WHERE id < 0", addFiles);
+    assertThat(warehouse.queryRow("SELECT count(*) FROM raced WHERE id < 0")).isEqualTo("2");
+  }
+
+  @Test
+  void publishesRowsAndPartitionsAfterEachKindOfChange() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE typed ("
+            + TYPED_COLUMNS
+            + ", key uuid, clock time) WITH (partitioning = 'month(instant), year(local), flag', auto_compaction = false)");
+    assertThat(warehouse.loadTable("typed").newScan().planFiles()).isEmpty();
+    for (String statement :
+        List.of(
+            "INSERT INTO typed SELECT "
+                + TYPED_VALUES
+                + ", gen_random_uuid(), TIME '12:30:01' FROM generate_series(1, 2000) s(i)",
+            "DELETE FROM typed WHERE id % 7 = 0",
+            "UPDATE typed SET label = 'changed' WHERE id % 13 = 0",
+            "ALTER TABLE typed RENAME label TO title, DROP blob, ADD blob integer",
+            "OPTIMIZE typed",
+            "MERGE INTO typed USING generate_series(1990, 2010) s(i) ON id = i WHEN MATCHED THEN UPDATE SET blob = 1 WHEN NOT MATCHED THEN INSERT (id) VALUES (i)")) {
+      warehouse.execute(statement);
+      warehouse.assertPublished("typed");
+    }
+    Table table = warehouse.loadTable("typed");
+    Map<String, Expression> filters =
+        Map.of(
+            "instant < '1969-12-01Z'", Expressions.lessThan("instant", "1969-12-01T00:00:00+00:00"),
+            "instant >= '1970-01-01Z'",
+                Expressions.greaterThanOrEqual("instant", "1970-01-01T00:00:00+00:00"),
+            "local > '1971-01-01'", Expressions.greaterThan("local", "1971-01-01T00:00:00"),
+            "flag IS NULL", Expressions.isNull("flag"),
+            "price = 0.05", Expressions.equal("price", new BigDecimal("0.05")),
+            "title = 'région 2'", Expressions.equal("title", "région 2"));
+    for (Map.Entry<String, Expression> filter : filters.entrySet()) {
+      warehouse.assertSameRows(
+          table, table.schema(), filter.getValue(), "typed WHERE " + filter.getKey());
+    }
+  }
+
+  @Test
+  void preservesLineageThroughUpdateAndCompaction() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE traced (id integer, note text) WITH (auto_compaction = false)",
+        "INSERT INTO traced VALUES (1), (2)",
+        "INSERT INTO traced VALUES (3), (4)");
+    Map<Object, List<Object>> before = warehouse.readLineage("traced");
+    assertThat(before.values().stream().map(List::getFirst))
+        .containsExactlyInAnyOrder(0L, 1L, 2L, 3L);
+    warehouse.execute("UPDATE traced SET note = 'changed' WHERE id = 3");
+    Map<Object, List<Object>> updated = warehouse.readLineage("traced");
+    assertThat(updated.get(4)).isEqualTo(before.get(4));
+    assertThat(updated.get(3).getFirst()).isEqualTo(before.get(3).getFirst());
+    assertThat((Long) updated.get(3).getLast()).isGreaterThan((Long) before.get(3).getLast());
+    warehouse.execute("OPTIMIZE traced");
+    assertThat(warehouse.readLineage("traced")).isEqualTo(updated);
+  }
+
+  @Test
+  void rewritesOnlyChangedManifests() throws Exception {
+    executeInDuckDb("COPY (SELECT 1 AS id FROM range(2)) TO '" + directory + "/0.parquet'");
+    for (int i = 1; i < 2200; i++) {
+      Files.copy(directory.resolve("0.parquet"), directory.resolve(i + ".parquet"));
+    }
+    warehouse.execute(
+        "CREATE TABLE many (id integer) WITH (auto_compaction = false)",
+        "ALTER TABLE many ADD FILES '" + directory + "/'");
+    List<String> before = listManifests("many");
+    warehouse.execute("INSERT INTO many VALUES (2), (3)", "DELETE FROM many WHERE id = 2");
+    assertThat(before).hasSize(3);
+    assertThat(listManifests("many")).hasSize(5).containsAll(before);
+    warehouse.execute("DELETE FROM many WHERE id = 3");
+    assertThat(listManifests("many")).isEqualTo(before);
+    warehouse.execute("DROP TABLE many");
+  }
+
+  @Test
+  void keepsPublishedSnapshotThroughVacuum() throws Exception {
+    warehouse.execute("CREATE TABLE kept AS SELECT 1 AS id");
+    Table published = warehouse.loadTable("kept");
+    warehouse.execute(
+        "UPDATE kept SET id = 2", "VACUUM kept RETAIN '0 seconds'", "VACUUM RETAIN '0 seconds'");
+    assertThat(Warehouse.readRows(published, published.schema(), Expressions.alwaysTrue()))
+        .containsExactly("[1]");
+  }
+
+  @Test
+  void servesCatalogReadOnly() throws Exception {
+    warehouse.execute("CREATE SCHEMA sales", "CREATE TABLE sales.orders (id integer)");
+    TableIdentifier orders = TableIdentifier.of("sales", "orders");
+    assertThat(warehouse.catalog.listNamespaces())
+        .contains(Namespace.of("public"), Namespace.of("sales"));
+    assertThat(warehouse.catalog.listTables(Namespace.of("sales"))).containsExactly(orders);
+    assertThat(warehouse.catalog.tableExists(orders)).isTrue();
+    assertThat(warehouse.catalog.namespaceExists(Namespace.of("absent"))).isFalse();
+    assertThatThrownBy(() -> warehouse.loadTable("absent"))
+        .isInstanceOf(NoSuchTableException.class);
+    assertThatThrownBy(() -> warehouse.catalog.dropTable(orders, false))
+        .isInstanceOfAny(UnsupportedOperationException.class, ForbiddenException.class);
+  }
+
+  @Test
+  void runsMigrationGuide() throws Exception {
+    executeInDuckDb(
+        "COPY (SELECT i AS shipment_id, i % 50 AS customer_id, DATE '2026-01-01' + (i % 3)::int AS ship_date FROM range(100) t(i)) TO '"
+            + directory
+            + "/shipments' (FORMAT parquet, PARTITION_BY ship_date)");
+    LibraryTable customers = new LibraryTable(directory.resolve("customers"), 2);
+    customers.table.newAppend().appendFile(customers.writeRows("east", 0, 50)).commit();
+    String guide =
+        Files.readString(ROOT.resolve("docs/guides/migration.md"))
+            .replace("s3://lake", directory.toString())
+            .replace("current.metadata", "v2.metadata");
+    for (Matcher block = Pattern.compile("(?s)```sql\n(.*?);\n```").matcher(guide);
+        block.find(); ) {
+      warehouse.execute(block.group(1).split(";\n", -1));
+    }
+    for (Path file : listFiles(directory)) {
+      Files.delete(file);
+    }
+    assertThat(
+            warehouse.queryRow("SELECT count(*) FROM shipments JOIN customers ON customer_id = id"))
+        .isEqualTo("98");
+    warehouse.assertPublished("shipments");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "wharf.python", matches = ".+")
+  void matchesPyIceberg() throws Exception {
+    assertReaderMatches(
+        "python", System.getProperty("wharf.python"), READERS + "/read_with_pyiceberg.py");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "wharf.spark.jars", matches = ".+")
+  void matchesSpark() throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty("wharf.spark.java"),
+                "-Xmx2g",
+                "-cp",
+                System.getProperty("wharf.spark.jars") + "/*"));
+    for (String name :
+        List.of(
+            "java.lang",
+            "java.lang.invoke",
+            "java.nio",
+            "java.util",
+            "sun.nio.ch",
+            "sun.util.calendar")) {
+      command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED");
+    }
+    command.add(READERS + "/ReadWithSpark.java");
+    assertReaderMatches("spark", command.toArray(String[]::new));
+  }
+
+  /** The reader copies a written, an adopted and an imported table, all with deleted rows. */
+  private void assertReaderMatches(String prefix, String... reader) throws Exception {
+    List<String> tableNames =
+        List.of(prefix + "_written", prefix + "_adopted", prefix + "_imported");
+    createAdoptedTable(tableNames.get(1));
+    LibraryTable source = new LibraryTable(directory.resolve("source"), 2);
+    source.table.newAppend().appendFile(source.writeRows("east", 0, 500)).commit();
+    source
+        .table
+        .newRowDelta()
+        .addDeletes(source.writeEqualityDeletes("east", "id", 1L, 2L))
+        .commit();
+    String written = tableNames.getFirst();
+    warehouse.execute(
+        "CREATE TABLE "
+            + tableNames.get(2)
+            + " FROM ICEBERG '"
+            + source.getMetadataLocation()
+            + "'",
+        "CREATE TABLE "
+            + written
+            + " ("
+            + TYPED_COLUMNS
+            + ") WITH (partitioning = 'day, month(instant)')",
+        "INSERT INTO "
+            + written
+            + " SELECT "
+            + TYPED_VALUES
+            + " FROM generate_series(1, 200000) s(i)",
+        "UPDATE " + written + " SET label = 'changed' WHERE id % 13 = 0",
+        "OPTIMIZE " + written,
+        "ALTER TABLE " + tableNames.get(1) + " RENAME name TO title");
+    for (String tableName : tableNames) {
+      warehouse.execute("DELETE FROM " + tableName + " WHERE id % 17 = 0");
+      warehouse.loadTable(tableName);
+      warehouse.execute("UPDATE " + tableName + " SET id = -id WHERE id % 19 = 0");
+    }
+    Path output = directory.resolve("output");
+    List<String> command = new ArrayList<>(List.of(reader));
+    command.addAll(List.of(warehouse.getCatalogUri(), output.toString()));
+    command.addAll(tableNames);
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String log = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(log.substring(Math.max(0, log.length() - 6000))).isZero();
+    for (String tableName : tableNames) {
+      String expected = "SELECT * FROM " + tableName;
+      String copy = tableName + "_copy";
+      warehouse.execute(
+          "CREATE TABLE " + copy + " AS " + expected + " WITH NO DATA",
+          "COPY " + copy + " FROM '" + output.resolve(tableName) + "/*.parquet' (FORMAT parquet)");
+      assertThat(
+              warehouse.queryRow(
+                  "SELECT count(*) FROM ((%1$s EXCEPT ALL SELECT * FROM %2$s) UNION ALL (SELECT * FROM %2$s EXCEPT ALL %1$s)) d"
+                      .formatted(expected, copy)))
+          .as(tableName)
+          .isEqualTo("0");
+    }
+  }
+
+  /** Adopts a large, a tiny and a NULL partition, and returns the statement that did so. */
+  private String createAdoptedTable(String tableName) throws SQLException {
+    executeInDuckDb(
+        "COPY (SELECT i AS ignored, 'name ' || i AS \"Name\", i::int AS id, CASE WHEN i >= 100 THEN 'a/b' WHEN i >= 10 THEN 'tiny' END AS region FROM range(20000) t(i)) TO '"
+            + directory
+            + "/files' (FORMAT parquet, PARTITION_BY region, ROW_GROUP_SIZE 4096)");
+    String addFiles = "ALTER TABLE " + tableName + " ADD FILES '" + directory + "/'";
+    warehouse.execute(
+        "CREATE TABLE "
+            + tableName
+            + " (id bigint NOT NULL, name text, region text) WITH (partitioning = 'region', auto_compaction = false)",
+        addFiles);
+    return addFiles;
+  }
+
+  private static void assertImported(LibraryTable source, String tableName) throws Exception {
+    warehouse.execute(
+        "CREATE TABLE " + tableName + " FROM ICEBERG '" + source.getMetadataLocation() + "'");
+    warehouse.assertSameRows(
+        source.table, source.table.schema(), Expressions.alwaysTrue(), tableName);
+  }
+
+  private static void assertConflicts(String pendingSql, String concurrentSql) throws SQLException {
+    try (Connection other = warehouse.cluster.connect(1);
+        Statement statement = other.createStatement()) {
+      other.setAutoCommit(false);
+      statement.execute(pendingSql);
+      warehouse.execute(concurrentSql);
+      assertThatThrownBy(other::commit).hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
+  }
+
+  private static List<String> listManifests(String tableName) {
+    Table table = warehouse.loadTable(tableName);
+    return table.currentSnapshot().allManifests(table.io()).stream()
+        .map(ManifestFile::path)
+        .toList();
+  }
+
+  private static List<Path> listFiles(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.wharf.worker.protocol;
+
+import io.wharf.exec.adopt.AdoptionResult;
+import io.wharf.exec.adopt.SourceFile;
+import io.wharf.rpc.Request;
+import io.wharf.schema.TableDefinition;
+import java.util.List;
+
+/** Describes other writers' files as data files of {@code table}. */
+public record AdoptFiles(long startSequence, TableDefinition table, List<SourceFile> sources)
+    implements Request<AdoptionResult> {}

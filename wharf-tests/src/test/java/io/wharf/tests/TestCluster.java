@@ -57,7 +57,8 @@ public final class TestCluster implements AutoCloseable {
                 "--port=" + cluster.port,
                 "--worker-heap=1g",
                 "--coordinator-heap=1g",
-                "--threads=4"));
+                "--threads=4",
+                "--warm-up=0"));
     for (String option : options) {
       arguments.removeIf(
           argument -> option.startsWith(argument.substring(0, argument.indexOf('=') + 1)));
@@ -154,10 +155,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public static void sendSignal(long pid, String signal) throws IOException, InterruptedException {
-    assertThat(
-            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
-                .start()
-                .waitFor())
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().waitFor())
         .isZero();
   }
 

@@ -44,6 +44,10 @@ public final class ReadPredicates implements PredicateEvaluator {
   private static final int FORMAT_VERSION = 1;
 
   private static final int MAX_INLINE_KEY_SET_BYTES = 32 << 10;
+
+  /** A batch of commits waits for these checks, so small ones do not depend on a worker. */
+  private static final int MAX_LOCAL_ROW_COUNT = 50_000;
+
   private static final Expression ONE_ROW = new Expression.Constant(Type.BIGINT, Value.of(1));
   private static final Expression NO_OFFSET = new Expression.Constant(Type.BIGINT, Value.NULL);
 
@@ -125,11 +129,13 @@ public final class ReadPredicates implements PredicateEvaluator {
     ReadPredicate predicate =
         MessageCodec.decode(
             Arrays.copyOfRange(read.predicate(), 1, read.predicate().length), ReadPredicate.class);
+    boolean isSmall =
+        files.stream().mapToLong(version -> version.file().rowCount()).sum() <= MAX_LOCAL_ROW_COUNT;
     Fragment fragment =
         new Fragment(
             0,
             new PlanNode.Limit(predicate.scan(), ONE_ROW, NO_OFFSET),
-            Fragment.Distribution.SOURCE,
+            isSmall ? Fragment.Distribution.SINGLE : Fragment.Distribution.SOURCE,
             new Fragment.ToClient());
     StatementContext context =
         scheduler.createContext(predicate.evaluation(), 0, Priority.INTERACTIVE, false);

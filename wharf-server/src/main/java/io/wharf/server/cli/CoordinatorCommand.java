@@ -71,6 +71,7 @@ final class CoordinatorCommand extends NodeCommand {
             listRoutes(coordinator));
     PostgresServer server = new PostgresServer(serverOptions, coordinator::openSession);
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
+    Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUpCompiler(configuration));
     return awaitShutdown(
         () -> {
           server.close();

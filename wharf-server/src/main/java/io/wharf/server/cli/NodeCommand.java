@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -105,5 +106,9 @@ abstract class NodeCommand implements Callable<Integer> {
                 }));
     stopped.await();
     return 0;
+  }
+
+  final void warmUpCompiler(NodeConfiguration configuration) {
+    CompilerWarmUp.run(configuration, Duration.ofSeconds(options.warmUpSeconds));
   }
 }

@@ -51,6 +51,13 @@ final class NodeOptions {
       description = "Local disk that caches a remote store. Default: 16g.")
   ByteSize diskCacheSize = ByteSize.parse("16g");
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description =
+          "Compiles the engine on synthetic data at start-up. A worker joins afterward. Default: ${DEFAULT-VALUE}.")
+  int warmUpSeconds = 5;
+
   S3Options getS3Options() {
     return new S3Options(s3Endpoint.orElse(null), s3Region.orElse(null), usesPathStyle, null);
   }

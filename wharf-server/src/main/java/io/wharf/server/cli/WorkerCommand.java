@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.Worker;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -14,7 +15,9 @@ final class WorkerCommand extends NodeCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Worker worker = Worker.start(createConfiguration(DEFAULT_CACHE_PERCENT));
+    NodeConfiguration configuration = createConfiguration(DEFAULT_CACHE_PERCENT);
+    warmUpCompiler(configuration);
+    Worker worker = Worker.start(configuration);
     LOG.info("worker {} started", address);
     return awaitShutdown(worker::close);
   }

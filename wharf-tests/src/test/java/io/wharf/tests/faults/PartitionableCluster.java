@@ -75,6 +75,7 @@ final class PartitionableCluster implements AutoCloseable {
                 "--address=" + getAddress(node),
                 "--bind=127.0.0.1",
                 "--threads=2",
+                "--warm-up=0",
                 "--local-directory=" + getLocalDirectory(node),
                 "--coordinators="
                     + COORDINATORS.stream().map(this::getAddress).collect(Collectors.joining(",")),

@@ -1,0 +1,19 @@
+-- :n is a new number between 0 and 99 in every statement.
+SET wharf.result_cache = on;
+SELECT few, count(*), sum(amount) FROM facts WHERE day >= DATE '2020-01-01' + :n % 2 GROUP BY 1;
+SET wharf.result_cache = off;
+SELECT tiny, count(*), sum(medium), min(small), max(amount) FROM facts WHERE small > :n * 300 GROUP BY 1;
+SELECT day, many, count(*), avg(amount) FROM facts WHERE few = 'f' || :n % 10 GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT medium, sum(amount) FROM facts WHERE tiny = :n % 5 AND medium < :n * 2000 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
+SELECT few, count(DISTINCT medium), max(amount) FROM facts WHERE amount > :n * 5 GROUP BY 1;
+SELECT g.name, count(*), sum(CASE WHEN CAST(f.moment AS date) > f.day THEN 1 ELSE 0 END)
+FROM facts f JOIN groups g USING (small) WHERE f.many IN ('m1', 'm' || :n) OR f.tiny = 1 GROUP BY 1;
+SELECT g.name, f.many, sum(f.amount) FROM facts f JOIN groups g USING (small) WHERE f.few = 'f' || :n % 10 GROUP BY 1, 2;
+SELECT date_trunc('month', day), count(moment), sum(ratio) FROM facts WHERE ratio < :n / 100.0 AND moment IS NOT NULL GROUP BY 1;
+SELECT id, day, few, amount FROM facts WHERE medium = :n * 1999 ORDER BY day DESC, id LIMIT 50;
+SELECT * FROM facts WHERE id = :n * 1201;
+DELETE FROM facts WHERE medium = :n * 1009;
+UPDATE facts SET amount = amount + 1 WHERE id = :n * 997;
+MERGE INTO facts f USING (SELECT i FROM generate_series(:n::bigint, 119999, 293) AS s(i)) s ON f.id = s.i
+WHEN MATCHED AND s.i % 31 = 0 THEN DELETE
+WHEN MATCHED THEN UPDATE SET few = 'f1', amount = f.amount + 1;

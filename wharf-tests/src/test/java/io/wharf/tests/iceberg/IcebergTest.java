@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -211,6 +212,30 @@ class IcebergTest {
     warehouse.assertRefused(
         "ALTER TABLE strict ADD FILES '" + clusterDirectory + "/store/data/'", "22023");
     assertThat(warehouse.queryRow("SELECT count(*) FROM strict")).isEqualTo("1");
+  }
+
+  @Test
+  void adoptsFilesWithoutStatisticsOnlyIfNoRuleNeedsThem() throws Exception {
+    LibraryTable source = new LibraryTable(directory, 2);
+    source
+        .table
+        .updateProperties()
+        .set("write.parquet.stats-enabled.column.label", "false")
+        .commit();
+    String addFiles =
+        " ADD FILES '" + Path.of(URI.create(source.writeRows("east", 1, 5).location())) + "'";
+    warehouse.execute(
+        "CREATE TABLE unproven (id bigint, region text, label text, day date) WITH (partitioning = 'label')",
+        "CREATE TABLE required (id bigint, region text, label text NOT NULL, day date)",
+        "CREATE TABLE lenient (LIKE unproven)",
+        "ALTER TABLE lenient" + addFiles);
+    warehouse.assertRefused("ALTER TABLE unproven" + addFiles, "42P16");
+    warehouse.assertRefused("ALTER TABLE required" + addFiles, "23502");
+    assertThat(
+            warehouse.queryRow(
+                "SELECT count(*) FROM lenient WHERE label = 'label 1' OR label IS NULL"))
+        .isEqualTo("2");
+    warehouse.assertPublished("lenient");
   }
 
   @Test

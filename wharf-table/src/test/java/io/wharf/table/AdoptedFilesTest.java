@@ -1,0 +1,46 @@
+package io.wharf.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.storage.Adoption;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.table.testing.TestNode;
+import io.wharf.type.Value;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+class AdoptedFilesTest {
+  @Test
+  void remembersAdoptionsInCheckpointsUntilTruncate() throws IOException {
+    TestNode node = TestNode.create(2);
+    Adoption adoption = new Adoption(List.of(0, 1), Map.of(2, Value.of(9)));
+    List<DataFile> files =
+        List.of(
+            new DataFile(
+                101, "/lake/live.parquet", 1, 1, List.of(), List.of(), List.of(), adoption),
+            new DataFile(
+                102, "/lake/emptied.parquet", 1, 1, List.of(), List.of(), List.of(), adoption));
+    node.commitOrThrow(
+        node.prepareChanges(
+            new Change.WriteRows(TestNode.TABLE_ID, 1, files, Map.of()),
+            new Change.WriteRows(
+                TestNode.TABLE_ID,
+                1,
+                List.of(),
+                Map.of(102L, DeletedSet.of(RoaringBitmap.bitmapOf(0))))));
+
+    TableState restored =
+        CheckpointCodec.decode("checkpoint", CheckpointCodec.encode(node.log.getLatest()))
+            .findTable(TestNode.TABLE_ID);
+    assertThat(restored.findFile(101).file().adoption()).isEqualTo(adoption);
+    assertThat(restored.findFile(102)).isNull();
+    assertThat(restored.hasAdopted("/lake/emptied.parquet")).isTrue();
+
+    node.commitOrThrow(node.prepareChanges(new Change.Truncate(TestNode.TABLE_ID)));
+    assertThat(node.getTable().hasAdopted("/lake/emptied.parquet")).isFalse();
+  }
+}

@@ -1,0 +1,78 @@
+package io.wharf.table.gc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.ObjectStore.ObjectInfo;
+import io.wharf.table.Snapshot;
+import io.wharf.table.testing.Filter;
+import io.wharf.table.testing.InterceptingStore;
+import io.wharf.table.testing.TestNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PublicationsTest {
+  private static final UUID SERIES_ID = new UUID(1, 2);
+  private static final String MANIFEST_NAME =
+      PublicationLease.getSeriesPrefix(TestNode.TABLE_ID, SERIES_ID) + "manifest.avro";
+  private static final long LEASE_MILLIS = 1000;
+
+  private TestNode node;
+  private Snapshot published;
+
+  @BeforeEach
+  void replacePublishedFiles() throws IOException {
+    node = TestNode.create(100);
+    published = node.log.getLatest();
+    node.commitOrThrow(node.prepareIncrement(Filter.ofIds(1, 100)));
+  }
+
+  @Test
+  void keepsPublicationUntilItsLeaseExpires() throws IOException {
+    publish(node.store);
+    assertThat(node.collect(Duration.ZERO, false).objects()).isEmpty();
+    assertThat(
+            node.engine.readTable(
+                node.log.loadSnapshot(published.getSequence()), TestNode.TABLE_ID))
+        .hasSize(100);
+
+    node.clockMillis.addAndGet(LEASE_MILLIS);
+    assertThat(node.collect(Duration.ZERO, false).objects())
+        .extracting(ObjectInfo::name)
+        .contains(
+            MANIFEST_NAME,
+            published.findTable(TestNode.TABLE_ID).getFiles().getFirst().file().objectName());
+    assertThat(node.store.list("iceberg/")).isEmpty();
+  }
+
+  @Test
+  void keepsPublicationWhoseLeaseRacesWithTheFence() throws IOException {
+    ObjectStore publisherStore = node.startPeer().store;
+    node.store.setInterceptor(
+        (operation, _, call) -> {
+          if (operation == InterceptingStore.Operation.PUT_IF_ABSENT) {
+            publish(publisherStore);
+          }
+          return call.run();
+        });
+    assertThat(node.collect(Duration.ZERO, false).objects()).isEmpty();
+    assertThat(node.log.getLatest().getWarehouseFence().snapshotSequence())
+        .isGreaterThan(published.getSequence());
+  }
+
+  private void publish(ObjectStore store) throws IOException {
+    store.put(
+        new PublicationLease(
+                TestNode.TABLE_ID,
+                published.getSequence(),
+                node.clockMillis.get() + LEASE_MILLIS,
+                SERIES_ID)
+            .getObjectName(),
+        List.of());
+    store.put(MANIFEST_NAME, List.of());
+  }
+}

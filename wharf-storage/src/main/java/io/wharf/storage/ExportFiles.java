@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -65,11 +64,12 @@ public final class ExportFiles {
 
   private void createLocalFile(String location, Content content) throws IOException {
     Path path = Path.of(ExternalFiles.removeFileScheme(location));
-    if (!path.isAbsolute() || !Files.isDirectory(path.getParent())) {
+    Path parent = path.getParent();
+    if (parent == null || !path.isAbsolute() || !Files.isDirectory(parent)) {
       throw createNameError(
           location, "it must be an s3:// URI, or an absolute path in a directory that exists");
     }
-    Path directory = Objects.requireNonNull(path.getParent()).toRealPath();
+    Path directory = parent.toRealPath();
     if (!"s3".equals(storeUri.getScheme())
         && directory.startsWith(Path.of(storeUri.getPath()).toRealPath())) {
       throw createStoreError(location);

@@ -129,6 +129,11 @@ final class TargetColumns {
       return bindValues(List.of(clause.value()), fields, scope);
     }
     if (clause.value() instanceof Expr.Row row) {
+      if (row.elements().stream().anyMatch(Expr.Star.class::isInstance)) {
+        throw new WharfException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "* is not supported in the ROW() of a multiple-column UPDATE item");
+      }
       checkValueCount(row.elements().size(), fields);
       return bindValues(row.elements(), fields, scope);
     }

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -17,6 +19,9 @@ final class DifferentialRun {
   private static final String QUERY_CANCELED = "57014";
   private static final String UNSUPPORTED = "0A000";
   private static final int INSERT_COUNT = 3;
+  private static final int REPEATED_QUERY_COUNT = 6;
+  private static final Pattern REPLACEABLE_CONSTANT =
+      Pattern.compile("(?<!LIMIT |OFFSET )«(.).*?»");
   private static final Table EDGE_VALUES =
       new Table("edge_values", "auto_compaction = false", 200, 0);
 
@@ -127,6 +132,34 @@ final class DifferentialRun {
     }
   }
 
+  /**
+   * Repeats a recent query, at times with other constants, so that cached plans and results must
+   * follow the changes.
+   */
+  void compareRepeatedQuery() {
+    if (comparedQueries.isEmpty()) {
+      return;
+    }
+    String sql =
+        comparedQueries.get(
+            Math.max(0, comparedQueries.size() - 1 - choices.nextInt(REPEATED_QUERY_COUNT)));
+    // A generator of its own keeps the later statements independent of which queries timed out.
+    Choices replacements = new Choices(choices.nextInt(Integer.MAX_VALUE));
+    int percent = choices.nextChance(30) ? 50 : 0;
+    compareStatement(
+        REPLACEABLE_CONSTANT
+            .matcher(sql)
+            .replaceAll(
+                match -> {
+                  SqlType type = SqlType.fromLetter(match.group(1).charAt(0));
+                  return Matcher.quoteReplacement(
+                      replacements.nextChance(percent)
+                          ? type.formatConstant(replacements.pickElement(type.listOrdinaryValues()))
+                          : match.group());
+                }),
+        false);
+  }
+
   /** Changes a table, alone or in a transaction with savepoints, and compares all its rows. */
   void compareChange() {
     Table table = choices.pickElement(tables);
@@ -168,7 +201,8 @@ final class DifferentialRun {
             default -> changes.generateChange(table);
           };
       if (!compareStatement(sql, false)) {
-        compareStatement("ROLLBACK TO a", false);
+        List.of(wharf, postgres)
+            .forEach(connection -> executeRequired(connection, "ROLLBACK TO a"));
       }
     }
     compareStatement(choices.pickText("COMMIT", "COMMIT", "ROLLBACK"), false);
@@ -194,7 +228,7 @@ final class DifferentialRun {
    * not sent to Wharf.
    */
   private boolean compareStatement(String sql, boolean isOrdered) {
-    boolean usesParameters = sql.contains("«") && choices.nextChance(30);
+    boolean usesParameters = choices.nextChance(30) && sql.contains("«");
     Outcome expected = Outcome.execute(postgres, sql, usesParameters);
     if (expected.sqlState().equals(QUERY_CANCELED)
         || expected.sqlState().equals(UNSUPPORTED)

@@ -24,14 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A sample that CI can afford. docs/testing.md describes the properties for longer runs. */
 class DifferentialTest {
   private static final long SEED = Long.getLong("wharf.differential.seed", 1);
-  private static final int ROUND_COUNT = Integer.getInteger("wharf.differential.rounds", 25);
+  private static final int ROUND_COUNT = Integer.getInteger("wharf.differential.rounds", 20);
   private static final int LARGE_ROW_COUNT = Integer.getInteger("wharf.differential.rows", 3000);
   private static final int PADDING_ROW_COUNT =
       Integer.getInteger("wharf.differential.padding", 1_010_000);
   private static final String LOGIC_FILES =
-      System.getProperty("wharf.logictest.files", "select2|evidence/in2|random/groupby/slt_good_1");
+      System.getProperty(
+          "wharf.logictest.files", "select2|evidence/in2|random/groupby/slt_good_13");
   private static final int LOGIC_QUERY_INTERVAL =
-      Integer.getInteger("wharf.logictest.interval", 40);
+      Integer.getInteger("wharf.logictest.interval", 20);
 
   @TempDir private static Path clusterDirectory;
   @TempDir private static Path postgresDirectory;
@@ -69,7 +70,7 @@ class DifferentialTest {
       run.compareChange();
       for (int index = 0; index < 3; index++) {
         run.compareQuery();
-        run.compareOperation();
+        run.compareRepeatedQuery();
         run.compareOperation();
       }
     }

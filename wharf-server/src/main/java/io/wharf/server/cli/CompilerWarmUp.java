@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.iceberg.IcebergImporter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -73,7 +74,7 @@ final class CompilerWarmUp implements ClientChannel {
     NodeConfiguration configuration = configure(coordinatorAddress);
     int statementCount = 0;
     try (Coordinator coordinator =
-            Coordinator.start(configuration, Node.open(configuration), false);
+            Coordinator.start(configuration, Node.open(configuration), false, new IcebergImporter());
         Worker _ = Worker.start(configure(findFreeAddress()));
         ClientSession session = coordinator.openSession("wharf", Map.of(), this)) {
       execute(session, readScript("warm-up-setup.sql"));

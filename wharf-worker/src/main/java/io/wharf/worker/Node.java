@@ -22,9 +22,16 @@ public record Node(ObjectStore store, ExternalFiles externalFiles, RpcNode rpc, 
         configuration, ObjectStores.open(configuration.storeUri(), configuration.s3Options()));
   }
 
-  /** Uses {@code store}, which the node closes, for the configuration's store URI. */
-  public static Node open(NodeConfiguration configuration, ObjectStore store) throws IOException {
-    ObjectStores.verifyPutIfAbsent(store);
+  /** Uses {@code directStore}, which the node closes, for the configuration's store URI. */
+  public static Node open(NodeConfiguration configuration, ObjectStore directStore)
+      throws IOException {
+    ObjectStores.verifyPutIfAbsent(directStore);
+    RpcNode rpc = new RpcNode(configuration.address(), configuration.secret());
+    boolean isRemote = "s3".equals(configuration.storeUri().getScheme());
+    ObjectStore store =
+        isRemote
+            ? new RelayingObjectStore(directStore, rpc, configuration.coordinators())
+            : directStore;
     Path spillDirectory = Files.createDirectories(configuration.localDirectory().resolve("spill"));
     try (Stream<Path> staleFiles = Files.list(spillDirectory)) {
       for (Path file : staleFiles.toList()) {
@@ -34,7 +41,7 @@ public record Node(ObjectStore store, ExternalFiles externalFiles, RpcNode rpc, 
     // Object names hold 128 random bits, so the URI separates warehouses even if a store is
     // recreated.
     ObjectStore scannedStore =
-        "s3".equals(configuration.storeUri().getScheme()) && configuration.diskCacheBytes() > 0
+        isRemote && configuration.diskCacheBytes() > 0
             ? new DiskCachingObjectStore(
                 store,
                 configuration.localDirectory().resolve("cache"),
@@ -42,7 +49,7 @@ public record Node(ObjectStore store, ExternalFiles externalFiles, RpcNode rpc, 
                 configuration.diskCacheBytes())
             : store;
     ExternalFiles externalFiles = new ExternalFiles(configuration.s3Options());
-    RpcNode rpc = new RpcNode(configuration.address(), configuration.secret());
+
     return new Node(
         store,
         externalFiles,

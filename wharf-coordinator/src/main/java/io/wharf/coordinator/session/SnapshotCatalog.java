@@ -95,6 +95,15 @@ final class SnapshotCatalog implements Catalog, Statistics {
     return requireNonNull(getPastSnapshot(scan.version()).findTable(scan.tableId()));
   }
 
+  /** Throws 72000 if a snapshot of this statement has expired for some table. */
+  void requireRetained() {
+    Snapshot newest = services.commits().getFreshSnapshot();
+    long oldestSequence = pastSnapshots.keySet().stream().reduce(snapshot.getSequence(), Math::min);
+    snapshot
+        .getTables()
+        .forEach(table -> newest.requireRetained(table.getDefinition().id(), oldestSequence));
+  }
+
   private Snapshot getPastSnapshot(long sequence) {
     return pastSnapshots.computeIfAbsent(sequence, services.commits()::getSnapshot);
   }

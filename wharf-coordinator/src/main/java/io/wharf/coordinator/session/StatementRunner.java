@@ -47,7 +47,22 @@ final class StatementRunner {
     this.session = scope.session();
   }
 
+  /**
+   * A missing object is a loss of data, unless VACUUM has expired a snapshot that is being read.
+   */
   Results run(BoundStatement statement) {
+    try {
+      return dispatch(statement);
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.UNDEFINED_FILE
+          && !(statement instanceof BoundStatement.CopyFrom)) {
+        scope.catalog().requireRetained();
+      }
+      throw e;
+    }
+  }
+
+  private Results dispatch(BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Select select -> runSelect(select);
       case BoundStatement.Modify _, BoundStatement.CreateTableAs _, BoundStatement.CopyFrom _ ->
@@ -57,9 +72,10 @@ final class StatementRunner {
       case BoundStatement.Explain explain ->
           Results.ofRows(
               explain.resultColumns(),
-              new StatementRunner(scope.withProfiling()).explain(explain.statement(), explain.analyze()).stream()
-                  .map(line -> List.of(Value.of(line)))
-                  .toList(),
+              new StatementRunner(scope.withProfiling())
+                  .explain(explain.statement(), explain.analyze()).stream()
+                      .map(line -> List.of(Value.of(line)))
+                      .toList(),
               "EXPLAIN");
       case BoundStatement.Prepare prepare -> runPrepare(prepare);
       case BoundStatement.Execute execute -> withArguments(execute).run(execute.statement());

@@ -1,11 +1,14 @@
 package io.wharf.table.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +33,7 @@ public final class CommitLog {
   private static final int RETAINED_ENTRY_OVERHEAD_BYTES = 256;
   private static final int REPLAY_STARTS_PER_HISTORY = 8;
   private static final int MAX_REPLAY_STARTS = 64;
+  private static final int MAX_RECENT_SNAPSHOTS = 64;
   private static final int MANIFEST_WEIGHT_BYTES = 1 << 20;
 
   private record RetainedEntry(List<CommitRecord> commits, byte[] bytes, long weightBytes) {}
@@ -45,6 +49,9 @@ public final class CommitLog {
   /** Snapshots spaced along a longer span than {@code history}, so that replay starts nearby. */
   private final NavigableMap<Long, Snapshot> replayStarts = new TreeMap<>();
 
+  /** The snapshots just before {@code latest}, which share nearly all of its structure. */
+  private final NavigableMap<Long, Snapshot> recentSnapshots = new TreeMap<>();
+
   private long bytesSinceReplayStart;
   private long historyBytes;
   private volatile Snapshot latest;
@@ -59,6 +66,7 @@ public final class CommitLog {
   /** Reads the log up to its tail, and creates the warehouse if there is none. */
   public static CommitLog open(Environment environment, long maxHistoryBytes) throws IOException {
     CommitLog log = new CommitLog(environment, maxHistoryBytes);
+    log.readFullGroups();
     log.readToTail();
     return log;
   }
@@ -237,14 +245,45 @@ public final class CommitLog {
     return snapshot;
   }
 
+  /**
+   * Reads entries in parallel groups, so that a restart does not pay the store's latency for each.
+   */
+  private void readFullGroups() throws IOException {
+    while (logStore.readSlot(latest.getSequence() + Environment.PARALLEL_CALLS) != null) {
+      long sequence = latest.getSequence();
+      for (byte[] bytes : logStore.readSlots(sequence + 1, Environment.PARALLEL_CALLS)) {
+        acceptEntry(++sequence, bytes);
+      }
+    }
+  }
+
+  /** Uses the entries in memory where it can, so that recent versions need no store. */
   private Snapshot rebuildSnapshot(long sequence) throws IOException {
     Map.Entry<Long, Snapshot> start;
+    List<byte[]> entries;
     synchronized (this) {
+      Snapshot recent = recentSnapshots.get(sequence);
+      if (recent != null) {
+        return recent;
+      }
       start = replayStarts.floorEntry(sequence);
+      entries =
+          start == null
+              ? List.of()
+              : getEntriesAfter(start.getKey(), Math.toIntExact(sequence - start.getKey()));
     }
-    return start == null
-        ? logStore.loadSnapshot(sequence)
-        : logStore.loadSnapshot(start.getValue(), sequence);
+    if (start == null) {
+      return logStore.loadSnapshot(sequence);
+    }
+    Snapshot snapshot = start.getValue();
+    try {
+      for (byte[] bytes : entries) {
+        snapshot = requireNonNull(logStore.applyEntry(snapshot, bytes)).snapshot();
+      }
+    } catch (NoSuchFileException _) {
+      // A collector has deleted an entry's manifest, so the rest comes from a checkpoint.
+    }
+    return logStore.loadSnapshot(snapshot, sequence);
   }
 
   private synchronized void install(AppliedEntry entry) {
@@ -264,6 +303,9 @@ public final class CommitLog {
       history.put(sequence, new RetainedEntry(entry.commits(), entry.bytes(), weightBytes));
       historyBytes += weightBytes;
       bytesSinceReplayStart += weightBytes;
+      if (replayStarts.isEmpty()) {
+        replayStarts.put(latest.getSequence(), latest);
+      }
       if (bytesSinceReplayStart > maxHistoryBytes / REPLAY_STARTS_PER_HISTORY) {
         bytesSinceReplayStart = 0;
         replayStarts.put(sequence, entry.snapshot());
@@ -275,6 +317,8 @@ public final class CommitLog {
         historyBytes -= history.pollFirstEntry().getValue().weightBytes();
       }
     }
+    recentSnapshots.put(latest.getSequence(), latest);
+    recentSnapshots.headMap(sequence - MAX_RECENT_SNAPSHOTS).clear();
     latest = entry.snapshot();
     listeners.forEach(listener -> listener.accept(entry));
   }

@@ -77,6 +77,15 @@ public final class LogStore {
     return store.get(getSlotName(sequence));
   }
 
+  /** Reads {@code count} filled slots in parallel. */
+  byte[][] readSlots(long first, int count) {
+    byte[][] slots = new byte[count][];
+    environment.runInParallel(
+        IntStream.range(0, count).boxed().toList(),
+        index -> slots[index] = readObject(getSlotName(first + index)));
+    return slots;
+  }
+
   /** Applies the entry after {@code previous}. Returns null if {@code bytes} is a stub. */
   @Nullable AppliedEntry applyEntry(Snapshot previous, byte[] bytes) throws IOException {
     long sequence = previous.getSequence() + 1;
@@ -136,12 +145,8 @@ public final class LogStore {
     Snapshot snapshot = start;
     while (snapshot.getSequence() < endSequence) {
       long first = snapshot.getSequence() + 1;
-      byte[][] slots =
-          new byte[(int) Math.min(Environment.PARALLEL_CALLS, endSequence - first + 1)][];
-      environment.runInParallel(
-          IntStream.range(0, slots.length).boxed().toList(),
-          index -> slots[index] = readObject(getSlotName(first + index)));
-      for (byte[] bytes : slots) {
+      for (byte[] bytes :
+          readSlots(first, (int) Math.min(Environment.PARALLEL_CALLS, endSequence - first + 1))) {
         AppliedEntry entry = applyEntry(snapshot, bytes);
         if (entry == null) {
           throw createExpiredError(snapshot.getSequence() + 1);

@@ -99,6 +99,9 @@ final class HistoryTest {
     waitUntil("that coordinator serves last-known reads", () -> canRead(0, "last_known"));
     cluster.network.heal();
     awaitCommits("no partition", 0, 1);
+    cluster.network.setPartition(
+        (sender, receiver) -> sender.equals(STORE) && !receiver.equals("coordinator-1"));
+    awaitCommits("a store that answers only one coordinator", 0, 1);
     cluster.network.setPartition((sender, _) -> sender.equals(STORE));
     waitUntil(
         "reads continue while the store's replies are lost",

@@ -1,0 +1,227 @@
+package io.wharf.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Request;
+import io.wharf.rpc.RpcNode;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A remote store that stays usable while this node alone is cut off from it, by sending calls
+ * through the coordinators. Thread-safe.
+ *
+ * <p>Invariant: a call is relayed only after the store has answered no call of this node for {@link
+ * #SILENCE_TIMEOUT_MILLIS}, so a store that is merely slow sends no traffic to the coordinators.
+ * Only reads and put-if-absent may run twice, and neither writes to a caller's buffer.
+ */
+final class RelayingObjectStore implements ObjectStore {
+  private static final long SILENCE_TIMEOUT_MILLIS = 1000;
+  private static final long POLL_MILLIS = 50;
+  private static final int MAX_RELAYED_PUT_BYTES = 64 << 20;
+  private static final long NOT_SILENT = Long.MIN_VALUE;
+
+  private final ObjectStore delegate;
+  private final RpcNode rpc;
+  private final List<NodeAddress> peers;
+
+  /** When the first call after the store's last answer started. */
+  private final AtomicLong silentSinceNanos = new AtomicLong(NOT_SILENT);
+
+  /** Null unless a peer has reached the store since its last answer to this node. */
+  private volatile @Nullable NodeAddress workingPeer;
+
+  /**
+   * The result of any call. {@code content} is null for an absent object, and where a call returns
+   * none.
+   */
+  record StoreReply(byte @Nullable [] content, List<ObjectInfo> objects, boolean created) {
+    static StoreReply of(byte @Nullable [] content) {
+      return new StoreReply(content, List.of(), false);
+    }
+  }
+
+  enum Operation {
+    GET,
+    GET_RANGE,
+    LIST,
+    PUT,
+    PUT_IF_ABSENT
+  }
+
+  record RelayStoreCall(Operation operation, String name, long offset, int length, byte[] content)
+      implements Request<StoreReply> {
+    StoreReply execute(ObjectStore store) {
+      try {
+        return switch (operation) {
+          case GET -> StoreReply.of(store.get(name));
+          case GET_RANGE -> StoreReply.of(store.getRange(name, offset, length));
+          case LIST -> new StoreReply(null, store.list(name), false);
+          case PUT_IF_ABSENT -> new StoreReply(null, List.of(), store.putIfAbsent(name, content));
+          case PUT -> {
+            store.put(name, List.of(ByteBuffer.wrap(content)));
+            yield StoreReply.of(null);
+          }
+        };
+      } catch (NoSuchFileException e) {
+        if (operation == Operation.GET_RANGE) {
+          return StoreReply.of(null);
+        }
+        throw new UncheckedIOException(e);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** Also serves the calls that other nodes relay to {@code rpc}. */
+  RelayingObjectStore(ObjectStore delegate, RpcNode rpc, List<NodeAddress> coordinators) {
+    this.delegate = delegate;
+    this.rpc = rpc;
+    peers = coordinators.stream().filter(address -> !address.equals(rpc.getAddress())).toList();
+    rpc.register(RelayStoreCall.class, call -> call.execute(delegate));
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) throws IOException {
+    return execute(new RelayStoreCall(Operation.GET, name, 0, 0, new byte[0])).content();
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    byte[] content =
+        execute(new RelayStoreCall(Operation.GET_RANGE, name, offset, length, new byte[0]))
+            .content();
+    if (content == null) {
+      throw new NoSuchFileException(name);
+    }
+    return content;
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) throws IOException {
+    return execute(new RelayStoreCall(Operation.LIST, prefix, 0, 0, new byte[0])).objects();
+  }
+
+  @Override
+  public boolean putIfAbsent(String name, byte[] content) throws IOException {
+    return execute(new RelayStoreCall(Operation.PUT_IF_ABSENT, name, 0, 0, content)).created();
+  }
+
+  /** It takes one route at a time, since the caller may reuse {@code parts} after the return. */
+  @Override
+  public void put(String name, List<ByteBuffer> parts) throws IOException {
+    NodeAddress peer = workingPeer;
+    long size = parts.stream().mapToLong(ByteBuffer::remaining).sum();
+    if (peer != null && size <= MAX_RELAYED_PUT_BYTES) {
+      ByteBuffer content = ByteBuffer.allocate((int) size);
+      parts.forEach(part -> content.put(part.duplicate()));
+      if (rpc.call(peer, new RelayStoreCall(Operation.PUT, name, 0, 0, content.array()))
+          .handle((_, failure) -> failure == null)
+          .join()) {
+        return;
+      }
+    }
+    delegate.put(name, parts);
+    recordAnswer();
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    delegate.delete(name);
+  }
+
+  @Override
+  public void removeAbandonedWrites(Duration minimumAge) throws IOException {
+    delegate.removeAbandonedWrites(minimumAge);
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  private StoreReply execute(RelayStoreCall call) throws IOException {
+    silentSinceNanos.compareAndSet(NOT_SILENT, System.nanoTime());
+    CompletableFuture<StoreReply> direct =
+        CompletableFuture.supplyAsync(
+            () -> {
+              StoreReply reply = call.execute(delegate);
+              recordAnswer();
+              return reply;
+            },
+            Thread::startVirtualThread);
+    try {
+      // Calls that wait for a stalled store must leave the CPU slots to queries on cached data.
+      return MorselScheduler.callBlocking(() -> awaitReply(call, direct));
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  /** Returns the first reply on any route. If all fail, throws the failure of the direct call. */
+  private StoreReply awaitReply(RelayStoreCall call, CompletableFuture<StoreReply> direct) {
+    try {
+      CompletableFuture<Boolean> directEnd = direct.handle((_, _) -> true);
+      while (!direct.isDone() && !isSilent()) {
+        directEnd.copy().completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS).get();
+      }
+      if (direct.state() == Future.State.SUCCESS || !isSilent()) {
+        return direct.get();
+      }
+      CompletableFuture<StoreReply> first = new CompletableFuture<>();
+      Stream<CompletableFuture<?>> relays =
+          peers.stream()
+              .map(
+                  peer ->
+                      rpc.call(peer, call)
+                          .thenAccept(
+                              reply -> {
+                                if (isSilent()) {
+                                  workingPeer = peer;
+                                }
+                                first.complete(reply);
+                              }));
+      CompletableFuture<?> all =
+          CompletableFuture.allOf(
+              Stream.concat(relays, Stream.of(direct.thenAccept(first::complete)))
+                  .toArray(CompletableFuture<?>[]::new));
+      CompletableFuture.anyOf(first, all.handle((_, _) -> true)).get();
+      return first.isDone() ? first.get() : direct.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof UncheckedIOException failure ? failure : WharfException.from(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new UncheckedIOException(
+          new InterruptedIOException(
+              "interrupted during " + call.operation() + " of " + call.name()));
+    }
+  }
+
+  private boolean isSilent() {
+    long sinceNanos = silentSinceNanos.get();
+    return sinceNanos != NOT_SILENT
+        && System.nanoTime() - sinceNanos > TimeUnit.MILLISECONDS.toNanos(SILENCE_TIMEOUT_MILLIS);
+  }
+
+  private void recordAnswer() {
+    silentSinceNanos.set(NOT_SILENT);
+    workingPeer = null;
+  }
+}

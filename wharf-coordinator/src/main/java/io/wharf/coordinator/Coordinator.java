@@ -21,6 +21,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
+import java.util.List;
 import java.util.Map;
 
 /** Starts and connects the services of a coordinator process. */
@@ -28,7 +29,7 @@ public final class Coordinator implements AutoCloseable {
   private final Node node;
   private final Membership membership;
   private final CommitService commits;
-  private final PeriodicTask maintenance;
+  private final List<PeriodicTask> maintenance;
   private final PeriodicTask temporaryTableSweep;
   private final SessionServices services;
 
@@ -104,7 +105,7 @@ public final class Coordinator implements AutoCloseable {
   @Override
   public void close() {
     temporaryTableSweep.close();
-    maintenance.close();
+    maintenance.forEach(PeriodicTask::close);
     commits.close();
     membership.close();
     node.close();

@@ -9,6 +9,7 @@ import io.wharf.table.TableState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,19 +29,36 @@ public final class MaintenanceLoop {
 
   private static final int REWRITES_PER_WORKER = 2;
 
+  /** What a round does to one table. See {@link CompactionPolicy} for {@code quietSequence}. */
+  private interface TableAction {
+    void apply(Snapshot snapshot, TableState table, long quietSequence);
+  }
+
   private final CommitService commits;
-  private final Compactor compactor;
+  private final TableAction action;
   private final Deque<Long> recentSequences = new ArrayDeque<>();
   private int unchangedRoundCount;
 
-  private MaintenanceLoop(CommitService commits, Compactor compactor) {
+  private MaintenanceLoop(CommitService commits, TableAction action) {
     this.commits = commits;
-    this.compactor = compactor;
+    this.action = action;
   }
 
-  public static PeriodicTask start(CommitService commits, Compactor compactor) {
-    return PeriodicTask.start(
-        "maintenance", INTERVAL, new MaintenanceLoop(commits, compactor)::runRound);
+  /**
+   * Folds have their own loop, so that deleted sets stay bounded during a long round of rewrites.
+   */
+  public static List<PeriodicTask> start(CommitService commits, Compactor compactor) {
+    MaintenanceLoop folds =
+        new MaintenanceLoop(
+            commits,
+            (snapshot, table, _) ->
+                runStep(table, () -> compactor.foldDeletedSets(snapshot, table)));
+    MaintenanceLoop rewrites =
+        new MaintenanceLoop(
+            commits, (_, table, quietSequence) -> compactTable(compactor, table, quietSequence));
+    return List.of(
+        PeriodicTask.start("folding", INTERVAL, folds::runRound),
+        PeriodicTask.start("compaction", INTERVAL, rewrites::runRound));
   }
 
   private void runRound() {
@@ -58,22 +76,23 @@ public final class MaintenanceLoop {
     if (unchangedRoundCount % IDLE_ROUND_COUNT > QUIET_ROUND_COUNT) {
       return;
     }
-    for (TableState table : snapshot.getTables()) {
-      runStep(table, () -> compactor.foldDeletedSets(snapshot, table));
-      Set<Long> overdueFiles =
-          table.listFilesToPurge(System.currentTimeMillis()).stream()
-              .map(version -> version.file().id())
-              .collect(Collectors.toSet());
-      compactor.rewriteGroups(
-          CompactionPolicy.chooseAutomaticGroups(table, quietSequence, overdueFiles),
-          REWRITES_PER_WORKER,
-          group ->
-              runStep(
-                  table,
-                  () ->
-                      compactor.rewriteGroup(
-                          table.getDefinition().id(), group, new Cancellation(Duration.ZERO))));
-    }
+    snapshot.getTables().forEach(table -> action.apply(snapshot, table, quietSequence));
+  }
+
+  private static void compactTable(Compactor compactor, TableState table, long quietSequence) {
+    Set<Long> overdueFiles =
+        table.listFilesToPurge(System.currentTimeMillis()).stream()
+            .map(version -> version.file().id())
+            .collect(Collectors.toSet());
+    compactor.rewriteGroups(
+        CompactionPolicy.chooseAutomaticGroups(table, quietSequence, overdueFiles),
+        REWRITES_PER_WORKER,
+        group ->
+            runStep(
+                table,
+                () ->
+                    compactor.rewriteGroup(
+                        table.getDefinition().id(), group, new Cancellation(Duration.ZERO))));
   }
 
   /** Logs a failure and returns false, so that it does not stop the other groups and tables. */

@@ -88,8 +88,11 @@ final class ModificationRunner {
     SessionState state = session.state;
     state.requireWritable(commandName);
     String idempotencyKey = state.getSettings().get(Setting.IDEMPOTENCY_KEY);
+    // A client that runs COPY FROM STDIN expects to be asked for its rows.
+    boolean readsClientRows =
+        statement instanceof BoundStatement.CopyFrom copy && copy.location() == null;
     CommitOutcome.Committed firstResult =
-        idempotencyKey.isEmpty() || state.isExplicit()
+        idempotencyKey.isEmpty() || state.isExplicit() || readsClientRows
             ? null
             : scope.catalog().getSnapshot().findResult(idempotencyKey);
     if (firstResult != null) {

@@ -233,14 +233,17 @@ class ClusterUnderLoadTest {
         merged.complete(null);
         deleters.join();
         report(
-            "MERGE: %s in %.1f s; %d overlapping deletes retried; other deletes in ms: %s",
+            "MERGE: %s in %.1f s; %d overlapping deletes retried; delete latencies: %s",
             sqlState, seconds, retryCount.sum(), latencies.summarize());
         assertThat(sqlState).isEqualTo(SUCCESS);
       }
     }
   }
 
-  /** The signal is sent when the MERGE has stored its first data file. */
+  /**
+   * The signal follows the MERGE's first data file. {@link TaskRecoveryTest} is the small version.
+   */
+  @EnabledIfSystemProperty(named = "wharf.rows", matches = ".+")
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void mergeSurvivesKilledOrPausedWorker(boolean kills)
@@ -266,9 +269,11 @@ class ClusterUnderLoadTest {
       } else {
         cluster.pauseNode("worker-1");
       }
+      boolean wasRunning = !merge.isDone();
       double signalSeconds = getSeconds(startNanos);
       try {
         assertThat(merge.join()).isEqualTo(SUCCESS);
+        assertThat(wasRunning).as("the MERGE was running at the signal").isTrue();
         report(
             "worker %s after %.1f s of a MERGE of %.1f s",
             kills ? "killed" : "paused", signalSeconds, getSeconds(startNanos));

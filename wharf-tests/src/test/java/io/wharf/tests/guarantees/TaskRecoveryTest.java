@@ -138,6 +138,22 @@ class TaskRecoveryTest extends InProcessClusterTest {
   }
 
   @Test
+  void deletedSetsAreFoldedWhileRewriteIsStalled() {
+    Pause pause = cluster.pauseNextCall(call -> call.writes(".map"));
+    first.execute("CREATE TABLE other AS SELECT 1 AS id", "INSERT INTO other VALUES (2)");
+    pause.awaitCall();
+    first.execute(
+        "CREATE TABLE t WITH (auto_compaction = false) AS SELECT id FROM generate_series(1, 20000) id",
+        "OPTIMIZE t",
+        "DELETE FROM t WHERE id % 3 = 0");
+    Concurrency.waitUntil(
+        "the deleted set is folded", () -> queryFiles("sum(stored_vector_count)").equals("1"));
+    pause.resume();
+    first.execute("DROP TABLE other");
+    assertDurableResult("SELECT count(*) FROM t", "13334");
+  }
+
+  @Test
   void lostResultStreamFailsQueryButNotConnection() throws SQLException {
     createWideTable();
     first.getConnection().setAutoCommit(false);

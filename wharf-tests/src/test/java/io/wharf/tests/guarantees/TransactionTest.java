@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.tests.guarantees.InProcessCluster.StoreCall;
 import java.io.IOException;
+import java.io.StringReader;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Isolation, idempotency keys, read modes, timeouts and cancellation. */
 class TransactionTest extends InProcessClusterTest {
@@ -136,6 +138,21 @@ class TransactionTest extends InProcessClusterTest {
       first.execute(setKey(), INCREMENT + "; INSERT INTO t VALUES (4, 0)");
     }
     assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void idempotencyKeyCoversCopyFromClient() throws IOException, SQLException {
+    for (int run = 0; run < 2; run++) {
+      first.execute(setKey());
+      assertThat(
+              first
+                  .getConnection()
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn("COPY t FROM STDIN (FORMAT csv)", new StringReader("4,0\n")))
+          .isOne();
+    }
+    assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
   }
 
   @Test

@@ -42,6 +42,6 @@ branch; those were judged by hand.
 
 ## Still open
 
-Three random queries timed out after 60 s in Wharf, and took under a second in PostgreSQL. Each joins large inputs
+Four random queries timed out after 60 s in Wharf, and took under a second in PostgreSQL. Each has joins
 without a selective key. The likely cause, not confirmed, is that PostgreSQL never runs a subplan when the other side of
 its join is empty, while Wharf builds every hash table first.

@@ -1,5 +1,7 @@
 package io.wharf.vector;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.PhysicalType;
@@ -25,6 +27,10 @@ public final class BatchCodec {
 
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private long[] lengths = {};
+  private final List<long[]> longArrays = new ArrayList<>();
+  private final List<int[]> intArrays = new ArrayList<>();
+  private int takenLongArrayCount;
+  private int takenIntArrayCount;
 
   /** Returns the serialized batch. An instance reuses its buffers and is not thread-safe. */
   public byte[] encode(Batch batch) {
@@ -62,6 +68,13 @@ public final class BatchCodec {
 
   /** Returns a batch that stays valid; its strings refer to {@code encoded}. */
   public static Batch decode(byte[] encoded) {
+    return new BatchCodec().decodeTransient(encoded);
+  }
+
+  /** Returns a batch that is valid until the next call, which reuses its arrays while they are in the CPU cache. */
+  public Batch decodeTransient(byte[] encoded) {
+    takenLongArrayCount = 0;
+    takenIntArrayCount = 0;
     ByteBuffer input = ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN);
     int rowCount = input.getInt();
     ColumnVector[] columns = new ColumnVector[input.getInt()];
@@ -173,15 +186,35 @@ public final class BatchCodec {
     scratch.position(start + width * rowCount);
   }
 
-  private static LongColumn readLongs(
+  private long[] takeLongArray(int length) {
+    int index = takenLongArrayCount++;
+    if (index == longArrays.size()) {
+      longArrays.add(new long[length]);
+    } else if (longArrays.get(index).length < length) {
+      longArrays.set(index, new long[Gatherer.roundCapacity(length)]);
+    }
+    return longArrays.get(index);
+  }
+
+  private int[] takeIntArray(int length) {
+    int index = takenIntArrayCount++;
+    if (index == intArrays.size()) {
+      intArrays.add(new int[length]);
+    } else if (intArrays.get(index).length < length) {
+      intArrays.set(index, new int[Gatherer.roundCapacity(length)]);
+    }
+    return intArrays.get(index);
+  }
+
+  private LongColumn readLongs(
       byte[] encoded, ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
     long minimum = input.getLong();
     long maximum = input.getLong();
     int width = computeWidth(minimum, maximum);
     int start = input.position();
-    long[] values = new long[rowCount];
+    long[] values = takeLongArray(rowCount);
     switch (width) {
-      case 0 -> Arrays.fill(values, minimum);
+      case 0 -> Arrays.fill(values, 0, rowCount, minimum);
       case 1 -> {
         for (int row = 0; row < rowCount; row++) {
           values[row] = minimum + (encoded[start + row] & 0xFF);
@@ -198,7 +231,7 @@ public final class BatchCodec {
               minimum + Integer.toUnsignedLong((int) INT_VIEW.get(encoded, start + 4 * row));
         }
       }
-      default -> input.asLongBuffer().get(values);
+      default -> input.asLongBuffer().get(values, 0, rowCount);
     }
     input.position(start + width * rowCount);
     return new LongColumn(values, nulls, minimum, maximum);
@@ -222,11 +255,11 @@ public final class BatchCodec {
     scratch.position(position);
   }
 
-  private static FlatBytesColumn readBytes(
+  private FlatBytesColumn readBytes(
       byte[] encoded, ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
     long[] lengths = readLongs(encoded, input, rowCount, null).values();
-    int[] starts = new int[rowCount];
-    int[] ends = new int[rowCount];
+    int[] starts = takeIntArray(rowCount);
+    int[] ends = takeIntArray(rowCount);
     int position = input.position();
     for (int row = 0; row < rowCount; row++) {
       starts[row] = position;

@@ -75,9 +75,10 @@ final class ExchangeSource implements BatchSource {
 
   @Override
   public Reader openReader() {
+ BatchCodec codec = new BatchCodec();
     return (morselIndex, sink) -> {
       for (byte[] page : morsels.get(morselIndex).get()) {
-        if (!sink.accept(BatchCodec.decode(page))) {
+        if (!sink.accept(codec.decodeTransient(page))) {
           return false;
         }
       }

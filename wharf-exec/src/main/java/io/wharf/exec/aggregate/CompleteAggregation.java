@@ -1,5 +1,7 @@
 package io.wharf.exec.aggregate;
 
+import java.util.function.ObjIntConsumer;
+
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.Producer;
@@ -22,12 +24,20 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The SINGLE and FINAL steps. Drivers aggregate separately. If more than one result remains, or any
+ * The SINGLE and FINAL steps. Drivers aggregate separately, but defer input with many distinct keys to the merge. If more than one result remains, or any
  * was spilled, the results' states are merged in parallel by hash partition; a partition that does
  * not fit in memory is partitioned again. The state of one group must fit.
  */
 public final class CompleteAggregation implements Producer {
   private static final int GROUPS_PER_MORSEL = 4 * Batch.MAX_ROWS;
+
+  /** Input is deferred beyond this many groups, or a quarter of them if rows are hardly reduced. */
+  private static final int MAX_DRIVER_GROUP_COUNT = 1 << 17;
+
+  private static final double MIN_REDUCTION = 1.3;
+
+  /** Beyond this, a driver aggregates again, so that memory follows the groups instead of the rows. */
+  private static final long MAX_DEFERRED_BYTES = 128 << 20;
 
   private final TaskRuntime runtime;
   private final PlanNode.Aggregate node;
@@ -37,7 +47,8 @@ public final class CompleteAggregation implements Producer {
   private final Queue<Resident> residents = new ConcurrentLinkedQueue<>();
   private volatile boolean hasSpilled;
 
-  private record Resident(GroupedAggregator aggregator, MemoryBudget.Lease lease) {}
+  /** {@code deferred} is null if the driver aggregated all of its input. */
+  private record Resident(GroupedAggregator aggregator, @Nullable PartitionedInput deferred, MemoryBudget.Lease lease) {}
 
   public CompleteAggregation(TaskRuntime runtime, PlanNode.Aggregate node, Producer input) {
     this.runtime = runtime;
@@ -60,7 +71,7 @@ public final class CompleteAggregation implements Producer {
               }
               List<Resident> results = List.copyOf(residents);
               residents.clear();
-              return hasSpilled || results.size() > 1
+              return hasSpilled || results.size() > 1 || (results.size() == 1 && results.getFirst().deferred() != null)
                   ? mergeAndEmit(results, sinks)
                   : emitOnlyResult(results, sinks);
             })
@@ -100,10 +111,9 @@ public final class CompleteAggregation implements Producer {
           .runForEach(
               results.size(),
               i -> {
-                spillGroups(results.get(i).aggregator(), spilled, 0);
-                results.get(i).lease().release();
+                spillResident(results.get(i));
               })
-          .thenCompose(_ -> emitPartitions(p -> spilled.openPartition(p), sinks));
+          .thenCompose(_ -> emitPartitions(Partitioning.PARTITION_COUNT, (merger, partition) -> merger.addStates(spilled.openPartition(partition)), sinks));
     }
     Partitioning[] partitionings = new Partitioning[results.size()];
     return runtime
@@ -111,18 +121,19 @@ public final class CompleteAggregation implements Producer {
             results.size(),
             i -> {
               results.get(i).aggregator().prepareOutput();
-              partitionings[i] = results.get(i).aggregator().partitionGroups(0);
+              partitionings[i] = results.get(i).aggregator().partitionGroups(0, PartitionedInput.PARTITION_COUNT);
             })
-        .thenCompose(_ -> emitPartitions(p -> openResidents(results, partitionings, p), sinks));
+        .thenCompose(_ -> emitPartitions(PartitionedInput.PARTITION_COUNT, (merger, partition) -> addResidents(results, partitionings, partition, merger), sinks));
   }
 
-  private static BatchSource openResidents(
-      List<Resident> results, Partitioning[] partitionings, int partition) {
-    BatchSource.Reader reader =
-        (i, sink) ->
-            emitPartition(
-                results.get(i).aggregator().openStates(), partitionings[i], partition, sink);
-    return new MorselSource(results.size(), () -> reader);
+  private static void addResidents(List<Resident> results, Partitioning[] partitionings, int partition, PartitionMerger merger) {
+    for (int i = 0; i < results.size(); i++) {
+      emitPartition(results.get(i).aggregator().openStates(), partitionings[i], partition, merger);
+      PartitionedInput deferred = results.get(i).deferred();
+      if (deferred != null) {
+        deferred.readPartition(partition, merger::addInput);
+      }
+    }
   }
 
   private static boolean emitPartition(
@@ -135,17 +146,32 @@ public final class CompleteAggregation implements Producer {
   }
 
   private CompletableFuture<Void> emitPartitions(
-      IntFunction<BatchSource> partitions, Supplier<BatchSink> sinks) {
+      int partitionCount, ObjIntConsumer<PartitionMerger> partitionLoader, Supplier<BatchSink> sinks) {
     MemoryBudget mergeBudget = runtime.createMemoryBudget("aggregation");
     BatchSource.Reader reader =
         (partition, sink) ->
-            new PartitionMerger(mergeBudget, 1).mergeAndEmit(partitions.apply(partition), sink);
-    return runtime.run(new MorselSource(Partitioning.PARTITION_COUNT, () -> reader), sinks);
+            {
+  PartitionMerger merger = new PartitionMerger(mergeBudget, 1);
+  partitionLoader.accept(merger, partition);
+  return merger.emitResults(sink);
+};
+    return runtime.run(new MorselSource(partitionCount, () -> reader), sinks);
+  }
+
+  private void spillResident(Resident resident) {
+    spillGroups(resident.aggregator(), spilled, 0);
+    PartitionedInput deferred = resident.deferred();
+    for (int partition = 0; deferred != null && partition < PartitionedInput.PARTITION_COUNT; partition++) {
+      GroupedAggregator aggregator = new GroupedAggregator(node);
+      deferred.readPartition(partition, aggregator::addInput);
+      spillGroups(aggregator, spilled, 0);
+    }
+    resident.lease().release();
   }
 
   private void spillGroups(GroupedAggregator aggregator, SpilledPartitions target, int level) {
     aggregator.prepareOutput();
-    Partitioning partitioning = aggregator.partitionGroups(level);
+    Partitioning partitioning = aggregator.partitionGroups(level, Partitioning.PARTITION_COUNT);
     GroupedAggregator.Output output = aggregator.openStates();
     BatchCodec codec = new BatchCodec();
     for (int i = 0; i < Partitioning.PARTITION_COUNT; i++) {
@@ -163,13 +189,26 @@ public final class CompleteAggregation implements Producer {
   }
 
   private final class CollectingSink extends AggregatingSink {
+    private long aggregatedRowCount;
+
+    /** Null until input is deferred. The aggregator is then too large for a pairwise merge. */
+    private @Nullable PartitionedInput deferred;
+
     CollectingSink(AtomicReference<@Nullable AggregatingSink> mergeSlot) {
       super(node, budget, mergeSlot);
     }
 
     @Override
     public boolean accept(Batch batch) {
-      aggregator.addInput(batch);
+      if (deferred == null && !hasSpilled && hasManyGroups()) {
+        deferred = new PartitionedInput(node);
+      }
+      if (deferred != null && deferred.getRetainedBytes() < MAX_DEFERRED_BYTES) {
+        deferred.append(batch);
+      } else {
+        aggregator.addInput(batch);
+        aggregatedRowCount += batch.rowCount();
+      }
       spillIfRefused();
       return true;
     }
@@ -177,16 +216,30 @@ public final class CompleteAggregation implements Producer {
     @Override
     void finishAlone() {
       spillIfRefused();
-      residents.add(new Resident(aggregator, lease));
+      residents.add(takeResident());
+    }
+
+    private boolean hasManyGroups() {
+      int groupCount = aggregator.getGroupCount();
+      return groupCount > (aggregatedRowCount < MIN_REDUCTION * groupCount ? MAX_DRIVER_GROUP_COUNT / 4 : MAX_DRIVER_GROUP_COUNT);
     }
 
     private void spillIfRefused() {
-      if (!lease.tryResize(aggregator.getRetainedBytes())) {
+      long deferredBytes = deferred == null ? 0 : deferred.getRetainedBytes();
+      if (!lease.tryResize(aggregator.getRetainedBytes() + deferredBytes)) {
         hasSpilled = true;
-        spillGroups(aggregator, spilled, 0);
+        spillResident(takeResident());
         aggregator = new GroupedAggregator(node);
-        lease.release();
       }
+    }
+
+    private Resident takeResident() {
+      if (deferred != null) {
+        deferred.finishRun();
+      }
+      Resident resident = new Resident(aggregator, deferred, lease);
+      deferred = null;
+      return resident;
     }
   }
 
@@ -208,8 +261,18 @@ public final class CompleteAggregation implements Producer {
 
     @Override
     public boolean accept(Batch states) {
-      runtime.checkpoint();
       aggregator.addStates(states);
+      spillIfRefused();
+      return true;
+    }
+
+    void addInput(Batch batch) {
+      aggregator.addInput(batch);
+      spillIfRefused();
+    }
+
+    private void spillIfRefused() {
+      runtime.checkpoint();
       long bytes = aggregator.getRetainedBytes();
       if (!lease.tryResize(bytes)) {
         if (aggregator.getGroupCount() == 1 || level > Partitioning.MAX_LEVEL) {
@@ -219,16 +282,14 @@ public final class CompleteAggregation implements Producer {
             subpartitions = new SpilledPartitions(runtime.createSpillFile());
           }
           spillTo(subpartitions);
-        }
-      }
-      return true;
-    }
+        } } }
 
-    boolean mergeAndEmit(BatchSource states, BatchSink sink) {
+ void addStates(BatchSource states) {
       BatchSource.Reader reader = states.openReader();
       for (int morsel = 0; morsel < states.getMorselCount(); morsel++) {
-        reader.read(morsel, this);
-      }
+        reader.read(morsel, this); } }
+
+ boolean emitResults(BatchSink sink) {
       boolean needsInput = true;
       if (subpartitions == null) {
         aggregator.prepareOutput();
@@ -237,9 +298,9 @@ public final class CompleteAggregation implements Producer {
       } else {
         spillTo(subpartitions);
         for (int i = 0; needsInput && i < Partitioning.PARTITION_COUNT; i++) {
-          needsInput =
-              new PartitionMerger(mergeBudget, level + 1)
-                  .mergeAndEmit(subpartitions.openPartition(i), sink);
+          PartitionMerger merger = new PartitionMerger(mergeBudget, level + 1);
+merger.addStates(subpartitions.openPartition(i));
+needsInput = merger.emitResults(sink);
         }
         subpartitions.close();
       }

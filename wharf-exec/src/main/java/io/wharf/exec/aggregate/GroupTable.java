@@ -73,6 +73,11 @@ public final class GroupTable {
     return groups.set(ids, rowCount, getGroupCount());
   }
 
+  /** Returns the result of the last {@link #assignGroups}. */
+  GroupIds getLastGroups() {
+    return groups;
+  }
+
   private boolean prepareCache(int codeCount, int rowCount) {
     if (layoutVersion != encoder.getLayoutVersion()) {
       layoutVersion = encoder.getLayoutVersion();

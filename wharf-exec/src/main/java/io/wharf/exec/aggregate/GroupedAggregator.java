@@ -75,6 +75,17 @@ public final class GroupedAggregator {
     }
   }
 
+  /** Returns how many rows of the last batch went to the first {@code groupCount} groups. */
+  int countLastRowsInFirstGroups(int groupCount) {
+    GroupIds groups = table.getLastGroups();
+    int[] ids = groups.getIds();
+    int count = 0;
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      count += ids[row] < groupCount ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Merges a batch of keys followed by states, as {@link #openStates} emits them. */
   public void addStates(Batch batch) {
     GroupIds groups = table.assignGroups(batch.selectColumns(stateKeyColumns));
@@ -125,10 +136,10 @@ public final class GroupedAggregator {
   }
 
   /** Divides the groups by the hash of their keys. */
-  public Partitioning partitionGroups(int level) {
+  public Partitioning partitionGroups(int level, int partitionCount) {
     long[] hashes = new long[getGroupCount()];
     Hashing.hashRows(keyTypes, table.getKeys(), hashes);
-    return Partitioning.compute(hashes, hashes.length, level);
+    return Partitioning.compute(hashes, hashes.length, level, partitionCount);
   }
 
   /** Returns a reader of keys followed by states. */

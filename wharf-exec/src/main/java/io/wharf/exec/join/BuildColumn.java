@@ -1,5 +1,6 @@
 package io.wharf.exec.join;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.type.PhysicalType;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface BuildColumn {
   int MAX_DICTIONARY_SIZE = 4096;
 
+  /** Encoding more plain strings than this delays the probe noticeably. */
+  int MAX_EAGERLY_ENCODED_ROW_COUNT = 32_768;
+
   /** Returns a reader for one thread. */
   Reader openReader();
 
@@ -32,6 +36,9 @@ sealed interface BuildColumn {
   static BuildColumn create(BuildPages pages, int columnIndex, Type type, boolean encode) {
     ColumnVector[] vectors = pages.getColumnPages(columnIndex);
     if (vectors.length > 0 && encode && type.getPhysicalType() == PhysicalType.BYTES) {
+      if (pages.getRowCount() > MAX_EAGERLY_ENCODED_ROW_COUNT && !(vectors[0] instanceof DictionaryColumn)) {
+        return new LazilyEncoded(pages, vectors, type);
+      }
       Encoded encoded = Encoded.tryCreate(pages, vectors, type);
       if (encoded != null) {
         return encoded;
@@ -40,9 +47,11 @@ sealed interface BuildColumn {
     if (vectors.length == 1) {
       return new OnePage(vectors[0]);
     }
-    return type.getPhysicalType() == PhysicalType.LONG
-        ? Longs.create(vectors)
-        : new Paged(type, vectors);
+    return switch (type.getPhysicalType()) {
+      case LONG -> Longs.create(vectors);
+      case BYTES -> new Strings(type, vectors);
+      case DOUBLE, INT128 -> new Paged(type, vectors);
+    };
   }
 
   /** A small build side. */
@@ -66,6 +75,91 @@ sealed interface BuildColumn {
         }
         return builder.getView();
       };
+    }
+  }
+
+  /** Strings, which are located first and copied afterward, so that cache misses overlap. */
+  record Strings(Type type, ColumnVector[] vectors) implements BuildColumn {
+    @Override
+    public Reader openReader() {
+      return new Reader() {
+        private final ColumnBuilder builder = new ColumnBuilder(type);
+        private int[] starts = {};
+        private int[] ends = {};
+        private int[] firstBytes = {};
+
+        @Override
+        public ColumnVector gather(int[] ids, int count) {
+          starts = Buffers.reserve(starts, count);
+          ends = Buffers.reserve(ends, count);
+          firstBytes = Buffers.reserve(firstBytes, count);
+          for (int i = 0; i < count; i++) {
+            starts[i] = getPage(ids[i]).getStart(ids[i] & BuildPages.ROW_MASK);
+            ends[i] = getPage(ids[i]).getEnd(ids[i] & BuildPages.ROW_MASK);
+          }
+          for (int i = 0; i < count; i++) {
+            firstBytes[i] = starts[i] < ends[i] ? getPage(ids[i]).data()[starts[i]] : 0;
+          }
+          builder.reset();
+          for (int i = 0; i < count; i++) {
+            BytesColumn page = getPage(ids[i]);
+            if (page.isNull(ids[i] & BuildPages.ROW_MASK)) {
+              builder.appendNull();
+            } else {
+              builder.appendBytes(page.data(), starts[i], ends[i]);
+            }
+          }
+          return builder.getView();
+        }
+      };
+    }
+
+    private BytesColumn getPage(int id) {
+      return (BytesColumn) vectors[id >>> BuildPages.ROW_BITS];
+    }
+  }
+
+  /** Strings that one reader encodes once they have been read often enough to repay it. */
+  final class LazilyEncoded implements BuildColumn {
+    private static final long READS_PER_ROW = 4;
+
+    private final BuildPages pages;
+    private final Strings strings;
+    private final AtomicLong remainingReadCount;
+
+    /** Null before the attempt to encode, and if there are too many distinct values. */
+    private volatile @Nullable Encoded encoded;
+
+    LazilyEncoded(BuildPages pages, ColumnVector[] vectors, Type type) {
+      this.pages = pages;
+      strings = new Strings(type, vectors);
+      remainingReadCount = new AtomicLong(READS_PER_ROW * pages.getRowCount());
+    }
+
+    @Override
+    public Reader openReader() {
+      return new Reader() {
+        private Reader reader = strings.openReader();
+        private boolean readsCodes;
+
+        @Override
+        public ColumnVector gather(int[] ids, int count) {
+          Encoded codes = readsCodes ? null : recordReads(count);
+          if (codes != null) {
+            reader = codes.openReader();
+            readsCodes = true;
+          }
+          return reader.gather(ids, count);
+        }
+      };
+    }
+
+    private @Nullable Encoded recordReads(int count) {
+      long remainingCount = remainingReadCount.getAndAdd(-count);
+      if (remainingCount > 0 && remainingCount <= count) {
+        encoded = Encoded.tryCreate(pages, strings.vectors(), strings.type());
+      }
+      return encoded;
     }
   }
 

@@ -27,18 +27,13 @@ final class DenseIndex extends JoinIndex {
     heads = new int[slotCount + 1];
   }
 
-  /** Returns null unless the join has one suitable key. */
-  static @Nullable DenseIndex tryCreate(JoinLayout layout, BuildPages pages) {
-    if (layout.keyTypes.size() != 1
-        || layout.keyTypes.getFirst().getPhysicalType() != PhysicalType.LONG) {
-      return null;
-    }
-    BuildColumn.Longs keys = BuildColumn.Longs.create(pages.getColumnPages(0));
+  /** Returns null if the values of {@code keys} are too far apart. */
+  static @Nullable DenseIndex tryCreate(BuildPages pages, BuildColumn.Longs keys) {
     long range = keys.maximum() - keys.minimum();
     long slotLimit =
         Math.clamp((long) MAX_SLOTS_PER_ROW * pages.getRowCount(), MIN_SLOT_LIMIT, MAX_SLOT_COUNT);
     return Long.compareUnsigned(range, slotLimit) >= 0
-            || (keys.nullable() && layout.areNullsEqual(0))
+            
         ? null
         : new DenseIndex(pages, keys.minimum(), (int) range + 1);
   }

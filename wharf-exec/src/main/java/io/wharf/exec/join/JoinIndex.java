@@ -1,5 +1,8 @@
 package io.wharf.exec.join;
 
+import java.util.concurrent.CompletableFuture;
+import io.wharf.type.PhysicalType;
+import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.vector.Batch;
 
 /**
@@ -29,8 +32,21 @@ abstract class JoinIndex {
     if (layout.keyTypes.isEmpty() || pages.getRowCount() == 0) {
       return new KeylessIndex(pages);
     }
-    JoinIndex dense = DenseIndex.tryCreate(layout, pages);
-    return dense == null ? new HashIndex(layout, pages) : dense;
+    if (layout.keyTypes.size() != 1 || layout.keyTypes.getFirst().getPhysicalType() != PhysicalType.LONG) {
+      return new HashIndex(layout, pages);
+    }
+    BuildColumn.Longs keys = BuildColumn.Longs.create(pages.getColumnPages(0));
+    if (keys.nullable() && layout.areNullsEqual(0)) {
+      return new HashIndex(layout, pages);
+    }
+    JoinIndex index = DenseIndex.tryCreate(pages, keys);
+    index = index == null ? BitmapIndex.tryCreate(pages, keys) : index;
+    return index == null ? new HashIndex(layout, pages) : index;
+  }
+
+  /** Completes when pages may be inserted. */
+  CompletableFuture<Void> prepareInsertion(TaskRuntime runtime) {
+    return TaskRuntime.complete();
   }
 
   abstract void insertPage(int pageIndex);

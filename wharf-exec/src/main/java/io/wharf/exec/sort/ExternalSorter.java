@@ -39,6 +39,8 @@ public final class ExternalSorter {
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MIN_ROWS_BETWEEN_TRUNCATIONS = 128;
 
+  private static final long RANGE_MERGE_BYTES = 2L * RangeMerger.RANGES_PER_ROUND * RangeMerger.PAGES_PER_RANGE * MAX_PAGE_BYTES;
+
   private final TaskRuntime runtime;
   private final List<Type> types;
   private final List<SortColumn> bucketColumns;
@@ -47,6 +49,7 @@ public final class ExternalSorter {
   private final RowComparator comparator;
   private final MemoryBudget budget;
   private final SpillFile file;
+  private volatile boolean hasSpilled;
 
   /** For each bucket its runs, each a non-empty list of pages. */
   private final List<Queue<List<Supplier<Batch>>>> runsByBucket = new ArrayList<>();
@@ -81,12 +84,26 @@ public final class ExternalSorter {
     return input
         .produce(RunBuilder::new)
         .thenCompose(
-            _ -> runtime.run(new MorselSource(runsByBucket.size(), () -> this::mergeBucket), sinks))
+            _ -> mergeRuns(sinks))
         .thenRun(
             () -> {
               budget.close();
               file.close();
             });
+  }
+
+  private CompletableFuture<Void> mergeRuns(Supplier<BatchSink> sinks) {
+    Queue<List<Supplier<Batch>>> runs = runsByBucket.getFirst();
+    if (bucketColumns.isEmpty()
+        && !hasSpilled
+        && runs.size() > 1
+        && runs.stream().mapToInt(List::size).sum() > 2 * RangeMerger.PAGES_PER_RANGE
+        && budget.createLease().tryResize(RANGE_MERGE_BYTES)) {
+      List<List<Batch>> pages = runs.stream().map(run -> run.stream().map(Supplier::get).toList()).toList();
+      runs.clear();
+      return new RangeMerger(runtime, pages, types, keys).merge(sinks.get());
+    }
+    return runtime.run(new MorselSource(runsByBucket.size(), () -> this::mergeBucket), sinks);
   }
 
   private boolean mergeBucket(int bucket, BatchSink sink) {
@@ -114,7 +131,8 @@ public final class ExternalSorter {
   }
 
   private Supplier<Batch> spillPage(BatchCodec codec, Batch page) {
-    SpillFile.Block block = file.write(codec, page);
+    hasSpilled = true;
+SpillFile.Block block = file.write(codec, page);
     return () -> file.read(block);
   }
 

@@ -17,14 +17,19 @@ public record Partitioning(int[] rows, int[] offsets) {
    * exchanges and hash tables use.
    */
   public static Partitioning compute(long[] hashes, int rowCount, int level) {
+    return compute(hashes, rowCount, level, PARTITION_COUNT);
+  }
+
+  /** The same with {@code partitionCount} partitions, at most 128. */
+  public static Partitioning compute(long[] hashes, int rowCount, int level, int partitionCount) {
     byte[] partitions = new byte[rowCount];
-    int[] offsets = new int[PARTITION_COUNT + 1];
+    int[] offsets = new int[partitionCount + 1];
     for (int row = 0; row < rowCount; row++) {
-      int partition = Hashing.toBucket(Hashing.mix(hashes[row] + level), PARTITION_COUNT);
+      int partition = Hashing.toBucket(Hashing.mix(hashes[row] + level), partitionCount);
       partitions[row] = (byte) partition;
       offsets[partition + 1]++;
     }
-    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+    for (int partition = 0; partition < partitionCount; partition++) {
       offsets[partition + 1] += offsets[partition];
     }
     int[] nextIndexes = offsets.clone();

@@ -1,5 +1,8 @@
 package io.wharf.exec.join;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
@@ -88,6 +91,26 @@ class HashJoinTest extends OperatorTestBase {
           fixture.execute(joinOnFirstColumn(left, right)),
           build.stream().filter(both::contains).toList());
     }
+  }
+
+  /** The strides select the array, the bitmap and the hash table; the repeats make the strings worth encoding. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 100, 10_000})
+  void matchesReferenceForIntegerKeysOfAnyDensity(long stride) {
+    List<Type> types = List.of(Type.BIGINT, Type.TEXT);
+    List<List<Value>> buildRows = generateStridedRows(40_000, stride, 8000);
+    List<List<Value>> probeRows = generateStridedRows(45_000, stride, 8100);
+    PlanNode left = fixture.createInput(types, probeRows, random);
+    PlanNode right = fixture.createInput(types, buildRows, random);
+    PlanNode.Join join = new PlanNode.Join(JoinKind.INNER, left, right, joinOnFirstColumn(left, right).keys(), Expression.TRUE, null, RandomRows.concatenate(left.outputs(), right.outputs()));
+    PlanFixture.assertSameRows(fixture.execute(join), computeReference(join, probeRows, buildRows));
+  }
+
+  private List<List<Value>> generateStridedRows(int rowCount, long stride, int keyLimit) {
+    return Stream.generate(() -> List.of(
+            random.nextInt(50) == 0 ? Value.NULL : Value.of(stride * random.nextInt(-keyLimit / 2, keyLimit / 2)),
+            random.nextInt(50) == 0 ? Value.NULL : Value.of("x".repeat(random.nextInt(9)))))
+        .limit(rowCount).toList();
   }
 
   private static PlanNode.Join joinOnFirstColumn(PlanNode left, PlanNode right) {

@@ -61,6 +61,13 @@ class SortTest extends OperatorTestBase {
     assertThat(fixture.getSpillFileCount()).isOne();
   }
 
+  @Test
+  void mergesResidentRunsByRange() {
+    checkRandomSort(150_000, Long.MAX_VALUE, 1, PlanFixture.AMPLE_BYTES);
+    checkRandomSort(150_000, 100, 90_000, PlanFixture.AMPLE_BYTES);
+    assertThat(fixture.getSpillFileCount()).isZero();
+  }
+
   private void checkRandomSort(int rowCount, long count, long offset, long memoryBytes) {
     List<Type> types = RandomRows.pickKeyTypes(2, random);
     List<List<Value>> rows = RandomRows.generate(types, rowCount, 1 + random.nextInt(500), random);

@@ -1,0 +1,78 @@
+package io.wharf.exec.aggregate;
+
+import java.util.ArrayList;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.exec.pipeline.Batches;
+import java.util.function.Consumer;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.vector.Hashing;
+import java.util.List;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Type;
+/**
+ * Input rows that one driver has not aggregated, in runs that are ordered by hash partition. Each
+ * partition is aggregated later by one thread, in a table that fits the CPU cache. After {@link
+ * #finishRun}, threads may read it concurrently.
+ */
+final class PartitionedInput {
+  static final int PARTITION_COUNT = 128;
+
+  private static final int MAX_RUN_ROWS = 1 << 16;
+  private static final long MAX_RUN_BYTES = 4 << 20;
+
+  private final List<Type> types;
+  private final List<Type> keyTypes;
+  private final int[] keyIndexes;
+  private final List<Run> runs = new ArrayList<>();
+  private final BatchBuilder pending;
+  private long runBytes;
+
+  /** The rows of partition p are [offsets[p], offsets[p + 1]). */
+  private record Run(Batch rows, int[] offsets) {}
+
+  PartitionedInput(PlanNode.Aggregate node) {
+    types = Expressions.getTypes(node.input().outputs());
+    keyTypes = Expressions.getTypes(node.keys());
+    keyIndexes = Batches.findIndexes(node.keys(), node.input().outputs());
+    pending = new BatchBuilder(types);
+  }
+
+  long getRetainedBytes() {
+    return runBytes + pending.getRetainedBytes();
+  }
+
+  void append(Batch batch) {
+    if (pending.getRowCount() + batch.rowCount() > MAX_RUN_ROWS
+        || (pending.getRetainedBytes() > MAX_RUN_BYTES && pending.getRowCount() >= 4 * Batch.MAX_ROWS)) {
+      finishRun();
+    }
+    pending.append(batch);
+  }
+
+  void finishRun() {
+    Batch rows = pending.getView();
+    long[] hashes = new long[rows.rowCount()];
+    Hashing.hashRows(keyTypes, rows.selectColumns(keyIndexes), hashes);
+    Partitioning partitioning = Partitioning.compute(hashes, hashes.length, 0, PARTITION_COUNT);
+    BatchBuilder ordered = new BatchBuilder(types);
+    ordered.appendSelected(rows, partitioning.rows(), 0, rows.rowCount());
+    runs.add(new Run(ordered.getView(), partitioning.offsets()));
+    runBytes += ordered.getRetainedBytes();
+    pending.reset();
+  }
+
+  /** Passes the rows of {@code partition} to {@code consumer}, in reused buffers. */
+  void readPartition(int partition, Consumer<Batch> consumer) {
+    BatchBuilder batch = new BatchBuilder(types);
+    for (Run run : runs) {
+      int end = run.offsets()[partition + 1];
+      for (int start = run.offsets()[partition]; start < end; start += Batch.MAX_ROWS) {
+        batch.reset();
+        batch.appendRange(run.rows(), start, Math.min(Batch.MAX_ROWS, end - start));
+        consumer.accept(batch.getView());
+      }
+    }
+  }
+}

@@ -109,9 +109,7 @@ public final class BatchCodec {
     for (ColumnVector column : batch.columns()) {
       size += COLUMN_OVERHEAD_BYTES + 17L * batch.rowCount();
       if (column instanceof BytesColumn bytes) {
-        for (int row = 0; row < batch.rowCount(); row++) {
-          size += bytes.getEnd(row) - bytes.getStart(row);
-        }
+        size += new ByteRanges(bytes).sumLengths(batch.rowCount());
       }
     }
     if (size > Integer.MAX_VALUE - 16) {
@@ -241,17 +239,16 @@ public final class BatchCodec {
     if (lengths.length < rowCount) {
       lengths = new long[Gatherer.roundCapacity(rowCount)];
     }
-    for (int row = 0; row < rowCount; row++) {
-      lengths[row] = (long) column.getEnd(row) - column.getStart(row);
+    ByteRanges ranges = new ByteRanges(column);
+ long[] rowLengths = lengths;
+for (int row = 0; row < rowCount; row++) { rowLengths[row] = (long) ranges.getEnd(row) - ranges.getStart(row);
     }
     writeLongs(lengths, rowCount);
     byte[] output = scratch.array();
     int position = scratch.position();
     for (int row = 0; row < rowCount; row++) {
-      int length = (int) lengths[row];
-      System.arraycopy(column.data(), column.getStart(row), output, position, length);
-      position += length;
-    }
+      position = ranges.copyRow(row, output, position);
+}
     scratch.position(position);
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.vector;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.PhysicalType;
@@ -135,13 +136,8 @@ public final class ColumnBuilder {
         System.arraycopy(column.high(), start, highs, rowCount, count);
         System.arraycopy(column.low(), start, longs, rowCount, count);
       }
-      case BytesColumn column -> {
-        for (int i = 0; i < count; i++) {
-          copyBytes(
-              rowCount + i, column.data(), column.getStart(start + i), column.getEnd(start + i));
-        }
-      }
-    }
+      case BytesColumn column -> copyRows(column, null, start, count);
+}
     boolean[] sourceNulls = source.nulls();
     if (sourceNulls != null) {
       System.arraycopy(sourceNulls, start, enableNulls(), rowCount, count);
@@ -161,13 +157,8 @@ public final class ColumnBuilder {
         Gatherer.gather(column.high(), rows, offset, count, highs, rowCount);
         Gatherer.gather(column.low(), rows, offset, count, longs, rowCount);
       }
-      case BytesColumn column -> {
-        for (int i = 0; i < count; i++) {
-          int row = rows[offset + i];
-          copyBytes(rowCount + i, column.data(), column.getStart(row), column.getEnd(row));
-        }
-      }
-    }
+      case BytesColumn column -> copyRows(column, rows, offset, count);
+}
     boolean[] sourceNulls = source.nulls();
     if (sourceNulls != null) {
       Gatherer.gather(sourceNulls, rows, offset, count, enableNulls(), rowCount);
@@ -175,11 +166,37 @@ public final class ColumnBuilder {
     rowCount += count;
   }
 
+  /** Copies {@code rows[offset, offset + count)}, or that range of the column if {@code rows} is null. */
+  private void copyRows(BytesColumn column, int @Nullable [] rows, int offset, int count) {
+    ByteRanges source = new ByteRanges(column);
+    long length = 0;
+    for (int i = offset; i < offset + count; i++) {
+      int row = rows == null ? i : rows[i];
+      length += source.getEnd(row) - source.getStart(row);
+    }
+    reserveBytes(length);
+    byte[] target = data;
+    int[] targetStarts = starts;
+    int[] targetEnds = ends;
+    int firstRow = rowCount;
+    int position = dataLength;
+    for (int i = 0; i < count; i++) {
+      targetStarts[firstRow + i] = position;
+      position = source.copyRow(rows == null ? offset + i : rows[offset + i], target, position);
+      targetEnds[firstRow + i] = position;
+    }
+    dataLength = position;
+  }
+
+  private void reserveBytes(long length) {
+    if (length > data.length - dataLength) {
+      data = Arrays.copyOf(data, computeCapacity(data.length, dataLength + length));
+    }
+  }
+
   private void copyBytes(int row, byte[] source, int start, int end) {
     int length = end - start;
-    if (length > data.length - dataLength) {
-      data = Arrays.copyOf(data, computeCapacity(data.length, (long) dataLength + length));
-    }
+    reserveBytes(length);
     System.arraycopy(source, start, data, dataLength, length);
     starts[row] = dataLength;
     dataLength += length;

@@ -76,11 +76,23 @@ public final class Hashing {
       }
       return;
     }
+    if (column instanceof BytesColumn bytes) {
+      combineBytes(bytes, rowCount, hashes);
+      return;
+    }
     for (int row = 0; row < rowCount; row++) {
       hashes[row] =
           mix(
               hashes[row] * GOLDEN_RATIO
                   + (column.isNull(row) ? NULL_HASH : reduceValue(type, column, row)));
+    }
+  }
+
+  private static void combineBytes(BytesColumn column, int rowCount, long[] hashes) {
+    ByteRanges ranges = new ByteRanges(column);
+    boolean[] nulls = column.nulls();
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = mix(hashes[row] * GOLDEN_RATIO + (nulls != null && nulls[row] ? NULL_HASH : ranges.hashRow(row)));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.wharf.worker;
 
+import io.wharf.exec.pipeline.Buffers;
+
 import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.expression.RowFilter;
 import io.wharf.sql.expression.Expression;
@@ -66,7 +68,7 @@ final class ExchangeWriter implements BatchSink {
   @Override
   public boolean accept(Batch batch) {
     if (selectedRows.length < batch.rowCount()) {
-      selectedRows = new int[Gatherer.roundCapacity(batch.rowCount())];
+      selectedRows = Buffers.createRange(0, Gatherer.roundCapacity(batch.rowCount()));
     }
     int count = filter == null ? batch.rowCount() : filter.select(batch, selectedRows);
     if (count == 0) {
@@ -100,28 +102,29 @@ final class ExchangeWriter implements BatchSink {
       hashes = new long[selectedRows.length];
       partitionedRows = new int[selectedRows.length];
     }
-    if (filter == null) {
-      Arrays.setAll(selectedRows, row -> row);
-    }
+    
     Hashing.hashRows(keyTypes, batch.selectColumns(keyIndexes), hashes);
-    Arrays.fill(bucketEnds, 0);
-    for (int i = 0; i < count; i++) {
-      bucketEnds[Hashing.toBucket(hashes[selectedRows[i]], buckets.length)]++;
-    }
-    for (int bucket = 0, start = 0; bucket < buckets.length; bucket++) {
-      int size = bucketEnds[bucket];
-      bucketEnds[bucket] = start;
-      start += size;
-    }
-    for (int i = 0; i < count; i++) {
-      int row = selectedRows[i];
-      partitionedRows[bucketEnds[Hashing.toBucket(hashes[row], buckets.length)]++] = row;
-    }
+    sortByBucket(selectedRows, count, hashes, bucketEnds, partitionedRows);
     for (int bucket = 0, start = 0; bucket < buckets.length; start = bucketEnds[bucket++]) {
       if (bucketEnds[bucket] > start) {
         buckets[bucket].appendSelected(
             projected, partitionedRows, start, bucketEnds[bucket] - start);
       }
+    }
+  }
+
+  private static void sortByBucket(int[] rows, int count, long[] hashes, int[] ends, int[] sortedRows) {
+    Arrays.fill(ends, 0);
+    for (int i = 0; i < count; i++) {
+      ends[Hashing.toBucket(hashes[rows[i]], ends.length)]++;
+    }
+    for (int bucket = 0, start = 0; bucket < ends.length; bucket++) {
+      int size = ends[bucket];
+      ends[bucket] = start;
+      start += size;
+    }
+    for (int i = 0; i < count; i++) {
+      sortedRows[ends[Hashing.toBucket(hashes[rows[i]], ends.length)]++] = rows[i];
     }
   }
 }

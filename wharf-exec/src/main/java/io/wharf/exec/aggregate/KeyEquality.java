@@ -1,5 +1,7 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.vector.ByteRanges;
+import io.wharf.vector.BytesColumn;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -47,6 +49,9 @@ public final class KeyEquality {
       }
       return difference == 0;
     }
+    if (column instanceof BytesColumn bytes && column.nulls() == null && other.nulls() == null) {
+      return areAllBytesEqual(bytes, rowCount, (BytesColumn) other, otherRows);
+    }
     for (int row = 0; row < rowCount; row++) {
       if (!areEqual(kind, column, row, other, otherRows[row])) {
         return false;
@@ -55,8 +60,28 @@ public final class KeyEquality {
     return true;
   }
 
-  private static boolean areEqual(
-      TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+  /** The first loop compares only lengths and first bytes, so that the cache misses on {@code other} overlap. */
+  private static boolean areAllBytesEqual(BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
+    ByteRanges left = new ByteRanges(column);
+    ByteRanges right = new ByteRanges(other);
+    byte[] leftData = column.data();
+    byte[] rightData = other.data();
+    int difference = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int rightStart = right.getStart(otherRows[row]);
+      int length = left.getEnd(row) - left.getStart(row);
+      difference |= length ^ (right.getEnd(otherRows[row]) - rightStart);
+      if (length > 0 && rightStart < rightData.length) {
+        difference |= leftData[left.getStart(row)] ^ rightData[rightStart];
+      }
+    }
+    for (int row = 0; difference == 0 && row < rowCount; row++) {
+      difference = left.isEqual(row, right, otherRows[row]) ? 0 : 1;
+    }
+    return difference == 0;
+  }
+
+  private static boolean areEqual(TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     boolean leftNull = left.isNull(leftRow);
     boolean rightNull = right.isNull(rightRow);
     return (leftNull || rightNull)

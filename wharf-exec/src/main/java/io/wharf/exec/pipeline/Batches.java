@@ -1,5 +1,6 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.vector.ByteRanges;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Variable;
@@ -129,31 +130,18 @@ public final class Batches {
 
   private static FlatBytesColumn copyBytes(
       BytesColumn column, int rowCount, boolean @Nullable [] nulls) {
-    int[] starts = new int[rowCount];
-    int[] ends = new int[rowCount];
-    long length = 0;
-    boolean contiguous = true;
-    for (int row = 0; row < rowCount; row++) {
-      contiguous &= column.getStart(row) == column.getStart(0) + length;
-      starts[row] = (int) length;
-      length += column.getEnd(row) - column.getStart(row);
-      ends[row] = (int) length;
-    }
+    ByteRanges ranges = new ByteRanges(column);
+    long length = ranges.sumLengths(rowCount);
     if (length > Integer.MAX_VALUE - 16) {
-      throw WharfException.format(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "column of %d rows and %d bytes exceeds the limit of 2 GiB",
-          rowCount,
-          length);
+      throw WharfException.format(SqlState.PROGRAM_LIMIT_EXCEEDED, "column of %d rows and %d bytes exceeds the limit of 2 GiB", rowCount, length);
     }
     byte[] data = new byte[(int) length];
-    if (contiguous && length > 0) {
-      System.arraycopy(column.data(), column.getStart(0), data, 0, data.length);
-    } else {
-      for (int row = 0; row < rowCount; row++) {
-        System.arraycopy(
-            column.data(), column.getStart(row), data, starts[row], ends[row] - starts[row]);
-      }
+    int[] starts = new int[rowCount];
+    int[] ends = new int[rowCount];
+    for (int row = 0, position = 0; row < rowCount; row++) {
+      starts[row] = position;
+      position = ranges.copyRow(row, data, position);
+      ends[row] = position;
     }
     return new FlatBytesColumn(data, starts, ends, nulls);
   }

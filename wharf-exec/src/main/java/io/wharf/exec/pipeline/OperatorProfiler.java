@@ -1,5 +1,6 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.vector.ByteRanges;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
@@ -97,9 +98,7 @@ public final class OperatorProfiler {
     long byteCount = 0;
     for (ColumnVector column : batch.columns()) {
       if (column instanceof BytesColumn bytes) {
-        for (int row = 0; row < batch.rowCount(); row++) {
-          byteCount += bytes.getEnd(row) - bytes.getStart(row);
-        }
+        byteCount += new ByteRanges(bytes).sumLengths(batch.rowCount());
       } else {
         byteCount += (column instanceof Int128Column ? 16L : 8L) * batch.rowCount();
       }

@@ -1,5 +1,7 @@
 package io.wharf.exec.sort;
 
+import java.util.Collection;
+import io.wharf.exec.spill.Partitioning;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.MorselSource;
@@ -28,12 +30,11 @@ import org.jspecify.annotations.Nullable;
  * A parallel sort of any number of rows, for one use. Each driver sorts runs, which stay in memory
  * or are spilled, and a merge streams them out.
  *
- * <p>With bucket columns, rows are divided by their hash, and each bucket is merged separately, in
- * parallel. With a row limit, drivers keep only that many rows and drop input that cannot precede
+ * <p>With bucket columns, rows are divided by their hash, and each bucket is ordered separately, in parallel; runs are then sorted only when they spill. With a row limit, drivers keep only that many rows and drop input that cannot precede
  * the last of them.
  */
 public final class ExternalSorter {
-  private static final int BUCKET_COUNT = 16;
+  private static final int BUCKET_COUNT = 64;
   private static final int MAX_MERGE_WIDTH = 64;
   private static final long MAX_RUN_BYTES = 64 << 20;
   private static final int MAX_PAGE_BYTES = 256 << 10;
@@ -53,6 +54,16 @@ public final class ExternalSorter {
 
   /** For each bucket its runs, each a non-empty list of pages. */
   private final List<Queue<List<Supplier<Batch>>>> runsByBucket = new ArrayList<>();
+
+  /** With bucket columns, the rows that finished drivers hold in memory. */
+  private final Queue<UnsortedRun> unsortedRuns = new ConcurrentLinkedQueue<>();
+
+  /** The rows of bucket b are [offsets[b], offsets[b + 1]), in any order. */
+  private record UnsortedRun(Batch rows, int[] offsets) {
+    void appendBucket(int bucket, BatchBuilder target) {
+      target.appendRange(rows, offsets[bucket], offsets[bucket + 1] - offsets[bucket]);
+    }
+  }
 
   /**
    * Creates a sorter of rows with columns of {@code types}.
@@ -87,7 +98,7 @@ public final class ExternalSorter {
             _ -> mergeRuns(sinks))
         .thenRun(
             () -> {
-              budget.close();
+              unsortedRuns.clear(); budget.close();
               file.close();
             });
   }
@@ -106,8 +117,31 @@ public final class ExternalSorter {
     return runtime.run(new MorselSource(runsByBucket.size(), () -> this::mergeBucket), sinks);
   }
 
+  /** Sorts the rows of {@code bucket} in {@code sources}, and returns them as pages. */
+  private List<Supplier<Batch>> sortBucket(Collection<UnsortedRun> sources, int bucket) {
+    BatchBuilder builder = new BatchBuilder(types);
+    sources.forEach(run -> run.appendBucket(bucket, builder));
+    Batch rows = builder.getView();
+    int[] order = RowSorter.sort(rows, keys);
+    int pageRowCount = computePageRowCount(builder);
+    List<Supplier<Batch>> pages = new ArrayList<>();
+    for (int offset = 0; offset < order.length; offset += pageRowCount) {
+      int start = offset;
+      pages.add(() -> Batches.gather(rows, order, start, Math.min(pageRowCount, order.length - start)));
+    }
+    return pages;
+  }
+
+  private static int computePageRowCount(BatchBuilder rows) {
+    return Math.clamp((long) MAX_PAGE_BYTES * rows.getRowCount() / Math.max(1, rows.getRetainedBytes()), 1, Batch.MAX_ROWS);
+  }
+
   private boolean mergeBucket(int bucket, BatchSink sink) {
     Queue<List<Supplier<Batch>>> runs = runsByBucket.get(bucket);
+    List<Supplier<Batch>> residentRun = unsortedRuns.isEmpty() ? List.of() : sortBucket(unsortedRuns, bucket);
+    if (!residentRun.isEmpty()) {
+      runs.add(residentRun);
+    }
     while (runs.size() > MAX_MERGE_WIDTH) {
       int width = Math.min(MAX_MERGE_WIDTH, runs.size() - MAX_MERGE_WIDTH + 1);
       List<Supplier<Batch>> merged = new ArrayList<>();
@@ -141,7 +175,8 @@ SpillFile.Block block = file.write(codec, page);
     private final Gatherer[] gatherers = Gatherer.createArray(types.size());
     private BatchBuilder buffer = new BatchBuilder(types);
     private final List<List<Supplier<Batch>>> residentRuns = new ArrayList<>();
-    private long residentRunBytes;
+    private final List<UnsortedRun> ownUnsortedRuns = new ArrayList<>();
+ private long residentRunBytes;
     private int[] selectedRows = {};
 
     /** One row that at least {@code rowLimit} kept rows do not follow; null until there is one. */
@@ -171,8 +206,7 @@ SpillFile.Block block = file.write(codec, page);
     }
 
     @Override
-    public void finish() {
-      finishRun(false);
+    public void finish() { finishRun(false); unsortedRuns.addAll(ownUnsortedRuns);
     }
 
     private void spillResidentRuns() {
@@ -181,7 +215,21 @@ SpillFile.Block block = file.write(codec, page);
         run.replaceAll(page -> spillPage(codec, page.get()));
       }
       residentRuns.clear();
+spillUnsortedRuns();
       residentRunBytes = 0;
+    }
+
+    private void spillUnsortedRuns() {
+      BatchCodec codec = new BatchCodec();
+      for (int bucket = 0; !ownUnsortedRuns.isEmpty() && bucket < BUCKET_COUNT; bucket++) {
+        runtime.checkpoint();
+        List<Supplier<Batch>> run = sortBucket(ownUnsortedRuns, bucket);
+        run.replaceAll(page -> spillPage(codec, page.get()));
+        if (!run.isEmpty()) {
+          runsByBucket.get(bucket).add(run);
+        }
+      }
+      ownUnsortedRuns.clear();
     }
 
     private void truncateBuffer() {
@@ -200,53 +248,39 @@ SpillFile.Block block = file.write(codec, page);
       long bufferBytes = buffer.getRetainedBytes();
       // The sorted pages exist beside the buffer until the run is complete.
       boolean spill = mustSpill || !lease.tryResize(residentRunBytes + 2 * bufferBytes);
-      int pageRowCount =
-          Math.clamp(
-              (long) MAX_PAGE_BYTES * rows.rowCount() / Math.max(1, bufferBytes),
-              1,
-              Batch.MAX_ROWS);
       if (bucketColumns.isEmpty()) {
-        int[] order = RowSorter.sort(rows, keys);
-        addRun(0, rows, order, 0, (int) Math.min(rowLimit, order.length), pageRowCount, spill);
+        addSortedRun(rows, spill);
       } else {
-        long[] buckets = computeBuckets(rows);
-        List<SortColumn> bucketAndKeys = new ArrayList<>(keys);
-        bucketAndKeys.addFirst(SortColumn.ascending(types.size(), Type.BIGINT));
-        int[] order =
-            RowSorter.sort(
-                Batches.appendColumns(rows, new LongColumn(buckets, null)), bucketAndKeys);
-        int[] rowCounts = new int[BUCKET_COUNT];
-        for (long bucket : buckets) {
-          rowCounts[(int) bucket]++;
-        }
-        for (int bucket = 0, start = 0; start < order.length; start += rowCounts[bucket++]) {
-          addRun(bucket, rows, order, start, start + rowCounts[bucket], pageRowCount, spill);
+        addUnsortedRun(rows);
+        if (spill) {
+          spillResidentRuns();
         }
       }
       buffer = new BatchBuilder(types);
       boolean _ = lease.tryResize(residentRunBytes);
     }
 
-    private long[] computeBuckets(Batch rows) {
-      long[] buckets = new long[rows.rowCount()];
+    /** Reserves as much again for the copy that sorting a bucket makes. */
+    private void addUnsortedRun(Batch rows) {
+      long[] hashes = new long[rows.rowCount()];
       Hashing.hashRows(
           bucketColumns.stream().map(SortColumn::type).toList(),
           rows.selectColumns(bucketColumns.stream().mapToInt(SortColumn::index).toArray()),
-          buckets);
-      for (int row = 0; row < buckets.length; row++) {
-        buckets[row] &= BUCKET_COUNT - 1;
-      }
-      return buckets;
+          hashes);
+      Partitioning buckets = Partitioning.compute(hashes, hashes.length, 0, BUCKET_COUNT);
+      BatchBuilder grouped = new BatchBuilder(types);
+      grouped.appendSelected(rows, buckets.rows(), 0, rows.rowCount());
+      ownUnsortedRuns.add(new UnsortedRun(grouped.getView(), buckets.offsets()));
+      residentRunBytes += 2 * grouped.getRetainedBytes();
     }
 
-    private void addRun(
-        int bucket, Batch rows, int[] order, int start, int end, int pageRowCount, boolean spill) {
-      if (start == end) {
-        return;
-      }
+    private void addSortedRun(Batch rows, boolean spill) {
+      int[] order = RowSorter.sort(rows, keys);
+      int end = (int) Math.min(rowLimit, order.length);
+      int pageRowCount = computePageRowCount(buffer);
       List<Supplier<Batch>> run = new ArrayList<>();
       BatchCodec codec = new BatchCodec();
-      for (int offset = start; offset < end; offset += pageRowCount) {
+      for (int offset = 0; offset < end; offset += pageRowCount) {
         runtime.checkpoint();
         int count = Math.min(pageRowCount, end - offset);
         Batch page = Gatherer.gatherBatch(gatherers, rows, order, offset, count);
@@ -261,7 +295,4 @@ SpillFile.Block block = file.write(codec, page);
       if (!spill) {
         residentRuns.add(run);
       }
-      runsByBucket.get(bucket).add(run);
-    }
-  }
-}
+      runsByBucket.getFirst().add(run); } } }

@@ -1,0 +1,44 @@
+package io.wharf.tests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.tests.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class MissingObjectTest {
+  @Test
+  void aVacuumedFileIsAnExpiredSnapshotAndALostFileIsNot(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 1, "--cache-percent=0");
+        Connection first = cluster.connect(0);
+        Connection second = cluster.connect(0);
+        Statement reader = first.createStatement();
+        Statement writer = second.createStatement()) {
+      writer.execute("CREATE TABLE t AS SELECT id FROM generate_series(1, 100000) ids (id)");
+      reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM system.files");
+      writer.execute("UPDATE t SET id = id + 1");
+      writer.execute("VACUUM RETAIN '0 seconds'");
+      assertScanFails(reader, "72000");
+
+      try (ResultSet files = writer.executeQuery("SELECT object_name FROM system.files")) {
+        while (files.next()) {
+          Files.delete(directory.resolve("store").resolve(files.getString(1)));
+        }
+      }
+      assertScanFails(writer, "58P01");
+    }
+  }
+
+  private static void assertScanFails(Statement statement, String sqlState) {
+    assertThatThrownBy(() -> statement.execute("SELECT sum(id % 7) FROM t"))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(sqlState));
+  }
+}

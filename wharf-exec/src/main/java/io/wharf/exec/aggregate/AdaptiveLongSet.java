@@ -3,6 +3,7 @@ package io.wharf.exec.aggregate;
 import io.wharf.vector.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.function.LongConsumer;
 
 /**
@@ -92,23 +93,35 @@ final class AdaptiveLongSet {
     int wordCount = input.getInt();
     int listCount = input.getInt();
     if (wordCount > 0) {
-      long otherLastWord = otherFirstWord + wordCount - 1;
-      if (coverWords(otherFirstWord, otherLastWord, 2L * (wordCount + words.length))) {
-        long[] window = words;
-        int offset = (int) (otherFirstWord - firstWord);
-        int position = input.position();
-        for (int i = 0; i < wordCount; i++) {
-          window[offset + i] |= input.getLong(position + Long.BYTES * i);
-        }
-        input.position(position + Long.BYTES * wordCount);
-      } else {
-        for (int i = 0; i < wordCount; i++) {
-          forEachBit(otherFirstWord + i, input.getLong(), this::add);
-        }
-      }
+      addWords(otherFirstWord, input.asLongBuffer().limit(wordCount));
+      input.position(input.position() + Long.BYTES * wordCount);
     }
     for (int i = 0; i < listCount; i++) {
       add(input.getLong());
+    }
+  }
+
+  void addAll(AdaptiveLongSet other) {
+    long[] otherWords = other.words;
+    if (otherWords.length > 0) {
+      addWords(other.firstWord, LongBuffer.wrap(otherWords));
+    }
+    forEachTableValue(other.slots, other.hasZero, this::add);
+  }
+
+  private void addWords(long otherFirstWord, LongBuffer otherWords) {
+    int wordCount = otherWords.limit();
+    if (coverWords(
+        otherFirstWord, otherFirstWord + wordCount - 1, 2L * (wordCount + words.length))) {
+      long[] window = words;
+      int offset = (int) (otherFirstWord - firstWord);
+      for (int i = 0; i < wordCount; i++) {
+        window[offset + i] |= otherWords.get(i);
+      }
+    } else {
+      for (int i = 0; i < wordCount; i++) {
+        forEachBit(otherFirstWord + i, otherWords.get(i), this::add);
+      }
     }
   }
 

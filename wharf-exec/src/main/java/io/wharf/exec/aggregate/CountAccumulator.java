@@ -21,10 +21,12 @@ final class CountAccumulator implements InvertibleAccumulator {
     int rowCount = groups.getRowCount();
     if (groups.isConstant()) {
       totals[groups.getConstantGroup()] += rowCount;
-    } else if (groups.hasFewGroups()) {
+    } else if (groups.hasFewSlots()) {
       long[] batchCounts = groups.countRows();
-      for (int group = 0; group < groups.getGroupCount(); group++) {
-        totals[group] += batchCounts[group];
+      for (int slot = 0; slot < groups.getSlotCount(); slot++) {
+        if (batchCounts[slot] > 0) {
+          totals[groups.getGroup(slot)] += batchCounts[slot];
+        }
       }
     } else {
       int[] ids = groups.getIds();

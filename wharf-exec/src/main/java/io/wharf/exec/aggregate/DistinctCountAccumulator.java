@@ -57,6 +57,18 @@ final class DistinctCountAccumulator implements Accumulator {
     }
   }
 
+  /** Merges the set of group {@code firstGroup + i} of {@code other} into the group of row i. */
+  void addSets(GroupIds groups, DistinctCountAccumulator other, int firstGroup) {
+    reserveGroups(groups.getGroupCount());
+    int[] ids = groups.getIds();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      AdaptiveLongSet set = sets.get(ids[row]);
+      setBytes -= set.getRetainedBytes();
+      set.addAll(other.sets.get(firstGroup + row));
+      setBytes += set.getRetainedBytes();
+    }
+  }
+
   @Override
   public void appendState(int group, ColumnBuilder output) {
     byte[] state = sets.get(group).serialize();

@@ -48,11 +48,13 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
     long[] values = column.values();
     if (groups.isConstant() && hasNarrowSum(column, rowCount)) {
       add(groups.getConstantGroup(), sum(values, rowCount), rowCount);
-    } else if (groups.hasFewGroups() && hasNarrowSum(column, rowCount)) {
+    } else if (groups.hasFewSlots() && hasNarrowSum(column, rowCount)) {
       long[] sums = groups.sumValues(values);
       long[] counts = groups.countRows();
-      for (int group = 0; group < groups.getGroupCount(); group++) {
-        add(group, sums[group], counts[group]);
+      for (int slot = 0; slot < groups.getSlotCount(); slot++) {
+        if (counts[slot] > 0) {
+          add(groups.getGroup(slot), sums[slot], counts[slot]);
+        }
       }
     } else {
       int[] ids = groups.getIds();

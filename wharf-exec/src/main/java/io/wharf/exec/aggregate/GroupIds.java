@@ -2,28 +2,40 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.exec.pipeline.Buffers;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The group of each row of one batch, with the row counts and sums by group that accumulators use
  * when groups are few. Reused between batches, and not thread-safe.
+ *
+ * <p>Totals are by slot: the dense code of a row's key if there is one, else its group. Rows are
+ * translated from codes to groups only for an accumulator that asks for {@link #getIds}.
  *
  * <p>Totals are kept in SIMD registers or, for more groups, in stripes that consecutive rows
  * alternate between, so a dominant group does not make each addition wait for the previous store.
  */
 public final class GroupIds {
   private static final int STRIPE_COUNT = 4;
-  private static final int MAX_FEW_GROUPS = 64;
-  private static final int MIN_ROWS_PER_GROUP = 16;
+  private static final int MAX_STRIPED_SLOT_COUNT = 64;
+  private static final int MAX_SLOT_COUNT = 512;
+  private static final int MIN_ROWS_PER_SLOT = 4;
+  private static final int MIN_ROWS_PER_STRIPED_SLOT = 16;
   private static final int NOT_CONSTANT = -1;
 
   private int[] ids = {};
   private int rowCount;
   private int groupCount;
   private int constantGroup = NOT_CONSTANT;
+  private int[] slots = {};
+  private int slotCount;
+
+  /** Null if the slots are the groups. */
+  private int @Nullable [] groupsBySlot;
+
   private boolean idsFilled;
   private boolean countsComputed;
-  private boolean wideIdsComputed;
-  private long[] wideIds = {};
+  private boolean wideSlotsComputed;
+  private long[] wideSlots = {};
   private long[] stripes = {};
   private long[] counts = {};
   private long[] sums = {};
@@ -33,10 +45,13 @@ public final class GroupIds {
     ids = newIds;
     rowCount = newRowCount;
     groupCount = newGroupCount;
+    slots = newIds;
+    slotCount = newGroupCount;
+    groupsBySlot = null;
     constantGroup = NOT_CONSTANT;
     idsFilled = true;
     countsComputed = false;
-    wideIdsComputed = false;
+    wideSlotsComputed = false;
     return this;
   }
 
@@ -48,9 +63,33 @@ public final class GroupIds {
     return this;
   }
 
+  /**
+   * Makes row i belong to {@code groupsByCode[codes[i]]}. The caller then completes {@code
+   * groupsByCode} for the codes that have rows, and calls {@link #setGroupCount}.
+   */
+  void setCodes(int[] buffer, int[] codes, int codeCount, int[] groupsByCode, int newRowCount) {
+    set(buffer, newRowCount, 0);
+    slots = codes;
+    slotCount = codeCount;
+    groupsBySlot = groupsByCode;
+    idsFilled = false;
+  }
+
+  GroupIds setGroupCount(int newGroupCount) {
+    groupCount = newGroupCount;
+    return this;
+  }
+
   public int[] getIds() {
     if (!idsFilled) {
-      Arrays.fill(ids, 0, rowCount, constantGroup);
+      int[] groups = groupsBySlot;
+      if (groups == null) {
+        Arrays.fill(ids, 0, rowCount, constantGroup);
+      } else {
+        for (int row = 0; row < rowCount; row++) {
+          ids[row] = groups[slots[row]];
+        }
+      }
       idsFilled = true;
     }
     return ids;
@@ -72,75 +111,110 @@ public final class GroupIds {
     return constantGroup;
   }
 
-  /** Returns whether {@link #countRows} and {@link #sumValues} are worth their cost per group. */
-  boolean hasFewGroups() {
-    return groupCount <= MAX_FEW_GROUPS && rowCount >= MIN_ROWS_PER_GROUP * groupCount;
+  /** Returns whether totals by slot are worth their cost for each slot. */
+  static boolean areFewSlots(int slotCount, int rowCount) {
+    return slotCount <= MAX_SLOT_COUNT && rowCount >= MIN_ROWS_PER_SLOT * slotCount;
   }
 
-  /** Returns the number of rows in each group. It is computed once for all accumulators. */
+  boolean hasFewSlots() {
+    return areFewSlots(slotCount, rowCount);
+  }
+
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  /** Returns the group of a slot that has rows. */
+  int getGroup(int slot) {
+    return groupsBySlot == null ? slot : groupsBySlot[slot];
+  }
+
+  /** Returns the number of rows in each slot. It is computed once for all accumulators. */
   long[] countRows() {
     if (countsComputed) {
       return counts;
     }
-    int[] groups = getIds();
-    counts = Buffers.reserve(counts, MAX_FEW_GROUPS);
-    if (groupCount <= MaskedSums.MAX_GROUP_COUNT) {
-      MaskedSums.countRows(groups, rowCount, groupCount, counts);
-    } else {
+    int[] rowSlots = getSlots();
+    counts = reserveTotals(counts);
+    if (slotCount <= MaskedSums.MAX_GROUP_COUNT) {
+      MaskedSums.countRows(rowSlots, rowCount, slotCount, counts);
+    } else if (usesStripes()) {
       long[] totals = clearStripes();
       for (int row = 0; row < rowCount; row++) {
-        totals[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))]++;
+        totals[rowSlots[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))]++;
       }
       foldStripes(counts);
+    } else {
+      long[] totals = counts;
+      Arrays.fill(totals, 0, slotCount, 0);
+      for (int row = 0; row < rowCount; row++) {
+        totals[rowSlots[row]]++;
+      }
     }
     countsComputed = true;
     return counts;
   }
 
-  /** Returns the sum of {@code values} in each group. The caller rules out overflow. */
+  /** Returns the sum of {@code values} in each slot. The caller rules out overflow. */
   long[] sumValues(long[] values) {
-    sums = Buffers.reserve(sums, MAX_FEW_GROUPS);
-    if (groupCount <= MaskedSums.MAX_GROUP_COUNT) {
-      MaskedSums.sumValues(getWideIds(), values, rowCount, groupCount, sums);
-    } else {
-      int[] groups = getIds();
+    int[] rowSlots = getSlots();
+    sums = reserveTotals(sums);
+    if (slotCount <= MaskedSums.MAX_GROUP_COUNT) {
+      MaskedSums.sumValues(getWideSlots(), values, rowCount, slotCount, sums);
+    } else if (usesStripes()) {
       long[] totals = clearStripes();
       for (int row = 0; row < rowCount; row++) {
-        totals[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))] += values[row];
+        totals[rowSlots[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))] += values[row];
       }
       foldStripes(sums);
+    } else {
+      long[] totals = sums;
+      Arrays.fill(totals, 0, slotCount, 0);
+      for (int row = 0; row < rowCount; row++) {
+        totals[rowSlots[row]] += values[row];
+      }
     }
     return sums;
   }
 
-  private long[] getWideIds() {
-    if (!wideIdsComputed) {
-      wideIds = Buffers.reserve(wideIds, rowCount);
-      int[] narrow = getIds();
-      long[] wide = wideIds;
+  private int[] getSlots() {
+    return groupsBySlot == null ? getIds() : slots;
+  }
+
+  private long[] reserveTotals(long[] totals) {
+    return Buffers.reserve(totals, Math.max(slotCount, MaskedSums.MAX_GROUP_COUNT));
+  }
+
+  private boolean usesStripes() {
+    return slotCount <= MAX_STRIPED_SLOT_COUNT && rowCount >= MIN_ROWS_PER_STRIPED_SLOT * slotCount;
+  }
+
+  private long[] getWideSlots() {
+    if (!wideSlotsComputed) {
+      wideSlots = Buffers.reserve(wideSlots, rowCount);
+      int[] narrow = getSlots();
+      long[] wide = wideSlots;
       for (int row = 0; row < rowCount; row++) {
         wide[row] = narrow[row];
       }
-      wideIdsComputed = true;
+      wideSlotsComputed = true;
     }
-    return wideIds;
+    return wideSlots;
   }
 
   private long[] clearStripes() {
-    if (stripes.length == 0) {
-      stripes = new long[MAX_FEW_GROUPS * STRIPE_COUNT];
-    }
-    Arrays.fill(stripes, 0, groupCount * STRIPE_COUNT, 0);
+    stripes = Buffers.reserve(stripes, MAX_STRIPED_SLOT_COUNT * STRIPE_COUNT);
+    Arrays.fill(stripes, 0, slotCount * STRIPE_COUNT, 0);
     return stripes;
   }
 
   private void foldStripes(long[] result) {
-    for (int group = 0; group < groupCount; group++) {
+    for (int slot = 0; slot < slotCount; slot++) {
       long total = 0;
       for (int stripe = 0; stripe < STRIPE_COUNT; stripe++) {
-        total += stripes[group * STRIPE_COUNT + stripe];
+        total += stripes[slot * STRIPE_COUNT + stripe];
       }
-      result[group] = total;
+      result[slot] = total;
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 public final class GroupTable {
   private static final int MIN_DENSE_ROW_COUNT = 16;
   private static final int MAX_CODES_PER_ROW = 8;
+  private static final int MAX_CODES_PER_GROUP = 2;
   private static final int UNKNOWN = -1;
   private static final int PENDING = -2;
 
@@ -63,6 +64,14 @@ public final class GroupTable {
         hashTable.assignIds(new Batch(1, keys.columns()), idsByCode);
       }
       return groups.setConstant(ids, idsByCode[0], rowCount, getGroupCount());
+    } else if (GroupIds.areFewSlots(codeCount, rowCount)
+        && codeCount <= MAX_CODES_PER_GROUP * getGroupCount()) {
+      int[] codes = encoder.encode(keys);
+      groups.setCodes(ids, codes, codeCount, idsByCode, rowCount);
+      if (hasUnknownCode(codeCount)) {
+        resolveMisses(keys, codes);
+      }
+      return groups.setGroupCount(getGroupCount());
     } else {
       int[] codes = encoder.encode(keys);
       if (!translateCodes(codes, rowCount)) {
@@ -93,6 +102,16 @@ public final class GroupTable {
       cacheValid = true;
     }
     return cacheValid;
+  }
+
+  /** Returns whether a row of {@link #groups} has a code without an id. */
+  private boolean hasUnknownCode(int codeCount) {
+    for (int code = 0; code < codeCount; code++) {
+      if (idsByCode[code] == UNKNOWN && groups.countRows()[code] > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns false if a code has no id yet. */

@@ -94,15 +94,27 @@ public final class GroupedAggregator {
     }
   }
 
+  /**
+   * Merges the groups of another aggregator of the same node. Sets are merged without being
+   * serialized.
+   */
   public void addStatesOf(GroupedAggregator other) {
     other.prepareOutput();
-    other
-        .openStates()
-        .emitAll(
-            states -> {
-              addStates(states);
-              return true;
-            });
+    for (int start = 0; start < other.getGroupCount(); start += Batch.MAX_ROWS) {
+      int end = Math.min(other.getGroupCount(), start + Batch.MAX_ROWS);
+      GroupIds groups = table.assignGroups(Batches.slice(other.table.getKeys(), start, end));
+      for (int i = 0; i < accumulators.length; i++) {
+        if (accumulators[i] instanceof DistinctCountAccumulator sets) {
+          sets.addSets(groups, (DistinctCountAccumulator) other.accumulators[i], start);
+        } else {
+          ColumnBuilder states = new ColumnBuilder(Accumulators.getStateType(node.calls().get(i)));
+          for (int group = start; group < end; group++) {
+            other.accumulators[i].appendState(group, states);
+          }
+          inputs[i].addStates(accumulators[i], groups, states.getView());
+        }
+      }
+    }
   }
 
   /**

@@ -2,6 +2,7 @@ package io.wharf.exec.cache;
 
 import io.wharf.vector.Batch;
 import io.wharf.vector.Gatherer;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorMask;
 import org.jspecify.annotations.Nullable;
 
@@ -47,21 +48,34 @@ public final class ColumnBuffers {
     if (nullWords == null) {
       return null;
     }
-    nulls = nulls.length == 0 ? new boolean[CAPACITY] : nulls;
-    boolean[] flags = nulls;
     long[] maskWords = selection.maskWords;
     long anyNull = 0;
+    for (int word = selection.startWord; word < selection.endWord; word++) {
+      anyNull |= nullWords[word] & maskWords[word];
+    }
+    if (anyNull == 0) {
+      return null;
+    }
+    nulls = nulls.length == 0 ? new boolean[CAPACITY] : nulls;
     int index = 0;
     for (int word = selection.startWord; word < selection.endWord; word++) {
       if (maskWords[word] != 0) {
-        long bits = Long.compress(nullWords[word], maskWords[word]);
-        for (int lane = 0; lane < Long.SIZE; lane += IntegerArray.BYTES.length()) {
-          VectorMask.fromLong(IntegerArray.BYTES, bits >>> lane).intoArray(flags, index + lane);
-        }
+        storeFlags(Long.compress(nullWords[word], maskWords[word]), nulls, index);
         index += Long.bitCount(maskWords[word]);
-        anyNull |= bits;
       }
     }
-    return anyNull == 0 ? null : flags;
+    return nulls;
+  }
+
+  /**
+   * Blends a vector, because storing the mask itself allocates unless the compiler has seen only
+   * one species.
+   */
+  private static void storeFlags(long bits, boolean[] flags, int index) {
+    for (int lane = 0; lane < Long.SIZE; lane += IntegerArray.BYTES.length()) {
+      ByteVector.zero(IntegerArray.BYTES)
+          .blend((byte) 1, VectorMask.fromLong(IntegerArray.BYTES, bits >>> lane))
+          .intoBooleanArray(flags, index + lane);
+    }
   }
 }

@@ -154,7 +154,12 @@ abstract sealed class IntegerArray {
     @Override
     void unpackCodes(RowSelection selection, int[] target) {
       if (selection.edgeCount == 0) {
-        super.unpackCodes(selection, target);
+        int[] rows = selection.getRows();
+        int count = selection.getCount();
+        int firstCode = (int) base;
+        for (int i = 0; i < count; i++) {
+          target[i] = firstCode + offsets[rows[i]];
+        }
       }
       int index = 0;
       for (int edge = 0; edge < selection.edgeCount; edge += 2) {
@@ -237,7 +242,12 @@ abstract sealed class IntegerArray {
     @Override
     void unpackCodes(RowSelection selection, int[] target) {
       if (selection.edgeCount == 0) {
-        super.unpackCodes(selection, target);
+        int[] rows = selection.getRows();
+        int count = selection.getCount();
+        int firstCode = (int) base;
+        for (int i = 0; i < count; i++) {
+          target[i] = firstCode + offsets[rows[i]];
+        }
       }
       int index = 0;
       for (int edge = 0; edge < selection.edgeCount; edge += 2) {

@@ -47,6 +47,15 @@ final class FeedbackQueue<T> {
     return nextLevel;
   }
 
+  /** Returns the number of entries in {@code maxLevel} and the lower levels. */
+  int countEntries(int maxLevel) {
+    int count = 0;
+    for (int level = 0; level <= maxLevel; level++) {
+      count += levels.get(level).size();
+    }
+    return count;
+  }
+
   /** Returns null if the queue is empty. */
   @Nullable T poll() {
     int level = findNextLevel();

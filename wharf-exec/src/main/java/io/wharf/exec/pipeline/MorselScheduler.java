@@ -102,6 +102,22 @@ public final class MorselScheduler implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether every slot has a waiting job that is served no later than those of {@code
+   * account}.
+   */
+  boolean isSaturated(CpuAccount account) {
+    if (nextLevel == FeedbackQueue.NO_LEVEL) {
+      return false;
+    }
+    lock.lock();
+    try {
+      return queue.countEntries(account.getLevel()) >= slotCount;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   void schedule(CpuAccount account, Runnable action) {
     enqueue(account.getLevel(), new Job(account, action));
   }

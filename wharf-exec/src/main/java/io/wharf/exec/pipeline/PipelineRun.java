@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It starts with one driver on the current thread. Drivers queue requests for more drivers while
  * the remaining work is worth a thread hand-off; a request that is dequeued too late does nothing,
- * and completion never waits for one.
+ * and completion never waits for one. A saturated node adds no driver, because each has its own
+ * operator state to fill and merge, and would only take the slot of another query.
  */
 final class PipelineRun {
   private static final long MIN_NANOS_PER_DRIVER = 100_000;
@@ -58,7 +59,8 @@ final class PipelineRun {
         && unclaimedCount > 0
         && !stopped
         && (nanos == UNKNOWN_NANOS
-            || (double) nanos * unclaimedCount > MIN_NANOS_PER_DRIVER * driverCount);
+            || (double) nanos * unclaimedCount > MIN_NANOS_PER_DRIVER * driverCount)
+        && !runtime.isSaturated();
   }
 
   private void requestDrivers() {

@@ -99,6 +99,10 @@ public final class TaskRuntime {
     return file;
   }
 
+  boolean isSaturated() {
+    return scheduler.isSaturated(account);
+  }
+
   void schedule(Runnable action) {
     scheduler.schedule(account, action);
   }

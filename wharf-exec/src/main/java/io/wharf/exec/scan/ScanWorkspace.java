@@ -13,6 +13,8 @@ import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanWorkspace {
   private static final ThreadLocal<@Nullable ScanWorkspace> IDLE_WORKSPACE = new ThreadLocal<>();
+
+  /** A virtual thread lives for one task, so those share their workspaces. */
+  private static final BlockingQueue<ScanWorkspace> SHARED_WORKSPACES =
+      new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
 
   final RowMask mask = new RowMask();
   final RowSelection selection = new RowSelection();
@@ -34,8 +40,13 @@ final class ScanWorkspace {
 
   /** Returns a workspace that no other caller holds, even on this thread. */
   static ScanWorkspace acquire() {
-    ScanWorkspace workspace = IDLE_WORKSPACE.get();
-    IDLE_WORKSPACE.set(null);
+    ScanWorkspace workspace;
+    if (Thread.currentThread().isVirtual()) {
+      workspace = SHARED_WORKSPACES.poll();
+    } else {
+      workspace = IDLE_WORKSPACE.get();
+      IDLE_WORKSPACE.set(null);
+    }
     return workspace != null ? workspace : new ScanWorkspace();
   }
 
@@ -44,7 +55,11 @@ final class ScanWorkspace {
    * inconsistent.
    */
   void release() {
-    IDLE_WORKSPACE.set(this);
+    if (Thread.currentThread().isVirtual()) {
+      boolean _ = SHARED_WORKSPACES.offer(this);
+    } else {
+      IDLE_WORKSPACE.set(this);
+    }
   }
 
   ColumnBuffers getBuffers(int columnIndex) {

@@ -84,6 +84,11 @@ final class Options {
       description = "Holds the generated files. Default: ${DEFAULT-VALUE}")
   Path dataDirectory = Path.of("target", "bench-data");
 
+  @Option(
+      names = "--keys",
+      description = "Gives shipments a unique_key and an erase_key, and runs W1 as ERASE.")
+  boolean enforcesKeys;
+
   @Option(names = "--no-load", description = "The tables are freshly loaded: skip the first load.")
   boolean skipsFirstLoad;
 

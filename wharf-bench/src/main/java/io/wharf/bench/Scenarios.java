@@ -255,6 +255,9 @@ final class Scenarios {
           "target_file_rows = "
               + options.getDataset().rowCount() / options.getDataset().fileCount());
     }
+    if (options.enforcesKeys) {
+      tableOptions.add("unique_key = 'shipment_id', erase_key = 'customer_id'");
+    }
     if (!autoCompaction) {
       tableOptions.add("auto_compaction = false");
     }

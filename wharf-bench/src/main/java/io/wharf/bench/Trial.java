@@ -37,7 +37,7 @@ final class Trial {
   Trial(Options options) {
     this.options = options;
     dataset = options.getDataset();
-    generator = new StatementGenerator(dataset);
+    generator = new StatementGenerator(dataset, options.enforcesKeys);
   }
 
   OpenLoopRun.Result runMixed(

@@ -5,6 +5,7 @@ import io.wharf.coordinator.adopt.TableImporter;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.MaintenanceLoop;
+import io.wharf.coordinator.maintenance.Purger;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.session.ClientChannel;
 import io.wharf.coordinator.session.ClientSession;
@@ -51,8 +52,9 @@ public final class Coordinator implements AutoCloseable {
             previousListIsStopped,
             readPredicates);
     Compactor compactor = new Compactor(commits, scheduler);
-    this.maintenance = MaintenanceLoop.start(commits, compactor);
     QueryRegistry queries = new QueryRegistry();
+    Purger purger = new Purger(commits, compactor, node.rpc(), membership, queries);
+    this.maintenance = MaintenanceLoop.start(commits, compactor, purger);
     SystemTables systemTables =
         new SystemTables(configuration, node.rpc(), membership, commits, queries);
     TemporarySchemas temporarySchemas = new TemporarySchemas(commits, node.rpc().getAddress());
@@ -68,6 +70,7 @@ public final class Coordinator implements AutoCloseable {
                 node.externalFiles(),
                 ObjectStores.getLocation(configuration.storeUri()),
                 importer),
+            purger,
             node.externalFiles(),
             new ExportFiles(node.externalFiles(), configuration.storeUri()),
             systemTables,
@@ -100,6 +103,10 @@ public final class Coordinator implements AutoCloseable {
   public ClientSession openSession(
       String user, Map<String, String> startupParameters, ClientChannel channel) {
     return new Session(services, user, startupParameters, channel);
+  }
+
+  public Purger getPurger() {
+    return services.purger();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.ErasureBatch;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import java.io.IOException;
@@ -23,6 +24,9 @@ final class PublicationService {
   private static final class TableSlot {
     /** Null before the first request and after a failure. Guarded by this. */
     @Nullable Publisher publisher;
+
+    /** The table's last purge when the publisher began. Guarded by this. */
+    long purgeSequence;
   }
 
   private final CommitService commits;
@@ -53,7 +57,16 @@ final class PublicationService {
           return null;
         }
         long nowMillis = System.currentTimeMillis();
-        if (publisher == null || !publisher.isUsable(table, nowMillis)) {
+        // Older metadata holds bounds of erased rows, so a purge starts a new series.
+        long purgeSequence =
+            snapshot.getErasures(tableId).stream()
+                .mapToLong(ErasureBatch::purgeSequence)
+                .max()
+                .orElse(0);
+        if (publisher == null
+            || !publisher.isUsable(table, nowMillis)
+            || slot.purgeSequence != purgeSequence) {
+          slot.purgeSequence = purgeSequence;
           publisher = new Publisher(store, storeLocation, tableId, executor);
         }
         // A collector that raised the fence past the snapshot may not have seen the new lease.

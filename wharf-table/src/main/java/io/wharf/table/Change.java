@@ -98,6 +98,20 @@ public sealed interface Change {
    */
   record RaiseFence(@Nullable Long tableId, Fence fence) implements Change {}
 
+  /**
+   * Moves the table's erasure batches that end by {@code lastSequence} to {@code state}.
+   *
+   * @param expiryMillis for REWRITTEN: see {@link ErasureBatch}
+   * @param writtenBytes for REWRITTEN: the size of the files that the purge wrote
+   */
+  record AdvancePurge(
+      long tableId,
+      ErasureBatch.State state,
+      long lastSequence,
+      long expiryMillis,
+      long writtenBytes)
+      implements Change {}
+
   /** Announces the next coordinator list, which suspends freshness proofs by peers. */
   record ProposeCoordinators(List<String> proposed) implements Change {}
 

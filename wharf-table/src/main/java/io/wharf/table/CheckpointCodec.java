@@ -4,6 +4,7 @@ import io.wharf.storage.FileVersion;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.DefinitionCodec;
 import io.wharf.table.format.Envelope;
+import io.wharf.table.format.ErasureCodec;
 import io.wharf.table.format.FileCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
@@ -39,6 +40,8 @@ public final class CheckpointCodec {
                     .setSequence(result.sequence())
                     .setCommandTag(result.commandTag())
                     .setRowCount(result.rowCount())));
+    snapshot.erasures.forEach(
+        (tableId, batches) -> checkpoint.addErasures(ErasureCodec.encodeBatches(tableId, batches)));
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
@@ -61,6 +64,10 @@ public final class CheckpointCodec {
       editor.namespace = editor.namespace.addView(DefinitionCodec.decodeView(view));
     }
     checkpoint.getTablesList().forEach(table -> editor.addTable(decodeTable(table)));
+    for (Stored.Checkpoint.Erasures stored : checkpoint.getErasuresList()) {
+      editor.erasures =
+          editor.erasures.plus(stored.getTableId(), ErasureCodec.decodeBatches(stored));
+    }
     for (Stored.Fence stored : checkpoint.getFencesList()) {
       Fence fence = ChangeCodec.decodeFence(stored).fence();
       if (stored.hasTableId()) {

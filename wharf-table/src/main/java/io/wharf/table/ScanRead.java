@@ -8,6 +8,7 @@ import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that one scan read: the part of a read set that concerns one table.
@@ -18,6 +19,9 @@ import java.util.Map;
  * @param coveredByMarkers whether every row that matched is among the transaction's markers or in
  *     {@code unchangedPositions}, so that bitmaps decide whether a removed row was read
  * @param unchangedPositions by file id, the rows that matched but got no marker
+ * @param uniqueViolation null for an ordinary read. Otherwise the read found that the statement's
+ *     new keys are unique, and this is the message of the 23505 that a concurrently added row
+ *     causes.
  */
 public record ScanRead(
     long tableId,
@@ -26,7 +30,33 @@ public record ScanRead(
     byte[] predicate,
     List<String> objectNames,
     boolean coveredByMarkers,
-    Map<Long, DeletedSet> unchangedPositions) {
+    Map<Long, DeletedSet> unchangedPositions,
+    @Nullable String uniqueViolation) {
+  public ScanRead(
+      long tableId,
+      int schemaVersion,
+      Map<Integer, Domain> domains,
+      byte[] predicate,
+      List<String> objectNames,
+      boolean coveredByMarkers,
+      Map<Long, DeletedSet> unchangedPositions) {
+    this(
+        tableId,
+        schemaVersion,
+        domains,
+        predicate,
+        objectNames,
+        coveredByMarkers,
+        unchangedPositions,
+        null);
+  }
+
+  /** Returns this read as a uniqueness check, which no removed row can invalidate. */
+  public ScanRead withUniqueViolation(@Nullable String message) {
+    return new ScanRead(
+        tableId, schemaVersion, domains, predicate, objectNames, true, Map.of(), message);
+  }
+
   public static ScanRead ofWholeTable(TableDefinition table) {
     return new ScanRead(
         table.id(), table.schemaVersion(), Map.of(), new byte[0], List.of(), false, Map.of());
@@ -34,7 +64,14 @@ public record ScanRead(
 
   public ScanRead withUnchangedPositions(Map<Long, DeletedSet> positions) {
     return new ScanRead(
-        tableId, schemaVersion, domains, predicate, objectNames, coveredByMarkers, positions);
+        tableId,
+        schemaVersion,
+        domains,
+        predicate,
+        objectNames,
+        coveredByMarkers,
+        positions,
+        uniqueViolation);
   }
 
   /** Returns false only if the statistics of {@code file} exclude all of its rows. */

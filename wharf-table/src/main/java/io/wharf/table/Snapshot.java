@@ -7,6 +7,7 @@ import io.wharf.storage.FileVersion;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class Snapshot {
   final Fence warehouseFence;
   final PMap<Long, Fence> tableFences;
   final Coordinators coordinators;
+  final PMap<Long, List<ErasureBatch>> erasures;
   final PMap<String, CommitOutcome.Committed> results;
 
   /** Returns the state before entry 0. */
@@ -46,6 +48,7 @@ public final class Snapshot {
     warehouseFence = Fence.NONE;
     tableFences = TreePMap.empty();
     coordinators = Coordinators.NONE;
+    erasures = TreePMap.empty();
     results = TreePMap.empty();
   }
 
@@ -60,6 +63,7 @@ public final class Snapshot {
     warehouseFence = editor.warehouseFence;
     tableFences = editor.tableFences;
     coordinators = editor.coordinators;
+    erasures = editor.erasures;
     results = editor.results;
   }
 
@@ -131,6 +135,15 @@ public final class Snapshot {
       }
     }
     return null;
+  }
+
+  /** Returns the erasure batches of each table that has any, dropped or not, oldest first. */
+  public Map<Long, List<ErasureBatch>> getErasures() {
+    return erasures;
+  }
+
+  public List<ErasureBatch> getErasures(long tableId) {
+    return erasures.getOrDefault(tableId, List.of());
   }
 
   public Fence getWarehouseFence() {

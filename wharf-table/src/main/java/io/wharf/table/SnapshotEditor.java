@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.DataFile;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ public final class SnapshotEditor {
   Fence warehouseFence;
   PMap<Long, Fence> tableFences;
   Coordinators coordinators;
+  PMap<Long, List<ErasureBatch>> erasures;
   PMap<String, CommitOutcome.Committed> results;
 
   /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
@@ -42,6 +44,7 @@ public final class SnapshotEditor {
     warehouseFence = base.warehouseFence;
     tableFences = base.tableFences;
     coordinators = base.coordinators;
+    erasures = base.erasures;
     results = base.results;
   }
 
@@ -62,6 +65,7 @@ public final class SnapshotEditor {
   public CommitRecord applyStatement(StatementSummary summary, List<Change> changes) {
     Map<Long, DataFile> markedFiles = new HashMap<>();
     changes.forEach(change -> applyChange(change, sequence, markedFiles));
+    changes.forEach(this::recordErasure);
     release(summary.id());
     if (summary.idempotencyKey() != null) {
       results =
@@ -92,13 +96,13 @@ public final class SnapshotEditor {
       case Change.CreateView(ViewDefinition view) -> namespace = namespace.addView(view);
       case Change.DropView(String schemaName, String name) ->
           namespace = namespace.removeView(schemaName, name);
-      case Change.CreateTable(TableDefinition definition) ->
-          addTable(new TableState(definition, FileIndex.EMPTY, 0, Map.of()));
-      case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
-      case Change.DropTable(long tableId) -> {
-        namespace = namespace.removeTable(getTable(tableId).definition);
-        tables = tables.minus(tableId);
+      case Change.CreateTable(TableDefinition definition) -> {
+        addEmptyTable(definition);
+        addTombstoneTable(definition);
       }
+      case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
+      case Change.DropTable(long tableId) -> dropTable(tableId);
+      case Change.AdvancePurge step -> advancePurge(step);
       case Change.Truncate(long tableId) -> {
         TableState table = getTable(tableId);
         putTable(new TableState(table.definition, FileIndex.EMPTY, table.nextRowId, Map.of()));
@@ -120,8 +124,70 @@ public final class SnapshotEditor {
     }
   }
 
+  private void addEmptyTable(TableDefinition definition) {
+    addTable(new TableState(definition, FileIndex.EMPTY, 0, Map.of()));
+  }
+
+  private void addTombstoneTable(TableDefinition owner) {
+    if (TableKeys.findEraseKey(owner) != null
+        && !tables.containsKey(TableKeys.getCompanionId(owner.id()))) {
+      addEmptyTable(TableKeys.describeTombstoneTable(owner.id()));
+    }
+  }
+
+  /** Without its tombstones, the history of a table with erased rows must not be readable. */
+  private void dropTable(long tableId) {
+    TableDefinition definition = getTable(tableId).definition;
+    namespace = namespace.removeTable(definition);
+    tables = tables.minus(tableId);
+    if (TableKeys.findEraseKey(definition) != null) {
+      tables = tables.minus(TableKeys.getCompanionId(tableId));
+    }
+    if (erasures.containsKey(tableId)) {
+      tableFences = tableFences.plus(tableId, new Fence(sequence, sequence));
+      advancePurge(new Change.AdvancePurge(tableId, ErasureBatch.State.CLOSED, sequence, 0, 0));
+      advancePurge(new Change.AdvancePurge(tableId, ErasureBatch.State.REWRITTEN, sequence, 0, 0));
+    }
+  }
+
+  /** A write to a tombstone table is an ERASE. */
+  private void recordErasure(Change change) {
+    if (change instanceof Change.WriteRows write
+        && tables.get(write.tableId()) instanceof TableState table
+        && TableKeys.isTombstoneTable(table.definition)) {
+      long ownerId = TableKeys.getCompanionId(write.tableId());
+      erasures =
+          erasures.plus(
+              ownerId,
+              ErasureBatch.addErasure(
+                  erasures.getOrDefault(ownerId, List.of()),
+                  getTable(ownerId).definition.name(),
+                  sequence,
+                  timestampMillis,
+                  write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()));
+    }
+  }
+
+  private void advancePurge(Change.AdvancePurge step) {
+    List<ErasureBatch> batches = erasures.get(step.tableId());
+    if (batches != null) {
+      erasures =
+          erasures.plus(
+              step.tableId(),
+              batches.stream()
+                  .map(batch -> batch.advance(step, sequence, timestampMillis))
+                  .toList());
+    }
+    if (step.state() == ErasureBatch.State.REWRITTEN
+        && tables.get(step.tableId()) instanceof TableState table) {
+      putTable(table.recomputeBounds());
+    }
+  }
+
   void addTable(TableState table) {
-    namespace = namespace.addTable(table.definition);
+    if (!TableKeys.isTombstoneTable(table.definition)) {
+      namespace = namespace.addTable(table.definition);
+    }
     if (tables.containsKey(table.definition.id())) {
       throw new IllegalArgumentException("table id " + table.definition.id() + " is in use");
     }
@@ -156,6 +222,7 @@ public final class SnapshotEditor {
     }
     namespace = namespace.removeTable(table.definition).addTable(definition);
     putTable(new TableState(definition, table.files, table.nextRowId, table.columnStatistics));
+    addTombstoneTable(definition);
   }
 
   private void reserve(Reservation added) {

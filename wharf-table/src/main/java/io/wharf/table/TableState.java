@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectNames;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import java.time.Duration;
@@ -95,6 +96,41 @@ public final class TableState {
    */
   public @Nullable ColumnStatistics findColumnStatistics(int fieldId) {
     return columnStatistics.get(fieldId);
+  }
+
+  /** Returns a table of only {@code selected}, for reading. Each must have a live row. */
+  public TableState selectFiles(List<FileVersion> selected) {
+    TableEditor editor =
+        new TableEditor(new TableState(definition, FileIndex.EMPTY, nextRowId, Map.of()), 0, 0);
+    selected.forEach(file -> editor.restoreFile(file, 0));
+    return editor.build();
+  }
+
+  /** Returns this table without the overall bounds that only removed files justify. */
+  TableState recomputeBounds() {
+    TableEditor editor =
+        new TableEditor(new TableState(definition, FileIndex.EMPTY, nextRowId, Map.of()), 0, 0);
+    files.adoptedLocations.forEach(editor::restoreAdoptedLocation);
+    getFiles()
+        .forEach(file -> editor.restoreFile(file, files.getFirstDeleteMillis(file.file().id())));
+    return editor.build();
+  }
+
+  /**
+   * Returns the files that may hold a row that was erased by {@code sequence}. A file that a later
+   * statement wrote has none, and neither has a file without deleted rows.
+   */
+  public List<FileVersion> listFilesWithErasedRows(long sequence) {
+    return getFiles().stream()
+        .filter(
+            file -> {
+              ObjectNames.ParsedName name = ObjectNames.parse(file.file().objectName());
+              return file.deleted().cardinality() > 0
+                  && (name == null
+                      ? file.dataSequence() <= sequence
+                      : name.startSequence() < sequence);
+            })
+        .toList();
   }
 
   /** Returns the files that exceed {@link #MAX_STORED_VECTORS} or {@link #MAX_INLINE_POSITIONS}. */

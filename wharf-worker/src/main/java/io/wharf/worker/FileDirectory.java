@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The committed file versions that coordinators have sent to this node. Thread-safe. */
@@ -43,6 +44,10 @@ final class FileDirectory {
       files.add(version);
     }
     return files;
+  }
+
+  void retainFiles(LongPredicate isLive) {
+    versionsByFileId.asMap().keySet().removeIf(fileId -> !isLive.test(fileId));
   }
 
   private @Nullable FileVersion findVersion(

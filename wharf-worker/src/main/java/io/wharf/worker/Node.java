@@ -1,14 +1,17 @@
 package io.wharf.worker;
 
 import io.wharf.exec.cache.DiskCachingObjectStore;
+import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.RpcNode;
 import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
+import io.wharf.worker.protocol.RetainCachedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.Stream;
 
 /**
@@ -50,16 +53,23 @@ public record Node(ObjectStore store, ExternalFiles externalFiles, RpcNode rpc, 
             : store;
     ExternalFiles externalFiles = new ExternalFiles(configuration.s3Options());
 
-    return new Node(
-        store,
-        externalFiles,
-        rpc,
+    TaskService tasks =
         new TaskService(
             configuration,
             rpc,
             new AdoptingObjectStore(scannedStore, externalFiles),
             externalFiles,
-            spillDirectory));
+            spillDirectory);
+    rpc.register(
+        RetainCachedFiles.class,
+        request -> {
+          tasks.retainFiles(fileId -> Arrays.binarySearch(request.fileIds(), fileId) >= 0);
+          if (scannedStore instanceof DiskCachingObjectStore diskCache) {
+            diskCache.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) >= 0);
+          }
+          return Acknowledgement.INSTANCE;
+        });
+    return new Node(store, externalFiles, rpc, tasks);
   }
 
   @Override

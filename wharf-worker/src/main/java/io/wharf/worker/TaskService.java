@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /** Serves the requests of {@code io.wharf.worker.protocol} on one node. Thread-safe. */
 public final class TaskService implements AutoCloseable {
@@ -189,6 +190,12 @@ public final class TaskService implements AutoCloseable {
         attempts.release(task.getAttemptId());
       }
     }
+  }
+
+  /** Drops from memory what does not belong to a file that {@code isLive} accepts. */
+  void retainFiles(LongPredicate isLive) {
+    scanService.retainFiles(isLive);
+    fileDirectory.retainFiles(isLive);
   }
 
   public MemoryPool getMemoryPool() {

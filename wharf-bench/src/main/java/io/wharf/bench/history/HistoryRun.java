@@ -58,6 +58,7 @@ public final class HistoryRun implements AutoCloseable {
         List.of(
             new ListWorkload(recorder),
             new TransferWorkload(recorder),
+            new KeysWorkload(recorder),
             new MixedWorkload(dataset, dataDirectory),
             new AvailabilityWorkload(recorder, maxReadGap),
             new MaintenanceWorkload(storeUri));

@@ -20,6 +20,10 @@ public record Violation(Promise promise, String description) {
     P7,
     /** No row is duplicated, and no orphan object remains. */
     P8,
+    /** No snapshot has a unique key twice, and no write is refused as a duplicate without cause. */
+    UNIQUE_KEY,
+    /** After an ERASE, no query returns a row with its key; rows with other keys remain. */
+    ERASE,
     /** The oracle of the mixed workload explains every answer. */
     MIXED_ANSWERS,
     /** A fault causes no internal error, and every kind of statement succeeds at some time. */

@@ -130,7 +130,7 @@ public final class Oracle {
         queries.add(new Query(Kind.D5, dataset.getDay(id), id));
       } else if (isUnknown && event.write() instanceof Write.Ingest(_, long batch)) {
         queries.add(new Query(Kind.D5, Dataset.LAST_DAY, dataset.getFirstIngestedId(batch)));
-      } else if (isUnknown && event.write() instanceof Write.DeleteCustomer(long customer)) {
+      } else if (isUnknown && event.write() instanceof Write.DeleteCustomer(long customer, _)) {
         IntStream.iterate(Dataset.LAST_DAY, day -> day >= 0, day -> day - 90)
             .forEach(day -> queries.add(new Query(Kind.D4, day, customer)));
       }

@@ -67,7 +67,8 @@ final class TableModel {
       OrderedWrite write = new OrderedWrite(event, writes.size());
       writes.add(write);
       switch (event.write()) {
-        case Write.DeleteCustomer(long customer) -> addToIndex(writesByCustomer, customer, write);
+        case Write.DeleteCustomer(long customer, _) ->
+            addToIndex(writesByCustomer, customer, write);
         case Write.UpdateStatus(long id, _) -> addToIndex(writesById, id, write);
         case Write.UpdateCharges(int day, int hub) ->
             addToIndex(writesByDayAndHub, pack(day, hub), write);

@@ -21,6 +21,7 @@ public final class Shipment {
   public final Dataset dataset;
   public long id;
   public boolean exists;
+  public boolean isErased;
   public int status;
   public long chargeCents;
   private long deliveredSecond;
@@ -34,6 +35,7 @@ public final class Shipment {
   public Shipment reset(long id) {
     this.id = id;
     exists = id <= dataset.rowCount();
+    isErased = false;
     int serviceLevel = dataset.getServiceLevel(id);
     boolean isDelivered = dataset.drawInteger(id, 7, 100) < 85;
     status = isDelivered ? Dataset.DELIVERED : 1 + dataset.drawInteger(id, 8, 7);

@@ -8,12 +8,19 @@ public final class StatementGenerator {
   private static final ZipfTable DAYS_BACK = new ZipfTable(Dataset.LAST_DAY);
 
   private final Dataset dataset;
+  private final boolean erases;
   private final SplittableRandom random;
   private long deleteCount;
   private long updateCount;
   private long ingestCount;
 
   public StatementGenerator(Dataset dataset) {
+    this(dataset, false);
+  }
+
+  /** If {@code erases}, W1 is an ERASE instead of a DELETE. */
+  public StatementGenerator(Dataset dataset, boolean erases) {
+    this.erases = erases;
     this.dataset = dataset;
     random = new SplittableRandom(dataset.seed());
     // Rank 1 of the shuffle is the largest customer, so deletes start at a random rank.
@@ -53,7 +60,7 @@ public final class StatementGenerator {
   public synchronized Write drawDelete() {
     long customerCount = dataset.getCustomerCount();
     long rank = Dataset.shuffle(deleteCount++ % customerCount, customerCount);
-    return new Write.DeleteCustomer(Dataset.shuffle(rank, customerCount));
+    return new Write.DeleteCustomer(Dataset.shuffle(rank, customerCount), erases);
   }
 
   public synchronized Write drawUpdate() {
@@ -88,7 +95,7 @@ public final class StatementGenerator {
   /** Returns W1 or W2 with a Zipf(1.0) key. */
   public synchronized Write drawHotWrite() {
     return random.nextBoolean()
-        ? new Write.DeleteCustomer(drawZipfRank(dataset.getCustomerCount()))
+        ? new Write.DeleteCustomer(drawZipfRank(dataset.getCustomerCount()), erases)
         : createUpdate(
             Dataset.shuffle(
                 Math.min(drawZipfRank(dataset.rowCount()), Integer.MAX_VALUE), dataset.rowCount()));

@@ -17,11 +17,11 @@ public sealed interface Write {
   /** Applies the statement to a row that it selects. Returns whether the row count includes it. */
   boolean apply(Shipment row);
 
-  /** W1. */
-  record DeleteCustomer(long customer) implements Write {
+  /** W1. If it {@code erases}, later inserts of the customer are skipped. */
+  record DeleteCustomer(long customer, boolean erases) implements Write {
     @Override
     public String getSql() {
-      return "DELETE FROM shipments WHERE customer_id = ?";
+      return (erases ? "ERASE" : "DELETE") + " FROM shipments WHERE customer_id = ?";
     }
 
     @Override
@@ -33,6 +33,7 @@ public sealed interface Write {
     public boolean apply(Shipment row) {
       boolean existed = row.exists;
       row.exists = false;
+      row.isErased |= erases;
       return existed;
     }
   }
@@ -121,7 +122,8 @@ public sealed interface Write {
         }
         case INSERT -> {
           row.applyCorrection();
-          yield true;
+          row.exists = !row.isErased;
+          yield row.exists;
         }
       };
     }
@@ -154,8 +156,8 @@ public sealed interface Write {
 
     @Override
     public boolean apply(Shipment row) {
-      row.exists = true;
-      return true;
+      row.exists = !row.isErased;
+      return row.exists;
     }
   }
 }

@@ -36,7 +36,7 @@ class OracleTest {
   private static final Write MERGE = new Write.Merge(Corrections.RECENT);
   private static final Query LAST_WEEK = new Query(Kind.D1, Dataset.LAST_DAY, 0);
   private static final long ID = DATASET.rowCount();
-  private static final Write DELETE = new Write.DeleteCustomer(DATASET.getCustomer(ID));
+  private static final Write DELETE = new Write.DeleteCustomer(DATASET.getCustomer(ID), false);
 
   @TempDir static Path dataDirectory;
 
@@ -141,7 +141,7 @@ class OracleTest {
             .filter(id -> DATASET.getAction(id, Corrections.RECENT) == Action.INSERT)
             .findFirst()
             .orElseThrow();
-    write(new Write.DeleteCustomer(DATASET.getCustomer(insertedId)), 10, 30);
+    write(new Write.DeleteCustomer(DATASET.getCustomer(insertedId), false), 10, 30);
     write(MERGE, 5, 20);
     read(lookUp(insertedId), 40, 50);
     assertThat(countWrongAnswers()).isZero();

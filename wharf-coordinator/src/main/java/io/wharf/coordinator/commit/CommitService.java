@@ -24,6 +24,7 @@ import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogRedactor;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -240,6 +241,35 @@ public final class CommitService implements AutoCloseable {
   /** See {@link GarbageCollector#collect}. */
   public CollectionReport collectGarbage(OptionalLong tableId, Duration retention, boolean dryRun) {
     return callStore(() -> collector.collect(tableId, retention, dryRun));
+  }
+
+  /** See {@link GarbageCollector#expirePurgedHistory}. */
+  public void expirePurgedHistory(OptionalLong tableId, long nowMillis) {
+    try {
+      collector.expirePurgedHistory(tableId, nowMillis);
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+  }
+
+  /** See {@link LogRedactor}. */
+  public void redactLog() {
+    try {
+      LogRedactor.redact(log);
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+  }
+
+  /** Drops the commits up to {@code sequence}, and all past snapshots, from memory. */
+  public void forgetHistory(long sequence) {
+    log.forgetHistory(sequence);
+    oldSnapshots.invalidateAll();
+  }
+
+  /** See {@link Validator#subtractRows}. */
+  public TableState subtractRows(TableState included, TableState excluded) {
+    return validator.subtractRows(included, excluded);
   }
 
   @Override

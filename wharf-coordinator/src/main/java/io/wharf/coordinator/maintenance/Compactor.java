@@ -26,6 +26,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -106,6 +107,15 @@ public final class Compactor {
    * carried over.
    */
   boolean rewriteGroup(long tableId, List<FileVersion> plannedFiles, Cancellation cancellation) {
+    return rewriteGroup(tableId, plannedFiles, cancellation, new LongAdder());
+  }
+
+  /** Also adds the size of the outputs to {@code writtenBytes}. */
+  boolean rewriteGroup(
+      long tableId,
+      List<FileVersion> plannedFiles,
+      Cancellation cancellation,
+      LongAdder writtenBytes) {
     cancellation.throwIfRequested();
     Snapshot snapshot = commits.getLastKnownSnapshot();
     TableState table = snapshot.findTable(tableId);
@@ -122,6 +132,7 @@ public final class Compactor {
     boolean sorting = inputs.size() > 1 && !table.getDefinition().sortFieldIds().isEmpty();
     RewriteResult result =
         rewriteFiles(snapshot, table.getDefinition(), inputs, sorting, cancellation);
+    result.outputs().forEach(file -> writtenBytes.add(file.byteSize()));
     List<FileVersion> largeOutputs =
         result.outputs().stream()
             .filter(file -> file.rowCount() >= MIN_ROWS_TO_WARM)
@@ -171,7 +182,7 @@ public final class Compactor {
   }
 
   /** Returns false if another commit has made the changes inapplicable. */
-  private boolean commit(Snapshot snapshot, String commandTag, Change... changes) {
+  boolean commit(Snapshot snapshot, String commandTag, Change... changes) {
     try {
       commits.commit(
           CommitRequest.of(snapshot.getSequence(), commandTag, changes), Duration.ofMinutes(1));

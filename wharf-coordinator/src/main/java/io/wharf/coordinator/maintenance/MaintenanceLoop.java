@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class MaintenanceLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceLoop.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PURGE_INTERVAL = Duration.ofMinutes(10);
 
   /** A partition that gets no file for this many rounds counts as quiet. */
   private static final int QUIET_ROUND_COUNT = 3;
@@ -47,7 +48,8 @@ public final class MaintenanceLoop {
   /**
    * Folds have their own loop, so that deleted sets stay bounded during a long round of rewrites.
    */
-  public static List<PeriodicTask> start(CommitService commits, Compactor compactor) {
+  public static List<PeriodicTask> start(
+      CommitService commits, Compactor compactor, Purger purger) {
     MaintenanceLoop folds =
         new MaintenanceLoop(
             commits,
@@ -58,7 +60,15 @@ public final class MaintenanceLoop {
             commits, (_, table, quietSequence) -> compactTable(compactor, table, quietSequence));
     return List.of(
         PeriodicTask.start("folding", INTERVAL, folds::runRound),
-        PeriodicTask.start("compaction", INTERVAL, rewrites::runRound));
+        PeriodicTask.start("compaction", INTERVAL, rewrites::runRound),
+        PeriodicTask.start(
+            "purge",
+            PURGE_INTERVAL,
+            () -> {
+              if (commits.isCommitter()) {
+                purger.purgeIfDue(System.currentTimeMillis());
+              }
+            }));
   }
 
   private void runRound() {

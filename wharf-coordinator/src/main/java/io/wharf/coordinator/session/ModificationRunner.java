@@ -22,6 +22,7 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.worker.LocalInputs;
 import io.wharf.worker.protocol.FileImport;
+import io.wharf.worker.protocol.TaskOutput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -100,8 +101,9 @@ final class ModificationRunner {
       return Results.ofTag(firstResult.commandTag());
     }
     DistributedPlan plan = plan();
-    if (!plan.reads().isEmpty()
-        && (state.isRetryingAfterConflict() || Reservations.isLong(plan, scope.catalog()))) {
+    if (isRestore()
+        || (!plan.reads().isEmpty()
+            && (state.isRetryingAfterConflict() || Reservations.isLong(plan, scope.catalog())))) {
       reserveReads(plan);
     }
     Execution execution = scope.execute(plan.fragments(), createInputs());
@@ -128,10 +130,13 @@ final class ModificationRunner {
    */
   private void reserveReads(DistributedPlan plan) {
     Snapshot before = scope.catalog().getSnapshot();
-    List<ScanRead> reads;
-    try (Execution keySets =
-        scope.execute(Reservations.selectKeyFragments(plan), scope.createInputs())) {
-      reads = scope.describeReads(plan, keySets);
+    List<ScanRead> reads = new ArrayList<>(listImplicitReads());
+    LogicalStatement.EraseGuard guard = modification.eraseGuard();
+    reads.addAll(
+        Reservations.predictReads(
+            scope, guard == null ? plan : scope.plan(modification.withoutEraseGuard())));
+    if (guard != null) {
+      reads.addAll(KeyConstraints.predictTombstoneReads(scope, guard));
     }
     session.state.reserve(before.getSequence(), modification.table().id(), reads);
     scope = scope.refreshSnapshot();
@@ -150,6 +155,16 @@ final class ModificationRunner {
             previous.getDefinition().name());
       }
     }
+  }
+
+  private boolean isRestore() {
+    return statement instanceof BoundStatement.Modify modify
+        && modify.kind() == BoundStatement.ModifyKind.RESTORE;
+  }
+
+  /** A RESTORE scans only what has changed, but its result depends on the whole table. */
+  private List<ScanRead> listImplicitReads() {
+    return isRestore() ? List.of(ScanRead.ofWholeTable(modification.table())) : List.of();
   }
 
   private PlanInputs createInputs() {
@@ -208,6 +223,19 @@ final class ModificationRunner {
     }
     if (rows.rowCount() >= MIN_ROWS_TO_WARM) {
       warmCaches(changes, rows);
+    }
+    reads.addAll(listImplicitReads());
+    if (modification.uniqueCheck() != null && !rows.files().isEmpty()) {
+      reads.addAll(
+          KeyConstraints.checkUnique(
+              scope.withChanges(changes), table, modification.uniqueCheck()));
+    }
+    long skippedRowCount =
+        execution.getOutputs(TaskOutput.Exchanged.class).stream()
+            .mapToLong(TaskOutput::rowCount)
+            .sum();
+    if (skippedRowCount > 0) {
+      session.channel.sendNotice("skipped %d rows with erased keys".formatted(skippedRowCount));
     }
     String commandTag =
         (commandName.equals("INSERT") ? "INSERT 0" : commandName) + " " + rows.rowCount();

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.session;
 
+import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.DistributedPlan;
@@ -7,6 +8,7 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.table.ScanRead;
 import io.wharf.type.Domain;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +50,7 @@ final class Reservations {
    * Returns the fragments that the key sets of {@code plan} depend on, without the exchanges that
    * none of them reads.
    */
-  static List<Fragment> selectKeyFragments(DistributedPlan plan) {
+  private static List<Fragment> selectKeyFragments(DistributedPlan plan) {
     Set<Integer> neededExchangeIds = new HashSet<>();
     List<Fragment> selected = new ArrayList<>();
     for (Fragment fragment : plan.fragments().reversed()) {
@@ -70,6 +72,13 @@ final class Reservations {
       }
     }
     return selected.reversed();
+  }
+
+  /** Returns the read set of {@code plan}, and runs only what computes its key sets. */
+  static List<ScanRead> predictReads(StatementScope scope, DistributedPlan plan) {
+    try (Execution keySets = scope.execute(selectKeyFragments(plan), scope.createInputs())) {
+      return scope.describeReads(plan, keySets);
+    }
   }
 
   private static boolean isLookup(TableDefinition table, Map<Integer, Domain> domains) {

@@ -14,6 +14,7 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -113,7 +114,10 @@ public final class Session implements ClientSession {
       }
       return commands.run(command);
     }
-    QueryRegistry.Query query = services.queries().start(processId, user, text);
+    QueryRegistry.Query query =
+        services
+            .queries()
+            .start(processId, user, QueryRegistry.redactText(List.of(statement), text));
     try {
       ScopedStatement bound =
           bindOnAvailableSnapshot(
@@ -190,7 +194,7 @@ public final class Session implements ClientSession {
             .allMatch(
                 leaf ->
                     leaf instanceof PlanNode.Scan scan
-                        && scan.version() != PlanNode.Scan.CURRENT_VERSION);
+                        && !(scan.version() instanceof ScanVersion.Current));
   }
 
   private static void collectLeaves(PlanNode root, List<PlanNode> leaves) {

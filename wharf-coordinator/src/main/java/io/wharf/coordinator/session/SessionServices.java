@@ -3,6 +3,7 @@ package io.wharf.coordinator.session;
 import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.Purger;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.system.QueryRegistry;
 import io.wharf.coordinator.system.SystemTables;
@@ -18,6 +19,7 @@ public record SessionServices(
     ReadPredicates readPredicates,
     Compactor compactor,
     AdoptionService adoptions,
+    Purger purger,
     ExternalFiles externalFiles,
     ExportFiles exportFiles,
     SystemTables systemTables,

@@ -185,6 +185,10 @@ final class SessionState {
     getBlock().rowCount = rowCount;
   }
 
+  long getLastRowCount() {
+    return getBlock().rowCount;
+  }
+
   void beginExplicit() {
     getBlock().explicit = true;
   }

@@ -6,16 +6,21 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.storage.FileVersion;
+import io.wharf.table.Change;
+import io.wharf.table.ErasureBatch;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's snapshot, as the binder, the optimizer and the scheduler read it. */
@@ -23,10 +28,49 @@ final class SnapshotCatalog implements Catalog, Statistics {
   private final SessionServices services;
   private final Snapshot snapshot;
   private final Map<Long, Snapshot> pastSnapshots = new HashMap<>();
+  private final Map<Selection, TableState> selections = new HashMap<>();
+
+  /** What the statement has changed so far; {@link #snapshot} includes it. */
+  private final List<Change> writtenChanges;
+
+  private record Selection(long tableId, ScanVersion version) {}
 
   SnapshotCatalog(SessionServices services, Snapshot snapshot) {
+    this(services, snapshot, List.of());
+  }
+
+  private SnapshotCatalog(
+      SessionServices services, Snapshot snapshot, List<Change> writtenChanges) {
+    this.writtenChanges = writtenChanges;
     this.services = services;
     this.snapshot = snapshot;
+  }
+
+  /** Returns the catalog after the statement's own {@code changes}. */
+  SnapshotCatalog withChanges(List<Change> changes) {
+    return new SnapshotCatalog(services, snapshot.overlay(changes), changes);
+  }
+
+  @Override
+  public boolean hasTable(long tableId) {
+    return snapshot.findTable(tableId) != null;
+  }
+
+  /** An ERASE also hides rows from the transactions that began before it. */
+  @Override
+  public @Nullable Erasures findErasures(long tableId, long sequence) {
+    Snapshot newest = services.commits().getLastKnownSnapshot();
+    List<ErasureBatch> batches = newest.getErasures(tableId);
+    if (batches.isEmpty() || batches.getLast().lastSequence() <= sequence) {
+      return null;
+    }
+    newest.requireRetained(tableId, sequence);
+    TableState table = newest.findTable(tableId);
+    if (table == null) {
+      return null;
+    }
+    pastSnapshots.put(newest.getSequence(), newest);
+    return new Erasures(table.getDefinition(), newest.getSequence());
   }
 
   Snapshot getSnapshot() {
@@ -88,11 +132,17 @@ final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   TableState getTable(PlanNode.Scan scan) {
-    if (scan.version() == PlanNode.Scan.CURRENT_VERSION) {
-      return requireNonNull(snapshot.findTable(scan.tableId()));
-    }
-    services.commits().getLastKnownSnapshot().requireRetained(scan.tableId(), scan.version());
-    return requireNonNull(getPastSnapshot(scan.version()).findTable(scan.tableId()));
+    long tableId = scan.tableId();
+    return switch (scan.version()) {
+      case ScanVersion.Current _, ScanVersion.Past _ ->
+          requireNonNull(findTable(tableId, scan.version()));
+      case ScanVersion.Written written ->
+          selections.computeIfAbsent(
+              new Selection(tableId, written), _ -> selectWrittenFiles(tableId));
+      case ScanVersion.Difference difference ->
+          selections.computeIfAbsent(
+              new Selection(tableId, difference), _ -> subtractRows(tableId, difference));
+    };
   }
 
   /** Throws 72000 if a snapshot of this statement has expired for some table. */
@@ -102,6 +152,38 @@ final class SnapshotCatalog implements Catalog, Statistics {
     snapshot
         .getTables()
         .forEach(table -> newest.requireRetained(table.getDefinition().id(), oldestSequence));
+  }
+
+  /** Returns null if the table does not exist in {@code version}, which is current or past. */
+  private @Nullable TableState findTable(long tableId, ScanVersion version) {
+    if (version instanceof ScanVersion.Past(long sequence)) {
+      services.commits().getLastKnownSnapshot().requireRetained(tableId, sequence);
+      return getPastSnapshot(sequence).findTable(tableId);
+    }
+    return snapshot.findTable(tableId);
+  }
+
+  private TableState selectWrittenFiles(long tableId) {
+    TableState table = requireNonNull(snapshot.findTable(tableId));
+    List<FileVersion> files = new ArrayList<>();
+    for (Change change : writtenChanges) {
+      if (change instanceof Change.WriteRows write) {
+        write.addedFiles().stream()
+            .map(file -> table.findFile(file.id()))
+            .filter(Objects::nonNull)
+            .forEach(files::add);
+      }
+    }
+    return table.selectFiles(files);
+  }
+
+  private TableState subtractRows(long tableId, ScanVersion.Difference difference) {
+    TableState included = findTable(tableId, difference.included());
+    TableState excluded = findTable(tableId, difference.excluded());
+    if (included == null) {
+      return requireNonNull(excluded).selectFiles(List.of());
+    }
+    return excluded == null ? included : services.commits().subtractRows(included, excluded);
   }
 
   private Snapshot getPastSnapshot(long sequence) {

@@ -68,6 +68,7 @@ final class StatementRunner {
       case BoundStatement.Modify _, BoundStatement.CreateTableAs _, BoundStatement.CopyFrom _ ->
           new ModificationRunner(scope, statement).run();
       case BoundStatement.SetConfig set -> runSetConfig(set);
+      case BoundStatement.Erase erase -> EraseRunner.run(scope, erase);
       case BoundStatement.CopyTo copy -> runCopyTo(copy);
       case BoundStatement.Explain explain ->
           Results.ofRows(
@@ -86,8 +87,7 @@ final class StatementRunner {
           throw new IllegalArgumentException("session commands are not bound");
       case BoundStatement.CreateTable create ->
           define("CREATE TABLE", List.of(new Change.CreateTable(create.table())));
-      case BoundStatement.AlterTable alter ->
-          define("ALTER TABLE", List.of(new Change.AlterTable(alter.table())));
+      case BoundStatement.AlterTable alter -> runAlterTable(alter);
       case BoundStatement.AddFiles add ->
           runAdoption(
               "ALTER TABLE",
@@ -112,6 +112,7 @@ final class StatementRunner {
                           create.location(),
                           snapshot.getSequence(),
                           scope.cancellation()));
+
       case BoundStatement.DropTables drop ->
           define("DROP TABLE", drop.tables().stream().map(StatementRunner::dropTable).toList());
       case BoundStatement.Truncate truncate ->
@@ -252,15 +253,38 @@ final class StatementRunner {
       String commandTag, Function<Snapshot, AdoptionService.AdoptionPlan> planner) {
     session.state.requireWritable(commandTag);
     AdoptionService.AdoptionPlan plan = planner.apply(scope.catalog().getSnapshot());
-    session.state.recordWrite(List.of(), plan.changes(), commandTag, plan.rowCount());
+    session.state.recordWrite(
+        KeyConstraints.checkAddedFiles(scope, plan.changes()),
+        plan.changes(),
+        commandTag,
+        plan.rowCount());
     session.channel.sendNotice(
         "adopted %d files with %d rows".formatted(plan.fileCount(), plan.rowCount()));
     return Results.ofTag(commandTag);
   }
 
+  private Results runAlterTable(BoundStatement.AlterTable alter) {
+    List<Change> changes = List.of(new Change.AlterTable(alter.table()));
+    session.state.requireWritable("ALTER TABLE");
+    if (alter.uniqueCheck() != null) {
+      session
+          .state
+          .getTransaction()
+          .record(
+              KeyConstraints.checkUnique(
+                  scope.withChanges(changes), alter.table(), alter.uniqueCheck()),
+              List.of());
+    }
+    return define("ALTER TABLE", changes);
+  }
+
   private Results runOptimize(BoundStatement.Optimize optimize) {
     prepareMaintenance("OPTIMIZE");
-    session.services.compactor().optimizeTable(optimize.table().id(), scope.cancellation());
+    if (optimize.purge()) {
+      session.services.purger().purgeTable(optimize.table().id(), scope.cancellation());
+    } else {
+      session.services.compactor().optimizeTable(optimize.table().id(), scope.cancellation());
+    }
     return Results.ofTag("OPTIMIZE");
   }
 
@@ -274,7 +298,7 @@ final class StatementRunner {
             : vacuum.tables().stream().map(table -> OptionalLong.of(table.id())).toList();
     for (OptionalLong tableId : tableIds) {
       CollectionReport report =
-          session.services.commits().collectGarbage(tableId, retention, vacuum.dryRun());
+          session.services.purger().collectGarbage(tableId, retention, vacuum.dryRun());
       session.channel.sendNotice(
           "%s %d objects of %d bytes"
               .formatted(

@@ -14,6 +14,7 @@ import io.wharf.sql.expression.ConstantEvaluator;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.table.Change;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.type.Value;
@@ -54,6 +55,10 @@ record StatementScope(
         parameters,
         cancellation,
         profilesOperators);
+  }
+
+  StatementScope withChanges(List<Change> changes) {
+    return new StatementScope(session, catalog.withChanges(changes), parameters, cancellation);
   }
 
   StatementScope withParameters(List<Value> values) {

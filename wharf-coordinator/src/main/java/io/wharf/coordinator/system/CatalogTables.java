@@ -4,6 +4,7 @@ import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BuiltinCatalog;
@@ -158,9 +159,11 @@ final class CatalogTables {
     Map<String, Map<String, Catalog.Relation>> relations = new TreeMap<>(builtinRelations);
     for (TableState table : snapshot.getTables()) {
       TableDefinition definition = table.getDefinition();
-      relations
-          .computeIfAbsent(definition.schemaName(), _ -> new HashMap<>())
-          .put(definition.name(), new Catalog.Table(definition));
+      if (!TableKeys.isTombstoneTable(definition)) {
+        relations
+            .computeIfAbsent(definition.schemaName(), _ -> new HashMap<>())
+            .put(definition.name(), new Catalog.Table(definition));
+      }
     }
     for (ViewDefinition view : snapshot.getViews()) {
       relations

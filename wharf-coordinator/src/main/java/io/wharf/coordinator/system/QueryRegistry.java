@@ -1,6 +1,8 @@
 package io.wharf.coordinator.system;
 
 import io.wharf.error.SqlState;
+import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,6 +31,21 @@ public final class QueryRegistry {
   private final AtomicLong nextId = new AtomicLong();
   private final Map<Long, Query> runningQueries = new ConcurrentHashMap<>();
   private final Deque<Status> history = new ArrayDeque<>();
+
+  /** Returns what may be recorded of {@code text}, which was parsed to {@code statements}. */
+  public static String redactText(List<Statement> statements, String text) {
+    for (Statement statement : statements) {
+      if (statement instanceof Command.Erase erase) {
+        return "ERASE FROM " + erase.table() + " WHERE <redacted>";
+      }
+    }
+    return text;
+  }
+
+  /** Forgets the ended statements, whose texts may hold erased values. */
+  public synchronized void clearHistory() {
+    history.clear();
+  }
 
   public Query start(int processId, String user, String text) {
     Query query =

@@ -59,6 +59,7 @@ public final class SystemTables {
                 createQueries(queries),
                 createCommits(commits),
                 createFiles(),
+                ErasuresTable.create(),
                 createRejectedRows(),
                 createCompactions(commits)));
     tablesByName =

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,11 @@ public final class ByteBoundedCache {
     Class<V> getValueClass();
 
     long computeRetainedBytes(V value);
+
+    /** Returns whether the value derives from nothing but one file that {@code isLive} accepts. */
+    default boolean belongsToFile(LongPredicate isLive) {
+      return false;
+    }
   }
 
   private final long maxBytes;
@@ -46,6 +52,10 @@ public final class ByteBoundedCache {
         ENTRY_OVERHEAD_BYTES + key.computeRetainedBytes(key.getValueClass().cast(value)),
         0,
         Integer.MAX_VALUE);
+  }
+
+  void retainFiles(LongPredicate isLive) {
+    entries.asMap().keySet().removeIf(key -> !key.belongsToFile(isLive));
   }
 
   public long getMaxBytes() {

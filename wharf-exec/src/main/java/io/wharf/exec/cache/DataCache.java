@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -59,6 +60,11 @@ public final class DataCache {
   public record ColumnKey(long fileId, int firstPosition, int fieldId)
       implements ByteBoundedCache.Key<PackedColumn> {
     @Override
+    public boolean belongsToFile(LongPredicate isLive) {
+      return isLive.test(fileId);
+    }
+
+    @Override
     public Class<PackedColumn> getValueClass() {
       return PackedColumn.class;
     }
@@ -70,6 +76,11 @@ public final class DataCache {
   }
 
   private record FileKey(long fileId) implements ByteBoundedCache.Key<CachedFile> {
+    @Override
+    public boolean belongsToFile(LongPredicate isLive) {
+      return isLive.test(fileId);
+    }
+
     @Override
     public Class<CachedFile> getValueClass() {
       return CachedFile.class;
@@ -83,6 +94,11 @@ public final class DataCache {
 
   private record TinyFileKey(long fileId) implements ByteBoundedCache.Key<TinyFile> {
     @Override
+    public boolean belongsToFile(LongPredicate isLive) {
+      return isLive.test(fileId);
+    }
+
+    @Override
     public Class<TinyFile> getValueClass() {
       return TinyFile.class;
     }
@@ -94,6 +110,11 @@ public final class DataCache {
   }
 
   private record IndexKey(long fileId) implements ByteBoundedCache.Key<RangeReader> {
+    @Override
+    public boolean belongsToFile(LongPredicate isLive) {
+      return isLive.test(fileId);
+    }
+
     @Override
     public Class<RangeReader> getValueClass() {
       return RangeReader.class;
@@ -127,6 +148,11 @@ public final class DataCache {
   /** Returns the cache of join tables and partial results. */
   public ByteBoundedCache getResults() {
     return results;
+  }
+
+  /** Drops everything but the content of the files that {@code isLive} accepts. */
+  public void retainFiles(LongPredicate isLive) {
+    cache.retainFiles(isLive);
   }
 
   public long getRetainedBytes() {

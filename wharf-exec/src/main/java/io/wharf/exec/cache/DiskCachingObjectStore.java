@@ -17,8 +17,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,26 @@ public final class DiskCachingObjectStore implements ObjectStore {
     }
   }
 
+  /** Returns what the names of an object's cache files start with. */
+  public static long hashObjectName(String name) {
+    return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  /**
+   * Deletes the ranges of all objects but those whose {@link #hashObjectName} {@code isLive}
+   * accepts.
+   */
+  public void retainObjects(LongPredicate isLive) {
+    for (Path file : entries.asMap().keySet()) {
+      if (!isLive.test(
+          HexFormat.fromHexDigitsToLong(
+              file.getFileName().toString().replaceFirst("[-.].*", "")))) {
+        deleteFile(file);
+        entries.invalidate(file);
+      }
+    }
+  }
+
   @Override
   public byte[] getRange(String name, long offset, int length) throws IOException {
     byte[] content = new byte[length];
@@ -83,7 +105,12 @@ public final class DiskCachingObjectStore implements ObjectStore {
   @Override
   public void readRange(String name, long offset, int length, byte[] target) throws IOException {
     byte[] key = (warehouseId + "\n" + name + "\n" + offset + "\n" + length).getBytes(UTF_8);
-    Path file = directory.resolve(UUID.nameUUIDFromBytes(key) + SUFFIX);
+    Path file =
+        directory.resolve(
+            HexFormat.of().toHexDigits(hashObjectName(name))
+                + "-"
+                + UUID.nameUUIDFromBytes(key)
+                + SUFFIX);
     if (entries.getIfPresent(file) != null && tryReadFile(file, key, length, target)) {
       return;
     }

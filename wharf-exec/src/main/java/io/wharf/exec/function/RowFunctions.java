@@ -138,6 +138,7 @@ final class RowFunctions {
           call -> call.returnLong(call.getByteCount(0) == 0 ? 0 : call.getString(0).codePointAt(0));
       case CHR -> EncodingFunctions::convertCodePoint;
       case MD5 -> EncodingFunctions.createDigest("MD5");
+      case KEYED_HASH -> EncodingFunctions.createKeyedHash();
       case SHA256 -> EncodingFunctions.createDigest("SHA-256");
       case TO_HEX ->
           call ->

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A node's access to table data, through its caches. Thread-safe. */
@@ -120,6 +121,11 @@ public final class ScanService {
         files.stream()
             .map(file -> CompletableFuture.runAsync(() -> warmFile(file, fields), executor))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** See {@link DataCache#retainFiles}. */
+  public void retainFiles(LongPredicate isLive) {
+    cache.retainFiles(isLive);
   }
 
   public long getCachedBytes() {

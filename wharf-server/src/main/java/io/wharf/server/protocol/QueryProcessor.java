@@ -6,6 +6,7 @@ import io.wharf.coordinator.session.ClientSession;
 import io.wharf.coordinator.session.ClientSession.Prepared;
 import io.wharf.coordinator.session.ClientSession.TransactionStatus;
 import io.wharf.coordinator.session.StatementResult;
+import io.wharf.coordinator.system.QueryRegistry;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Statement;
@@ -100,9 +101,10 @@ final class QueryProcessor implements AutoCloseable {
       commitImplicitTransaction();
       writer.write('I');
     }
+    String recordedText = QueryRegistry.redactText(parsed, text);
     for (int i = 0; i < parsed.size(); i++) {
       TransactionStatus previousStatus = session.getTransactionStatus();
-      String commandTag = runStatement(parsed.get(i), text);
+      String commandTag = runStatement(parsed.get(i), recordedText);
       closePortalsIfTransactionEnded(previousStatus);
       if (i == parsed.size() - 1) {
         commitImplicitTransaction();

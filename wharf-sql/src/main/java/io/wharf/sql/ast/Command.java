@@ -40,7 +40,13 @@ public sealed interface Command extends Statement {
   record Truncate(List<QualifiedName> tables) implements Command {}
 
   /** OPTIMIZE. */
-  record Optimize(QualifiedName table) implements Command {}
+  record Optimize(QualifiedName table, boolean purge) implements Command {}
+
+  /** ERASE. */
+  record Erase(QualifiedName table, Expr condition) implements Command {}
+
+  /** RESTORE TABLE. */
+  record Restore(QualifiedName table, FromItem.AsOf asOf) implements Command {}
 
   /**
    * VACUUM.

@@ -66,7 +66,8 @@ public sealed interface BoundStatement {
     INSERT,
     UPDATE,
     DELETE,
-    MERGE
+    MERGE,
+    RESTORE
   }
 
   /** A DML statement. */
@@ -95,8 +96,16 @@ public sealed interface BoundStatement {
   /** TRUNCATE. */
   record Truncate(List<TableDefinition> tables) implements BoundStatement {}
 
-  /** ALTER TABLE. {@code table} has the id of {@code previous} and the next schema version. */
-  record AlterTable(TableDefinition previous, TableDefinition table) implements BoundStatement {}
+  /**
+   * ALTER TABLE. {@code table} has the id of {@code previous} and the next schema version.
+   *
+   * @param uniqueCheck null unless the statement sets a unique key
+   */
+  record AlterTable(
+      TableDefinition previous,
+      TableDefinition table,
+      LogicalStatement.@Nullable KeyLookup uniqueCheck)
+      implements BoundStatement {}
 
   /** ALTER VIEW or ALTER TABLE with RENAME TO, on a view. */
   record RenameView(ViewDefinition previous, ViewDefinition view, String commandTag)
@@ -180,7 +189,15 @@ public sealed interface BoundStatement {
   }
 
   /** OPTIMIZE. */
-  record Optimize(TableDefinition table) implements BoundStatement {}
+  record Optimize(TableDefinition table, boolean purge) implements BoundStatement {}
+
+  /**
+   * ERASE.
+   *
+   * @param keys returns the distinct non-null keys, in the type of the table's erase key
+   */
+  record Erase(TableDefinition table, LogicalStatement.Query keys, List<Type> parameterTypes)
+      implements BoundStatement {}
 
   /**
    * VACUUM.

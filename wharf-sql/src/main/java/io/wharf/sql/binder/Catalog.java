@@ -25,11 +25,19 @@ public interface Catalog {
 
   boolean hasSchema(String schemaName);
 
+  boolean hasTable(long tableId);
+
   /** Returns null if the schema or the relation does not exist. */
   @Nullable Relation findRelation(String schemaName, String name);
 
   /** Returns the catalog of the snapshot {@code sequence}, or throws if it is not retained. */
   Catalog getVersion(long sequence);
+
+  /** A table's present definition, and a committed snapshot with all of its known tombstones. */
+  record Erasures(TableDefinition table, long sequence) {}
+
+  /** Returns null if no ERASE on the table has committed after {@code sequence}. */
+  @Nullable Erasures findErasures(long tableId, long sequence);
 
   /** Returns the sequence of the newest snapshot at {@code epochMicroseconds}, or throws. */
   long getSequenceAt(long epochMicroseconds);

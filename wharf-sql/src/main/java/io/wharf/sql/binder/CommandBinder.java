@@ -54,7 +54,10 @@ final class CommandBinder {
       case Command.Truncate truncate ->
           new BoundStatement.Truncate(resolveTables(truncate.tables()));
       case Command.Optimize optimize ->
-          new BoundStatement.Optimize(state.getRelations().resolveTable(optimize.table()));
+          new BoundStatement.Optimize(
+              state.getRelations().resolveTable(optimize.table()), optimize.purge());
+      case Command.Erase erase -> EraseBinder.bind(erase, state);
+      case Command.Restore restore -> HistoryBinder.bindRestore(restore, state);
       case Command.Vacuum vacuum ->
           new BoundStatement.Vacuum(
               resolveTables(vacuum.tables()),

@@ -119,6 +119,7 @@ final class DataChangeBinder {
               state);
     }
     ModificationBuilder builder = new ModificationBuilder(table, plan, operation, row, state);
+    builder.declareUpdate(target.row(), row);
     return builder.build(target, bindReturning(builder, source.namespace()));
   }
 

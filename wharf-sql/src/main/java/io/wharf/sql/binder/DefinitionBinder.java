@@ -4,11 +4,14 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -303,7 +306,16 @@ final class DefinitionBinder {
           "the partitioning of table \"%s\" cannot be changed",
           previous.name());
     }
-    return new BoundStatement.AlterTable(previous, table);
+    List<Integer> uniqueKey = PlanNodes.mapAll(TableKeys.getUniqueKey(table), Field::id);
+    boolean addsKey =
+        !uniqueKey.isEmpty()
+            && !uniqueKey.equals(PlanNodes.mapAll(TableKeys.getUniqueKey(previous), Field::id));
+    return new BoundStatement.AlterTable(
+        previous,
+        table,
+        addsKey
+            ? KeyLookups.findDuplicate(table, PlanNode.Scan.CURRENT_VERSION, false, state)
+            : null);
   }
 
   private BoundStatement bindRenameView(

@@ -76,6 +76,12 @@ final class FromBinder {
     if (call.name().equals("pg_get_keywords") && call.arguments().isEmpty()) {
       return listKeywords(function);
     }
+    if (call.name().equals(HistoryBinder.CHANGES_FUNCTION_NAME)) {
+      BoundQuery changes =
+          state.getRelations().bindWithoutRecording(() -> HistoryBinder.bindChanges(call, state));
+      return new Source(
+          changes.plan(), Namespace.of(null, call.name(), changes.columns(), function.alias()));
+    }
     String name = function.alias() == null ? call.name() : function.alias().name();
     Variable value;
     PlanNode plan;

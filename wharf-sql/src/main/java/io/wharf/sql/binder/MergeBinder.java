@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.DataChange.MatchKind;
 import io.wharf.sql.ast.Expr;
@@ -12,6 +13,7 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.When;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
@@ -198,6 +200,29 @@ final class MergeBinder {
     return Plans.createCase(branches, otherwise);
   }
 
+  /**
+   * If all clauses take the erase key from one source column, a reservation can name its values.
+   */
+  private void declareEraseKeys(ModificationBuilder builder, List<BoundClause> clauses) {
+    Field eraseKey = TableKeys.findEraseKey(table);
+    if (eraseKey == null) {
+      return;
+    }
+    int index = table.fields().indexOf(eraseKey);
+    List<Expression> keys =
+        clauses.stream()
+            .map(clause -> clause.row.get(index))
+            .filter(key -> !key.equals(target.row().get(index)))
+            .distinct()
+            .toList();
+    if (keys.size() == 1
+        && !ExpressionAnalysis.mayFail(keys.getFirst())
+        && ExpressionAnalysis.usesOnly(keys.getFirst(), source.plan().outputs())) {
+      builder.declareEraseKeys(
+          new BoundQuery(source.plan(), List.of(new NamedValue(eraseKey.name(), keys.getFirst()))));
+    }
+  }
+
   private LogicalStatement.Modification applyClauses(
       PlanNode input, Variable clauseIndex, List<BoundClause> clauses) {
     Set<RowOperation> operations = EnumSet.of(RowOperation.NONE);
@@ -221,6 +246,10 @@ final class MergeBinder {
     ModificationBuilder builder =
         new ModificationBuilder(table, input, operations, operationCode, row, state);
 
+    clauses.stream()
+        .filter(clause -> clause.operation == RowOperation.UPDATE)
+        .forEach(clause -> builder.declareUpdate(target.row(), clause.row));
+    declareEraseKeys(builder, clauses);
     Expression actionName =
         Plans.createCase(
             Stream.of(RowOperation.INSERT, RowOperation.UPDATE)

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
@@ -10,15 +11,18 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.LogicalStatement.RowColumns;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -26,12 +30,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds the projections that all DML statements end with. */
 final class ModificationBuilder {
+  /**
+   * A RESTORE has these operations, and its inserted rows keep their row ids. A MERGE also has
+   * NONE.
+   */
+  static final Set<RowOperation> RESTORE_OPERATIONS =
+      Set.of(RowOperation.INSERT, RowOperation.DELETE);
+
   private final TableDefinition table;
   private final Set<RowOperation> operations;
   private final BindState state;
   private final Variable operation;
   private final List<Variable> row = new ArrayList<>();
   private final PlanNode plan;
+  private final Set<Field> assignedFields = new HashSet<>();
+
+  /** Null unless the erase keys that the statement may set are known before it runs. */
+  private @Nullable BoundQuery candidateEraseKeys;
 
   /**
    * Starts with the rows of {@code input}.
@@ -79,6 +94,22 @@ final class ModificationBuilder {
     return createNamespace(table, target, row);
   }
 
+  /** Declares that an UPDATE replaces {@code oldRow} by {@code newRow}. */
+  void declareUpdate(List<Expression> oldRow, List<Expression> newRow) {
+    for (int index = 0; index < oldRow.size(); index++) {
+      if (!oldRow.get(index).equals(newRow.get(index))) {
+        assignedFields.add(table.fields().get(index));
+      }
+    }
+  }
+
+  /**
+   * Declares that the only column of {@code keys} has every erase key that the statement may set.
+   */
+  void declareEraseKeys(BoundQuery keys) {
+    candidateEraseKeys = keys;
+  }
+
   /** Returns the predicate that a row's operation is {@code expected}. */
   Expression testOperation(RowOperation expected) {
     return Plans.compareWith(operation, ComparisonOperator.EQUAL, expected.getCode());
@@ -108,12 +139,32 @@ final class ModificationBuilder {
               PlanNodes.mapAll(
                   table.partitioning(),
                   field -> projection.append("partition", applyTransform(field))),
-              updates && target != null ? projection.define(target.rowId()) : null);
+              target != null && (updates || operations.equals(RESTORE_OPERATIONS))
+                  ? projection.define(target.rowId())
+                  : null);
     }
     List<Variable> returned =
         PlanNodes.mapAll(
             returning,
             column -> projection.append(column.name(), skipUnchangedRows(column.value())));
+    boolean inserts = operations.contains(RowOperation.INSERT);
+    List<Field> uniqueKey = TableKeys.getUniqueKey(table);
+    boolean assignsUniqueKey = uniqueKey.stream().anyMatch(assignedFields::contains);
+    LogicalStatement.KeyLookup uniqueCheck =
+        !uniqueKey.isEmpty() && (inserts || assignsUniqueKey)
+            ? KeyLookups.findDuplicate(
+                table, new ScanVersion.Written(), updates && !assignsUniqueKey, state)
+            : null;
+    Field eraseKey = TableKeys.findEraseKey(table);
+    LogicalStatement.EraseGuard eraseGuard =
+        eraseKey != null && (inserts || assignedFields.contains(eraseKey))
+            ? new LogicalStatement.EraseGuard(
+                projection.append("key_hash", hashNewKey(eraseKey, target)),
+                KeyLookups.scanTombstones(table, PlanNode.Scan.CURRENT_VERSION, state),
+                candidateEraseKeys == null
+                    ? null
+                    : KeyLookups.findTombstones(table, candidateEraseKeys, state))
+            : null;
     return new Modification(
         projection.build(),
         table,
@@ -122,7 +173,32 @@ final class ModificationBuilder {
         newRows,
         returned,
         NamedValue.getNames(returning),
+        uniqueCheck,
+        eraseGuard,
         state.getNextVariableId());
+  }
+
+  /** An update that leaves the key as it is needs no check, since no live row has an erased key. */
+  private Expression hashNewKey(Field eraseKey, @Nullable TargetScan target) {
+    int index = table.fields().indexOf(eraseKey);
+    Expression hash = KeyLookups.hashKey(table, row.get(index));
+    if (target == null) {
+      return hash;
+    }
+    Expression setsKey = testOperation(RowOperation.INSERT);
+    if (assignedFields.contains(eraseKey)) {
+      setsKey =
+          new Expression.Or(
+              List.of(
+                  setsKey,
+                  new Expression.Not(
+                      new Expression.Comparison(
+                          ComparisonOperator.NOT_DISTINCT,
+                          row.get(index),
+                          target.row().get(index)))));
+    }
+    return Plans.createCase(
+        List.of(new Expression.When(setsKey, hash)), Plans.createNull(hash.type()));
   }
 
   /** A RETURNING expression must not fail on a row that is not returned. */

@@ -13,6 +13,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
@@ -33,10 +34,11 @@ final class RelationBinder {
       return createSource(bindCommonTable(commonTable, name, state), null, reference);
     }
     Catalog catalog = state.getContext().getCatalog();
-    long version = PlanNode.Scan.CURRENT_VERSION;
+    ScanVersion version = PlanNode.Scan.CURRENT_VERSION;
     if (reference.asOf() != null) {
-      version = resolveVersion(reference.asOf(), state);
-      catalog = catalog.getVersion(version);
+      long sequence = resolveVersion(reference.asOf(), state);
+      version = new ScanVersion.Past(sequence);
+      catalog = catalog.getVersion(sequence);
     }
     RelationResolver.Match match = state.getRelations().resolveRelation(name, catalog);
     if (!(match.relation() instanceof Catalog.Table)) {
@@ -44,8 +46,13 @@ final class RelationBinder {
     }
     BoundQuery relation =
         switch (match.relation()) {
-          case Catalog.Table(TableDefinition table) ->
-              exposeOutputs(createScan(table, version, List.of(), state));
+          case Catalog.Table(TableDefinition table) -> {
+            PlanNode.Scan scan = createScan(table, version, List.of(), state);
+            yield exposeOutputs(
+                version instanceof ScanVersion.Past past
+                    ? HistoryBinder.hideErasedRows(scan, past, state)
+                    : scan);
+          }
           case Catalog.View(ViewDefinition view) -> bindView(view, name.position(), state);
           case Catalog.Empty(List<ResultColumn> columns) ->
               exposeOutputs(
@@ -62,7 +69,7 @@ final class RelationBinder {
 
   /** Returns a scan that outputs all fields of {@code table}, and then {@code systemFields}. */
   static PlanNode.Scan createScan(
-      TableDefinition table, long version, List<Field> systemFields, BindState state) {
+      TableDefinition table, ScanVersion version, List<Field> systemFields, BindState state) {
     List<PlanNode.ScanColumn> columns =
         PlanNodes.mapAll(
             Plans.concatenate(table.fields(), systemFields),
@@ -143,7 +150,7 @@ final class RelationBinder {
     }
   }
 
-  private static long resolveVersion(FromItem.AsOf asOf, BindState state) {
+  static long resolveVersion(FromItem.AsOf asOf, BindState state) {
     Type type = asOf.byTimestamp() ? Type.TIMESTAMPTZ : Type.BIGINT;
     long value =
         ((Value.LongValue) ExpressionBinder.evaluateConstant(asOf.value(), type, "AS OF", state))

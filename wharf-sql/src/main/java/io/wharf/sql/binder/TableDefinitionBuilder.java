@@ -6,6 +6,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableProperty;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.parser.Parser;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -100,12 +102,14 @@ final class TableDefinitionBuilder {
 
   void dropColumn(String columnName) {
     Field field = resolveField(columnName);
-    if (sortFieldIds.contains(field.id())
+    if (TableKeys.getUniqueKey(build()).contains(field)
+        || field.equals(TableKeys.findEraseKey(build()))
+        || sortFieldIds.contains(field.id())
         || indexFieldIds.contains(field.id())
         || partitioning.stream().anyMatch(partition -> partition.fieldId() == field.id())) {
       throw WharfException.format(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot drop column \"%s\" because partitioning, sorted_by or index_columns uses it",
+          "cannot drop column \"%s\" because partitioning, sorted_by, index_columns, unique_key or erase_key uses it",
           columnName);
     }
     if (fields.size() == 1) {
@@ -137,6 +141,13 @@ final class TableDefinitionBuilder {
           partitioning = parseEntries(option, value, this::resolvePartitionField);
       case "sorted_by" -> sortFieldIds = parseEntries(option, value, this::resolveFieldId);
       case "index_columns" -> indexFieldIds = parseEntries(option, value, this::resolveFieldId);
+      case "unique_key" ->
+          properties.put(
+              TableKeys.UNIQUE_FIELD_IDS,
+              parseEntries(option, value, this::resolveFieldId).stream()
+                  .map(String::valueOf)
+                  .collect(Collectors.joining(",")));
+      case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId));
       default -> {
         TableProperty<?> property =
             TableProperty.ALL.stream()
@@ -151,6 +162,33 @@ final class TableDefinitionBuilder {
         properties.put(option, String.valueOf(property.parse(value)));
       }
     }
+  }
+
+  private void setEraseKey(List<Integer> fieldIds) {
+    Field existing = TableKeys.findEraseKey(build());
+    if (existing != null && !fieldIds.equals(List.of(existing.id()))) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the erase_key of table \"%s\" cannot be changed, because its tombstones depend on it",
+          name);
+    }
+    if (fieldIds.size() != 1) {
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "table option \"erase_key\" must name exactly one column");
+    }
+    Field field = build().getField(fieldIds.getFirst());
+    if (!field.type().isInteger()
+        && !field.type().isString()
+        && field.type().kind() != TypeKind.UUID) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "erase_key column \"%s\" is of type %s, not an integer, a string or a uuid",
+          field.name(),
+          field.type());
+    }
+    properties.put(TableKeys.ERASE_FIELD_ID, String.valueOf(field.id()));
+    properties.putIfAbsent(TableKeys.ERASE_SECRET, UUID.randomUUID().toString());
   }
 
   private void replaceField(

@@ -12,6 +12,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.Destination;
 import io.wharf.sql.plan.Fragment.Distribution;
 import io.wharf.sql.plan.Fragment.ToClient;
@@ -65,6 +66,9 @@ final class ModificationPlanner {
       columns.addAll(collectColumns(statement.newRows()));
     }
     columns.addAll(statement.returning());
+    if (statement.eraseGuard() != null) {
+      columns.add(statement.eraseGuard().keyHash());
+    }
     return List.copyOf(columns);
   }
 
@@ -76,6 +80,7 @@ final class ModificationPlanner {
     if (markers == null
         && newRows != null
         && statement.returning().isEmpty()
+        && statement.eraseGuard() == null
         && writesRow.equals(Expression.TRUE)
         && canWriteInPlace(changes, newRows)) {
       graph.emit(changes, new ToDataFiles(statement.table(), newRows));
@@ -84,6 +89,12 @@ final class ModificationPlanner {
     // Every exchange is added before the first consumer is emitted, which finishes the producer.
     FragmentGraph.Producer producer = graph.addProducer(changes);
     List<Map.Entry<PlanNode, Destination>> consumers = new ArrayList<>();
+    EraseGuardPlanner guard = new EraseGuardPlanner(statement, graph, producer);
+    if (statement.eraseGuard() != null) {
+      consumers.add(
+          Map.entry(
+              guard.selectSkippedRows(statement.eraseGuard()), Fragment.ToExchanges.ROW_COUNT));
+    }
     if (markers != null) {
       PlanNode input =
           producer.addExchange(
@@ -101,12 +112,12 @@ final class ModificationPlanner {
       Exchange.Kind kind =
           newRows.partitionValues().isEmpty() ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH;
       PlanNode input =
-          producer.addExchange(kind, writesRow, collectColumns(newRows), newRows.partitionValues());
+          guard.addExchange(kind, writesRow, collectColumns(newRows), newRows.partitionValues());
       consumers.add(Map.entry(input, new ToDataFiles(statement.table(), newRows)));
     }
     if (!statement.returning().isEmpty()) {
       PlanNode input =
-          producer.addExchange(
+          guard.addExchange(
               Exchange.Kind.ARBITRARY,
               selectOperations(RowOperation.INSERT, RowOperation.UPDATE, RowOperation.DELETE),
               statement.returning().stream().distinct().toList(),

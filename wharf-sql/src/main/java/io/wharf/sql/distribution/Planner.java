@@ -40,7 +40,8 @@ public final class Planner {
             new Fragmenter(context, graph, targetScanId, Math.max(1, statistics.getWorkerCount()))
                 .distribute(root));
     switch (statement) {
-      case LogicalStatement.Query _ -> graph.emit(result, new ToClient());
+      case LogicalStatement.Query _, LogicalStatement.KeyLookup _ ->
+          graph.emit(result, new ToClient());
       case Modification modification ->
           new ModificationPlanner(modification, root, context, graph).emitFragments(result);
     }

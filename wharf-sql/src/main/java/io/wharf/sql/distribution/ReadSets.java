@@ -19,6 +19,7 @@ import io.wharf.sql.plan.PlanNode.JoinKey;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -36,7 +37,7 @@ final class ReadSets {
     List<TableRead> reads = new ArrayList<>();
     for (Fragment fragment : fragments) {
       for (Scan scan : PlanNodes.collect(fragment.root(), Scan.class)) {
-        if (scan.version() == Scan.CURRENT_VERSION) {
+        if (scan.version() instanceof ScanVersion.Current) {
           boolean isTarget = targetScanId.equals(OptionalInt.of(scan.scanId()));
           reads.add(
               new TableRead(

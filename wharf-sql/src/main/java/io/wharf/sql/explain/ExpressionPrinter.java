@@ -16,6 +16,7 @@ import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Expression.Parameter;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
@@ -49,6 +50,8 @@ final class ExpressionPrinter {
               + call.function().getSqlName()
               + " "
               + printOperand(call.arguments().getLast());
+      case Call call when call.function() == ScalarFunction.KEYED_HASH ->
+          "keyed_hash(<secret>, " + print(call.arguments().getLast()) + ")";
       case Call call -> call.function().getSqlName() + "(" + printAll(call.arguments()) + ")";
       case Cast cast -> printOperand(cast.operand()) + "::" + cast.type();
       case Comparison(var operator, var left, var right) ->

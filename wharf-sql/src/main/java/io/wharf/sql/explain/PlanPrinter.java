@@ -1,6 +1,5 @@
 package io.wharf.sql.explain;
 
-import java.util.Iterator;
 import static io.wharf.sql.explain.ExpressionPrinter.toLowerCase;
 import static io.wharf.sql.plan.PlanNodes.mapAll;
 
@@ -28,9 +27,11 @@ import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -80,6 +81,9 @@ public final class PlanPrinter {
           List.of("To deletion vectors of " + markers.table().name());
       case Fragment.ToExchanges(var exchanges, var keySources) -> {
         List<String> destinations = mapAll(exchanges, this::describeExchange);
+        if (exchanges.isEmpty() && keySources.isEmpty()) {
+          destinations.add("To row count");
+        }
         keySources.forEach(
             source ->
                 destinations.add(
@@ -104,7 +108,8 @@ public final class PlanPrinter {
   }
 
   private void appendTree(PlanNode node, int depth, Iterator<String> suffixes) {
-    lines.add(INDENT.repeat(depth) + describeNode(node) + (suffixes.hasNext() ? suffixes.next() : ""));
+    lines.add(
+        INDENT.repeat(depth) + describeNode(node) + (suffixes.hasNext() ? suffixes.next() : ""));
     PlanNodes.getChildren(node).forEach(child -> appendTree(child, depth + 1, suffixes));
   }
 
@@ -170,7 +175,7 @@ public final class PlanPrinter {
   private String describeScan(Scan scan) {
     return "Scan "
         + scan.tableName()
-        + (scan.version() == Scan.CURRENT_VERSION ? "" : " [version " + scan.version() + "]")
+        + (scan.version() instanceof ScanVersion.Current ? "" : " [" + scan.version() + "]")
         + (scan.replicated() ? " [replicated]" : "")
         + formatClause(": ", expressions.printAll(scan.outputs()))
         + describePredicate(scan.filter())

@@ -108,6 +108,8 @@ public enum ScalarFunction {
   CHR("chr", "int4 -> text"),
   MD5("md5", "text -> text; bytea -> text"),
   SHA256("sha256", "bytea -> bytea"),
+  /** The first 128 bits of the HMAC-SHA-256 of the second argument, with the first as its key. */
+  KEYED_HASH("keyed_hash", "text text -> uuid"),
   TO_HEX("to_hex", "int4 -> text; int8 -> text"),
   QUOTE_IDENT("quote_ident", "text -> text"),
   QUOTE_LITERAL("quote_literal", "text -> text"),

@@ -46,7 +46,7 @@ public final class ExpressionAnalysis {
   }
 
   /** Returns whether some row could make {@code expression} raise an error. */
-  static boolean mayFail(Expression expression) {
+  public static boolean mayFail(Expression expression) {
     return Expressions.containsMatch(
         expression,
         node ->
@@ -72,7 +72,7 @@ public final class ExpressionAnalysis {
         expression, node -> node instanceof Variable variable && variables.contains(variable));
   }
 
-  static boolean usesOnly(Expression expression, Collection<Variable> variables) {
+  public static boolean usesOnly(Expression expression, Collection<Variable> variables) {
     return !Expressions.containsMatch(
         expression, node -> node instanceof Variable variable && !variables.contains(variable));
   }

@@ -44,8 +44,13 @@ public final class Optimizer {
     return ProjectionMerger.rewrite(pruned, context.getSimplifier());
   }
 
-  /** Returns the id of the scan whose rows {@code statement} updates or deletes, if any. */
+  /**
+   * Returns the id of the scan whose rows {@code statement} updates, deletes or looks up, if any.
+   */
   public static OptionalInt findTargetScanId(LogicalStatement statement) {
+    if (statement instanceof LogicalStatement.KeyLookup lookup) {
+      return OptionalInt.of(lookup.targetScanId());
+    }
     return statement instanceof Modification modification && modification.markers() != null
         ? OptionalInt.of(modification.markers().targetScanId())
         : OptionalInt.empty();

@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.Statement;
@@ -44,6 +45,12 @@ public final class Parser {
   /** Returns the non-empty statements of {@code text}, which semicolons separate. */
   public static List<Statement> parse(String text) {
     return new Parser(text).parseStatements();
+  }
+
+  /** Parses the name of a table, as {@code table_changes} takes it. */
+  public static QualifiedName parseName(String text) {
+    Parser parser = new Parser(text);
+    return parser.requireEnd(parser.tokens.parseQualifiedName());
   }
 
   /** Parses the stored text of a view. */
@@ -94,8 +101,16 @@ public final class Parser {
       case "optimize" -> {
         tokens.next();
         tokens.accept("table");
-        yield new Command.Optimize(tokens.parseQualifiedName());
+        yield new Command.Optimize(tokens.parseQualifiedName(), tokens.accept("purge"));
       }
+      case "erase" -> {
+        tokens.next();
+        tokens.expect("from");
+        QualifiedName table = tokens.parseQualifiedName();
+        tokens.expect("where");
+        yield new Command.Erase(table, queries.getExpressionParser().parseExpression());
+      }
+      case "restore" -> parseRestore();
       case "analyze", "analyse" -> {
         tokens.next();
         tokens.accept("verbose");
@@ -175,6 +190,18 @@ public final class Parser {
         tokens.isAt("(")
             ? tokens.parseParenthesizedList(queries.getExpressionParser()::parseExpression)
             : List.of());
+  }
+
+  private Command parseRestore() {
+    tokens.expect("restore");
+    tokens.accept("table");
+    QualifiedName table = tokens.parseQualifiedName();
+    tokens.expect("to");
+    boolean byTimestamp = tokens.accept("timestamp");
+    tokens.require(byTimestamp || tokens.accept("version"));
+    tokens.expect("as", "of");
+    return new Command.Restore(
+        table, new FromItem.AsOf(byTimestamp, queries.getExpressionParser().parseExpression()));
   }
 
   private Command parseTruncate() {

@@ -36,7 +36,10 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
 
   /** To other fragments. */
   public record ToExchanges(List<Exchange> exchanges, List<KeySource> keySources)
-      implements Destination {}
+      implements Destination {
+    /** Discards the rows: the fragment's result is their number. */
+    public static final ToExchanges ROW_COUNT = new ToExchanges(List.of(), List.of());
+  }
 
   /** To the client: the root's outputs, in order if the fragment is SINGLE. */
   public record ToClient() implements Destination {}

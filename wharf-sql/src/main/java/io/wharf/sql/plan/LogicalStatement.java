@@ -23,6 +23,8 @@ public sealed interface LogicalStatement {
    * @param markers null if the statement only inserts
    * @param newRows null if the statement only deletes
    * @param returning the RETURNING columns, for rows whose operation is not NONE
+   * @param uniqueCheck null if the statement cannot create a duplicate of a unique key
+   * @param eraseGuard null if the statement cannot write an erased key
    */
   record Modification(
       PlanNode root,
@@ -32,8 +34,41 @@ public sealed interface LogicalStatement {
       @Nullable RowColumns newRows,
       List<Variable> returning,
       List<String> returningNames,
+      @Nullable KeyLookup uniqueCheck,
+      @Nullable EraseGuard eraseGuard,
       int nextVariableId)
+      implements LogicalStatement {
+    public Modification withoutEraseGuard() {
+      return new Modification(
+          root,
+          table,
+          operation,
+          markers,
+          newRows,
+          returning,
+          returningNames,
+          uniqueCheck,
+          null,
+          nextVariableId);
+    }
+  }
+
+  /**
+   * A query whose scan {@code targetScanId} is filtered by the keys that it is joined with, so that
+   * its read set holds only those keys.
+   */
+  record KeyLookup(PlanNode root, int targetScanId, int nextVariableId)
       implements LogicalStatement {}
+
+  /**
+   * Keeps erased keys out of a table: an INSERT of one is skipped, and an UPDATE to one fails.
+   *
+   * @param keyHash the hash of a row's erase key; NULL if the operation does not set the key
+   * @param tombstones the scan of the table's tombstones, which is not part of the statement's root
+   * @param candidates finds the tombstones of all keys that the statement may set, without running
+   *     it; null if no query can
+   */
+  record EraseGuard(Variable keyHash, PlanNode.Scan tombstones, @Nullable KeyLookup candidates) {}
 
   /**
    * Identifies the target row of every operation but INSERT.

@@ -25,7 +25,7 @@ public sealed interface PlanNode {
    * The live rows of a table that satisfy {@code filter}.
    *
    * @param scanId unique in the statement; tasks receive their files under it
-   * @param version the sequence of FOR VERSION AS OF, or {@link #CURRENT_VERSION}
+   * @param version which state of the table the scan reads
    * @param columns the columns that {@code outputs}, {@code filter} and {@code keyFilters} use
    * @param replicated whether every task of the fragment reads all files, instead of its share
    */
@@ -33,14 +33,14 @@ public sealed interface PlanNode {
       int scanId,
       long tableId,
       String tableName,
-      long version,
+      ScanVersion version,
       List<ScanColumn> columns,
       Expression filter,
       List<KeyFilter> keyFilters,
       boolean replicated,
       List<Variable> outputs)
       implements PlanNode {
-    public static final long CURRENT_VERSION = -1;
+    public static final ScanVersion CURRENT_VERSION = new ScanVersion.Current();
 
     public Scan withFilter(Expression newFilter) {
       return new Scan(

@@ -13,6 +13,7 @@ import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
 import java.time.Duration;
 import java.util.List;
@@ -149,7 +150,10 @@ class BinderTest {
             .root();
     assertThat(PlanNodes.collect(root, PlanNode.Scan.class))
         .map(PlanNode.Scan::version)
-        .containsExactly(42L, 1_000_000L, PlanNode.Scan.CURRENT_VERSION);
+        .containsExactly(
+            new ScanVersion.Past(42),
+            new ScanVersion.Past(1_000_000),
+            PlanNode.Scan.CURRENT_VERSION);
     assertFails("SELECT 1 FROM t FOR VERSION AS OF -1", "22023");
   }
 

@@ -47,7 +47,7 @@ public final class FakeSession implements BindContext, Catalog {
     for (Statement statement : Parser.parse(statements)) {
       switch (Binder.bind(statement, this)) {
         case BoundStatement.CreateTable create -> putTable(create.table());
-        case BoundStatement.AlterTable(TableDefinition previous, TableDefinition table) -> {
+        case BoundStatement.AlterTable(TableDefinition previous, TableDefinition table, _) -> {
           relations.remove(List.of(previous.schemaName(), previous.name()));
           putTable(table);
         }
@@ -93,6 +93,16 @@ public final class FakeSession implements BindContext, Catalog {
   @Override
   public @Nullable Relation findRelation(String schemaName, String name) {
     return relations.get(List.of(schemaName, name));
+  }
+
+  @Override
+  public boolean hasTable(long tableId) {
+    return true;
+  }
+
+  @Override
+  public @Nullable Erasures findErasures(long tableId, long sequence) {
+    return null;
   }
 
   @Override

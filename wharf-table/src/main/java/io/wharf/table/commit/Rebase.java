@@ -7,6 +7,7 @@ import io.wharf.storage.DeletedSet;
 import io.wharf.table.Change;
 import io.wharf.table.CommitRecord;
 import io.wharf.table.DeletedSets;
+import io.wharf.table.ErasureBatch;
 import io.wharf.table.MarkerDigest;
 import io.wharf.table.ScanRead;
 import java.util.ArrayList;
@@ -80,6 +81,15 @@ final class Rebase {
   void passCommit(CommitRecord commit, PositionLoader loader) {
     UUID otherId = commit.summary().id();
     for (Change change : commit.changes()) {
+      if (change instanceof Change.AdvancePurge step
+          && step.state() == ErasureBatch.State.CLOSED
+          && changes.stream()
+              .anyMatch(
+                  own ->
+                      own instanceof Change.Rewrite rewrite
+                          && rewrite.tableId() == step.tableId())) {
+        throw createConflict(otherId, "began to purge rows that its outputs may hold");
+      }
       if (change instanceof Change.TableChange other && tableIds.contains(other.tableId())) {
         switch (other) {
           case Change.WriteRows write -> passWrite(commit, write, loader);
@@ -96,6 +106,13 @@ final class Rebase {
   /** Answers the open checks, and throws 40001 if one matches. */
   void resolveChecks(RowChecker checker) {
     RowCheck match = checker.findFirstMatch(openChecks);
+    if (match != null && match.read().uniqueViolation() != null) {
+      throw WharfException.format(
+          SqlState.UNIQUE_VIOLATION,
+          "%s: concurrent statement %s added the same key",
+          match.read().uniqueViolation(),
+          match.otherId());
+    }
     if (match != null) {
       throw createConflict(match.otherId(), "added or removed a row that it read");
     }
@@ -134,8 +151,13 @@ final class Rebase {
     for (ScanRead read : reads) {
       if (read.tableId() == write.tableId()) {
         requireDisjoint(otherId, read.unchangedPositions(), write.markers(), loader);
+        // A row that the other transaction added and then removed is no duplicate.
+        boolean isInconclusive =
+            read.uniqueViolation() != null
+                && write.addedFiles().stream()
+                    .anyMatch(file -> commit.markedFiles().containsKey(file.id()));
         RowCheck.collect(
-            read,
+            isInconclusive ? read.withUniqueViolation(null) : read,
             otherId,
             write,
             read.coveredByMarkers() ? null : commit.markedFiles()::get,

@@ -2,6 +2,8 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
@@ -9,14 +11,20 @@ import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
 import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
 import io.wharf.table.log.CommitLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The part of validation that may block or take long. Any number of threads may call it. */
 public final class Validator {
@@ -42,6 +50,38 @@ public final class Validator {
     this.manifestListener = manifestListener;
     loader = new PositionLoader(log.getEnvironment());
     checker = new RowChecker(evaluator, loader, log.getEnvironment().executor());
+  }
+
+  /** Returns the rows of {@code included} whose positions are not live in {@code excluded}. */
+  public TableState subtractRows(TableState included, TableState excluded) {
+    List<FileVersion> files = new ArrayList<>();
+    Map<FileVersion, DeletedSet> shrunk = new IdentityHashMap<>();
+    for (FileVersion file : included.getFiles()) {
+      FileVersion other = excluded.findFile(file.file().id());
+      if (other == null) {
+        files.add(file);
+      } else if (other.getLiveRowCount() < file.getLiveRowCount()) {
+        shrunk.put(file, other.deleted());
+      }
+    }
+    loader.prefetch(
+        Stream.concat(shrunk.keySet().stream().map(FileVersion::deleted), shrunk.values().stream())
+            .toList());
+    shrunk.forEach(
+        (file, laterDeleted) -> {
+          RoaringBitmap skipped =
+              RoaringBitmap.flip(loader.loadPositions(laterDeleted), 0L, file.file().rowCount());
+          skipped.or(loader.loadPositions(file.deleted()));
+          skipped.runOptimize();
+          files.add(
+              new FileVersion(
+                  file.file(),
+                  file.firstRowId(),
+                  file.dataSequence(),
+                  DeletedSet.of(skipped),
+                  false));
+        });
+    return included.selectFiles(files);
   }
 
   /** Gives {@code submission} an outcome, or brings it close enough to the tail to commit. */

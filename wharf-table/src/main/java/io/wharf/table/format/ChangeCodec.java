@@ -57,6 +57,7 @@ public final class ChangeCodec {
           case Change.Reserve(Reservation reservation) ->
               stored.setReserve(DefinitionCodec.encodeReservation(reservation));
           case Change.Release(UUID ownerId) -> stored.setRelease(ValueCodec.encodeUuid(ownerId));
+          case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
           case Change.RaiseFence raise -> stored.setRaiseFence(encodeFence(raise));
           case Change.ProposeCoordinators(List<String> proposed) ->
               stored.setProposeCoordinators(
@@ -108,6 +109,7 @@ public final class ChangeCodec {
       }
       case RESERVE -> new Change.Reserve(DefinitionCodec.decodeReservation(stored.getReserve()));
       case RELEASE -> new Change.Release(ValueCodec.decodeUuid(stored.getRelease()));
+      case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
       case RAISE_FENCE -> decodeFence(stored.getRaiseFence());
       case PROPOSE_COORDINATORS ->
           new Change.ProposeCoordinators(

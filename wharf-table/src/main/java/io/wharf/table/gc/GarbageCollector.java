@@ -7,6 +7,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Change;
 import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
+import io.wharf.table.ErasureBatch;
 import io.wharf.table.Fence;
 import io.wharf.table.ObjectReferences;
 import io.wharf.table.Reservation;
@@ -72,7 +73,7 @@ public final class GarbageCollector {
     }
     Snapshot before = log.readToTail();
     Fence target =
-        Publications.list(environment, tableId).limitFence(chooseFence(before, retention));
+        Publications.list(environment, tableId, before).limitFence(chooseFence(before, retention));
     Fence current = getFence(before, tableId);
     Snapshot fenced = before;
     if (!current.raiseTo(target).equals(current)) {
@@ -98,6 +99,42 @@ public final class GarbageCollector {
       environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
     }
     return new CollectionReport(getFence(fenced, tableId), garbage);
+  }
+
+  /**
+   * Gives up the history of each table before those of its purges that have expired, so that the
+   * next collection deletes the files that held erased rows.
+   *
+   * @param tableId empty for all tables
+   */
+  public void expirePurgedHistory(OptionalLong tableId, long nowMillis) throws IOException {
+    Snapshot snapshot = log.readToTail();
+    List<Change> changes = new ArrayList<>();
+    snapshot
+        .getErasures()
+        .forEach(
+            (id, batches) -> {
+              long sequence =
+                  batches.stream()
+                      .filter(
+                          batch ->
+                              batch.state() == ErasureBatch.State.REWRITTEN
+                                  && batch.expiryMillis() <= nowMillis)
+                      .mapToLong(ErasureBatch::purgeSequence)
+                      .max()
+                      .orElse(0);
+              if (tableId.orElse(id) == id && sequence > snapshot.getFence(id).snapshotSequence()) {
+                changes.add(new Change.RaiseFence(id, new Fence(sequence, sequence)));
+              }
+            });
+    if (!changes.isEmpty()) {
+      committer.accept(
+          new CommitRequest(
+              new StatementSummary(environment.createId(), "VACUUM", 0, null),
+              snapshot.getSequence(),
+              List.of(),
+              changes));
+    }
   }
 
   private static Fence getFence(Snapshot snapshot, OptionalLong tableId) {
@@ -200,9 +237,7 @@ public final class GarbageCollector {
     if (horizon == 0) {
       return;
     }
-    if (!logStore.listCheckpoints().contains(horizon)) {
-      logStore.writeCheckpoint(logStore.loadSnapshot(horizon));
-    }
+    logStore.ensureCheckpoint(horizon);
     if (writesStubs) {
       logStore.expireEntries(horizon);
     }

@@ -19,8 +19,12 @@ import java.util.Set;
  * fence and then lists the leases, so at least one of them sees the other.
  */
 record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredLeases) {
-  /** Lists the leases of one table, or of all if {@code tableId} is empty. */
-  static Publications list(Environment environment, OptionalLong tableId) throws IOException {
+  /**
+   * Lists the leases of one table, or of all if {@code tableId} is empty. A purge ends the leases
+   * that its fence in {@code snapshot} has passed.
+   */
+  static Publications list(Environment environment, OptionalLong tableId, Snapshot snapshot)
+      throws IOException {
     Publications publications = new Publications(new ArrayList<>(), new ArrayList<>());
     long nowMillis = environment.clockMillis().getAsLong();
     for (ObjectInfo object :
@@ -30,13 +34,20 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
                 PublicationLease.LEASE_PREFIX
                     + (tableId.isPresent() ? tableId.getAsLong() + "_" : ""))) {
       PublicationLease lease = PublicationLease.parse(object.name());
-      if (lease != null && lease.expiryMillis() > nowMillis) {
+      if (lease != null && lease.expiryMillis() > nowMillis && !isRevoked(lease, snapshot)) {
         publications.liveLeases.add(lease);
       } else if (lease != null) {
         publications.expiredLeases.add(object);
       }
     }
     return publications;
+  }
+
+  private static boolean isRevoked(PublicationLease lease, Snapshot snapshot) {
+    long fence = snapshot.getFence(lease.tableId()).snapshotSequence();
+    return lease.sequence() < fence
+        && snapshot.getErasures(lease.tableId()).stream()
+            .anyMatch(batch -> batch.isRemovable(fence));
   }
 
   Fence limitFence(Fence fence) {
@@ -61,7 +72,7 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
             .list(
                 PublicationLease.TABLE_PREFIX
                     + (tableId.isPresent() ? tableId.getAsLong() + "/" : ""));
-    Publications publications = list(environment, tableId);
+    Publications publications = list(environment, tableId, fenced);
     Set<String> liveSeries = new HashSet<>();
     for (PublicationLease lease : publications.liveLeases) {
       liveSeries.add(PublicationLease.getSeriesPrefix(lease.tableId(), lease.seriesId()));

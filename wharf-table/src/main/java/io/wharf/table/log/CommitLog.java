@@ -198,6 +198,15 @@ public final class CommitLog {
     return sequence >= latest.getSequence() || history.containsKey(sequence + 1);
   }
 
+  /** Drops the entries up to {@code sequence}, and older snapshots, from memory. */
+  public synchronized void forgetHistory(long sequence) {
+    while (!history.isEmpty() && history.firstKey() <= sequence) {
+      historyBytes -= history.pollFirstEntry().getValue().weightBytes();
+    }
+    replayStarts.headMap(sequence).clear();
+    logStore.forgetManifests();
+  }
+
   /** Returns the statements that are still in memory, oldest first. */
   public synchronized List<CommitRecord> getRecentCommits() {
     return history.values().stream().flatMap(entry -> entry.commits().stream()).toList();

@@ -72,6 +72,10 @@ public final class LogStore {
     return "log/" + pad(sequence);
   }
 
+  static String getCheckpointName(long sequence) {
+    return CHECKPOINT_PREFIX + pad(sequence);
+  }
+
   /** Returns null if the slot is absent. */
   byte @Nullable [] readSlot(long sequence) throws IOException {
     return store.get(getSlotName(sequence));
@@ -182,7 +186,7 @@ public final class LogStore {
     if (newest == null) {
       return genesis;
     }
-    String name = CHECKPOINT_PREFIX + pad(newest);
+    String name = getCheckpointName(newest);
     byte[] bytes = store.get(name);
     if (bytes == null) {
       // A collector deleted it after the listing.
@@ -206,7 +210,7 @@ public final class LogStore {
 
   public void writeCheckpoint(Snapshot snapshot) throws IOException {
     store.put(
-        CHECKPOINT_PREFIX + pad(snapshot.getSequence()),
+        getCheckpointName(snapshot.getSequence()),
         List.of(ByteBuffer.wrap(CheckpointCodec.encode(snapshot))));
   }
 
@@ -223,14 +227,27 @@ public final class LogStore {
   public void expireEntries(long sequence) throws IOException {
     // An interrupted run leaves gaps only within its last group of parallel calls.
     long lastStub = findLast(0, sequence, Stored.Entry::getExpired);
-    environment.runInParallel(
-        LongStream.rangeClosed(Math.max(1, lastStub - Environment.PARALLEL_CALLS), sequence)
-            .boxed()
-            .toList(),
-        slot -> store.put(getSlotName(slot), List.of(ByteBuffer.wrap(encodeStub(slot)))));
+    writeStubs(lastStub - Environment.PARALLEL_CALLS, sequence);
     for (long checkpoint : listCheckpoints().headSet(sequence)) {
-      store.delete(CHECKPOINT_PREFIX + pad(checkpoint));
+      store.delete(getCheckpointName(checkpoint));
     }
+  }
+
+  void writeStubs(long firstSequence, long lastSequence) {
+    environment.runInParallel(
+        LongStream.rangeClosed(Math.max(1, firstSequence), lastSequence).boxed().toList(),
+        slot -> store.put(getSlotName(slot), List.of(ByteBuffer.wrap(encodeStub(slot)))));
+  }
+
+  /** Writes the checkpoint at {@code sequence} unless it exists. */
+  public void ensureCheckpoint(long sequence) throws IOException {
+    if (!listCheckpoints().contains(sequence)) {
+      writeCheckpoint(loadSnapshot(sequence));
+    }
+  }
+
+  void forgetManifests() {
+    manifests.invalidateAll();
   }
 
   static boolean isStub(long sequence, byte[] bytes) {

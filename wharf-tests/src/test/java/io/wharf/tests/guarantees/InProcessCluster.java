@@ -3,6 +3,7 @@ package io.wharf.tests.guarantees;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.Coordinator;
+import io.wharf.coordinator.maintenance.Purger;
 import io.wharf.iceberg.IcebergImporter;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.server.protocol.PostgresServer;
@@ -77,6 +78,8 @@ final class InProcessCluster implements AutoCloseable {
 
   private final Path directory;
   private final long queryMemoryBytes;
+  private final long diskCacheBytes;
+  private final Coordinator[] coordinators = new Coordinator[COORDINATOR_COUNT];
   private final int firstPort = TestCluster.findFreePorts(COORDINATOR_COUNT + WORKER_COUNT);
   private final Map<String, Runnable> stopActions = new ConcurrentHashMap<>();
   private final int[] clientPorts = new int[COORDINATOR_COUNT];
@@ -88,6 +91,11 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   InProcessCluster(Path directory, long queryMemoryBytes) throws IOException {
+    this(directory, queryMemoryBytes, 0);
+  }
+
+  InProcessCluster(Path directory, long queryMemoryBytes, long diskCacheBytes) throws IOException {
+    this.diskCacheBytes = diskCacheBytes;
     this.directory = directory;
     this.queryMemoryBytes = queryMemoryBytes;
     restartNodes();
@@ -104,6 +112,10 @@ final class InProcessCluster implements AutoCloseable {
 
   void setInterceptor(Interceptor newInterceptor) {
     interceptor = newInterceptor;
+  }
+
+  Purger getPurger() {
+    return coordinators[0].getPurger();
   }
 
   void removeInterceptor() {
@@ -181,13 +193,14 @@ final class InProcessCluster implements AutoCloseable {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), firstPort + index),
             "",
             IntStream.range(0, COORDINATOR_COUNT).mapToObj(this::getAddress).toList(),
-            URI.create("memory:store"),
+            // Only a remote store is cached on disk. No node opens this URI.
+            URI.create(diskCacheBytes > 0 ? "s3://store" : "memory:/store"),
             S3Options.DEFAULT,
             directory.resolve(nodeName),
             2,
             64 << 20,
             queryMemoryBytes,
-            0);
+            diskCacheBytes);
     Node node = Node.open(configuration, createStoreView(nodeName));
     if (index >= COORDINATOR_COUNT) {
       return Worker.start(configuration, node)::close;
@@ -199,6 +212,7 @@ final class InProcessCluster implements AutoCloseable {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, null, 1000),
             coordinator::openSession);
     clientPorts[index] = server.getPort();
+    coordinators[index] = coordinator;
     return () -> {
       server.close();
       coordinator.close();

@@ -1,0 +1,157 @@
+package io.wharf.sql.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
+import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.RowOperation;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.util.List;
+
+/**
+ * Binds ERASE. Its keys are evaluated once, and then both deleted and stored as tombstones, so the
+ * two always agree.
+ */
+public final class EraseBinder {
+  private EraseBinder() {}
+
+  /** Returns the DELETE of the rows with {@code keys}. */
+  public static BoundStatement bindDeletion(
+      TableDefinition table, List<Value> keys, BindContext context) {
+    BindState state = new BindState(context, new ParameterTypes(List.of()));
+    Field field = requireNonNull(TableKeys.findEraseKey(table));
+    TargetScan target = TargetScan.create(table, state);
+    PlanNode rows =
+        new PlanNode.Filter(
+            target.scan(),
+            new Expression.InList(
+                KeyLookups.getColumn(target.scan(), field),
+                PlanNodes.mapAll(keys, key -> new Expression.Constant(field.type(), key))));
+    Modification deletion =
+        new ModificationBuilder(table, rows, RowOperation.DELETE, target.row(), state)
+            .build(target, List.of());
+    return new BoundStatement.Modify(BoundStatement.ModifyKind.DELETE, deletion, List.of(), false);
+  }
+
+  /**
+   * Returns the INSERT of the tombstones of {@code keys}. It reads nothing, so it never conflicts.
+   */
+  public static BoundStatement bindTombstones(
+      TableDefinition table, List<Value> keys, BindContext context) {
+    BindState state = new BindState(context, new ParameterTypes(List.of()));
+    Field field = requireNonNull(TableKeys.findEraseKey(table));
+    Variable key = state.allocateVariable(field.name(), field.type());
+    PlanNode rows =
+        new PlanNode.Values(
+            PlanNodes.mapAll(keys, value -> List.of(new Expression.Constant(field.type(), value))),
+            List.of(key));
+    Modification insertion =
+        new ModificationBuilder(
+                TableKeys.describeTombstoneTable(table.id()),
+                rows,
+                RowOperation.INSERT,
+                List.of(KeyLookups.hashKey(table, key)),
+                state)
+            .build(null, List.of());
+    return new BoundStatement.Modify(BoundStatement.ModifyKind.INSERT, insertion, List.of(), false);
+  }
+
+  static BoundStatement bind(Command.Erase erase, BindState state) {
+    TableDefinition table = state.getRelations().resolveTable(erase.table());
+    Field field = TableKeys.findEraseKey(table);
+    if (field == null) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot erase from table \"%s\", because it has no erase_key",
+          table.name());
+    }
+    BoundQuery source =
+        bindKeys(
+            erase.condition(),
+            field,
+            Scope.createRoot(state).createChild(Namespace.EMPTY, Clause.VALUES));
+    Projection projection = new Projection(source.plan(), state);
+    Variable key =
+        projection.append(
+            field.name(), convertKey(source.columns().getFirst().value(), field, state));
+    PlanNode keys =
+        Plans.removeDuplicates(
+            new PlanNode.Filter(
+                projection.build(), new Expression.Not(new Expression.IsNull(key))));
+    return new BoundStatement.Erase(
+        table,
+        new LogicalStatement.Query(keys, List.of(field.name()), state.getNextVariableId()),
+        state.getParameters().getTypes());
+  }
+
+  private static BoundQuery bindKeys(Expr condition, Field field, Scope scope) {
+    return switch (condition) {
+      case Expr.Binary(String symbol, Expr left, Expr right, _)
+          when symbol.equals("=") && isKey(left, field) ->
+          listKeys(List.of(scope.bind(right)), field, scope.state());
+      case Expr.InList(Expr operand, List<Expr> elements, _) when isKey(operand, field) ->
+          listKeys(scope.bindAll(elements), field, scope.state());
+      case Expr.QuantifiedArray any
+          when any.symbol().equals("=") && !any.all() && isKey(any.operand(), field) ->
+          listKeys(ArrayOperands.bindElements(any.array(), scope), field, scope.state());
+      case Expr.QuantifiedSubquery any
+          when any.symbol().equals("=") && !any.all() && isKey(any.operand(), field) -> {
+        BoundQuery query = QueryBinder.bind(any.query(), scope);
+        if (query.columns().size() != 1) {
+          throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+        }
+        yield query;
+      }
+      default ->
+          throw WharfException.format(
+                  SqlState.FEATURE_NOT_SUPPORTED,
+                  "the condition of ERASE must be \"%s = value\", \"%s IN (values)\" or \"%s IN (subquery)\"",
+                  field.name(),
+                  field.name(),
+                  field.name())
+              .withPosition(condition.position());
+    };
+  }
+
+  private static boolean isKey(Expr operand, Field field) {
+    return operand instanceof Expr.ColumnReference column
+        && column.qualifiers().isEmpty()
+        && column.name().equals(field.name());
+  }
+
+  private static BoundQuery listKeys(List<Expression> keys, Field field, BindState state) {
+    Variable key = state.allocateVariable(field.name(), field.type());
+    List<List<Expression>> rows =
+        PlanNodes.mapAll(keys, value -> List.of(convertKey(value, field, state)));
+    return new BoundQuery(
+        QueryBinder.createValues(rows, List.of(key), state),
+        List.of(new NamedValue(field.name(), key)));
+  }
+
+  /** A conversion that could round would erase another key than the one that was named. */
+  private static Expression convertKey(Expression key, Field field, BindState state) {
+    Type type = key.type();
+    if (field.type().isInteger() && !type.isInteger() && type.kind() != TypeKind.UNKNOWN) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "erase key \"%s\" is of type %s but expression is of type %s",
+          field.name(),
+          field.type(),
+          type);
+    }
+    return TargetColumns.convertValue(key, field, state);
+  }
+}

@@ -1,0 +1,154 @@
+package io.wharf.sql.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.LogicalStatement.KeyLookup;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.List;
+
+/** Builds the queries that enforce {@code unique_key} and {@code erase_key}. */
+public final class KeyLookups {
+  private KeyLookups() {}
+
+  /** Returns the query for a duplicate among the keys of files that were added without a plan. */
+  public static KeyLookup findWrittenDuplicate(TableDefinition table, BindContext context) {
+    return findDuplicate(
+        table,
+        new ScanVersion.Written(),
+        false,
+        new BindState(context, new ParameterTypes(List.of())));
+  }
+
+  /** Returns the query for the tombstones of the keys of files that were added without a plan. */
+  public static KeyLookup findWrittenTombstones(TableDefinition table, BindContext context) {
+    BindState state = new BindState(context, new ParameterTypes(List.of()));
+    PlanNode.Scan written =
+        RelationBinder.createScan(table, new ScanVersion.Written(), List.of(), state);
+    Variable key = getColumn(written, requireNonNull(TableKeys.findEraseKey(table)));
+    return findTombstones(
+        table, new BoundQuery(written, List.of(new NamedValue(key.name(), key))), state);
+  }
+
+  /**
+   * Returns the query for one unique key of {@code checkedRows} that several current rows have. A
+   * key with a NULL equals no other.
+   *
+   * @param skipsUpdatedRows whether to check only inserted rows, which have no row id yet
+   */
+  static KeyLookup findDuplicate(
+      TableDefinition table, ScanVersion checkedRows, boolean skipsUpdatedRows, BindState state) {
+    PlanNode.Scan all =
+        RelationBinder.createScan(table, PlanNode.Scan.CURRENT_VERSION, List.of(), state);
+    List<Field> key = TableKeys.getUniqueKey(table);
+    List<Variable> columns = PlanNodes.mapAll(key, field -> getColumn(all, field));
+    PlanNode rows;
+    if (checkedRows instanceof ScanVersion.Current) {
+      rows =
+          new PlanNode.Filter(
+              all,
+              Expressions.combineConjuncts(
+                  PlanNodes.mapAll(
+                      columns, column -> new Expression.Not(new Expression.IsNull(column)))));
+    } else {
+      PlanNode.Scan checked =
+          RelationBinder.createScan(table, checkedRows, List.of(Field.ROW_ID), state);
+      rows =
+          filterByMatch(
+              JoinKind.SEMI,
+              all,
+              skipsUpdatedRows
+                  ? new PlanNode.Filter(
+                      checked, new Expression.IsNull(getColumn(checked, Field.ROW_ID)))
+                  : checked,
+              Expressions.combineConjuncts(
+                  PlanNodes.mapAll(
+                      key, field -> equate(getColumn(all, field), getColumn(checked, field)))));
+    }
+    Variable rowCount = state.allocateVariable("count", Type.BIGINT);
+    PlanNode groups =
+        new PlanNode.Aggregate(
+            rows,
+            columns,
+            List.of(
+                new AggregateCall(
+                    rowCount,
+                    AggregateFunction.COUNT,
+                    List.of(),
+                    List.of(),
+                    false,
+                    null,
+                    List.of())),
+            PlanNode.Step.SINGLE);
+    return createLookup(
+        new PlanNode.Filter(groups, Plans.compareWith(rowCount, ComparisonOperator.GREATER, 1)),
+        all,
+        state);
+  }
+
+  /** Returns the query for one tombstone of a value in the only column of {@code keys}. */
+  static KeyLookup findTombstones(TableDefinition table, BoundQuery keys, BindState state) {
+    PlanNode.Scan tombstones = scanTombstones(table, PlanNode.Scan.CURRENT_VERSION, state);
+    Expression condition =
+        equate(tombstones.outputs().getFirst(), hashKey(table, keys.columns().getFirst().value()));
+    return createLookup(
+        filterByMatch(JoinKind.SEMI, tombstones, keys.plan(), condition), tombstones, state);
+  }
+
+  static PlanNode.Scan scanTombstones(TableDefinition table, ScanVersion version, BindState state) {
+    return RelationBinder.createScan(
+        TableKeys.describeTombstoneTable(table.id()), version, List.of(), state);
+  }
+
+  /** Returns the tombstone of {@code key}, which is a keyed hash of its text. */
+  static Expression hashKey(TableDefinition table, Expression key) {
+    Expression secret =
+        Plans.createText(requireNonNull(table.properties().get(TableKeys.ERASE_SECRET)));
+    return new Expression.Call(
+        ScalarFunction.KEYED_HASH,
+        List.of(secret, Coercions.coerce(key, Type.TEXT, CastContext.EXPLICIT)),
+        Type.UUID);
+  }
+
+  /** Returns the SEMI or ANTI join of {@code rows} with {@code others}. */
+  static PlanNode filterByMatch(
+      JoinKind kind, PlanNode rows, PlanNode others, Expression condition) {
+    return new PlanNode.Join(kind, rows, others, List.of(), condition, null, rows.outputs());
+  }
+
+  static Expression equate(Expression left, Expression right) {
+    return new Expression.Comparison(ComparisonOperator.EQUAL, left, right);
+  }
+
+  static Variable getColumn(PlanNode.Scan scan, Field field) {
+    return scan.columns().stream()
+        .filter(column -> column.field().id() == field.id())
+        .findFirst()
+        .orElseThrow()
+        .variable();
+  }
+
+  private static KeyLookup createLookup(PlanNode rows, PlanNode.Scan target, BindState state) {
+    return new KeyLookup(
+        new PlanNode.Limit(
+            rows, new Expression.Constant(Type.BIGINT, Value.of(1)), Plans.createNull(Type.BIGINT)),
+        target.scanId(),
+        state.getNextVariableId());
+  }
+}

@@ -1,0 +1,39 @@
+package io.wharf.sql.plan;
+
+/** The state of a table that a scan reads. Only {@link Current} has a read set. */
+public sealed interface ScanVersion {
+  /** The statement's snapshot. */
+  record Current() implements ScanVersion {
+    @Override
+    public String toString() {
+      return "current version";
+    }
+  }
+
+  /** The committed snapshot {@code sequence}. */
+  record Past(long sequence) implements ScanVersion {
+    @Override
+    public String toString() {
+      return "version " + sequence;
+    }
+  }
+
+  /** The files that the statement has written, in the checks that follow it. */
+  record Written() implements ScanVersion {
+    @Override
+    public String toString() {
+      return "new files";
+    }
+  }
+
+  /**
+   * The rows of {@code included} whose file and position are not live in {@code excluded}. That
+   * includes rows that a rewrite has only moved.
+   */
+  record Difference(ScanVersion included, ScanVersion excluded) implements ScanVersion {
+    @Override
+    public String toString() {
+      return included + " except " + excluded;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.wharf.table.format;
+
+import io.wharf.table.Change;
+import io.wharf.table.ErasureBatch;
+import java.util.List;
+
+/** The stored form of erasure batches, and of the steps of their purges. */
+public final class ErasureCodec {
+  private ErasureCodec() {}
+
+  public static Stored.Checkpoint.Erasures encodeBatches(long tableId, List<ErasureBatch> batches) {
+    Stored.Checkpoint.Erasures.Builder stored =
+        Stored.Checkpoint.Erasures.newBuilder().setTableId(tableId);
+    for (ErasureBatch batch : batches) {
+      stored
+          .addBatchesBuilder()
+          .setTableName(batch.tableName())
+          .setFirstSequence(batch.firstSequence())
+          .setLastSequence(batch.lastSequence())
+          .setFirstMillis(batch.firstMillis())
+          .setKeyCount(batch.keyCount())
+          .setState(batch.state().name())
+          .setStateMillis(batch.stateMillis())
+          .setPurgeSequence(batch.purgeSequence())
+          .setExpiryMillis(batch.expiryMillis())
+          .setWrittenBytes(batch.writtenBytes());
+    }
+    return stored.build();
+  }
+
+  public static List<ErasureBatch> decodeBatches(Stored.Checkpoint.Erasures stored) {
+    return stored.getBatchesList().stream()
+        .map(
+            batch ->
+                new ErasureBatch(
+                    batch.getTableName(),
+                    batch.getFirstSequence(),
+                    batch.getLastSequence(),
+                    batch.getFirstMillis(),
+                    batch.getKeyCount(),
+                    ErasureBatch.State.valueOf(batch.getState()),
+                    batch.getStateMillis(),
+                    batch.getPurgeSequence(),
+                    batch.getExpiryMillis(),
+                    batch.getWrittenBytes()))
+        .toList();
+  }
+
+  static Stored.Change.AdvancePurge encodeStep(Change.AdvancePurge step) {
+    return Stored.Change.AdvancePurge.newBuilder()
+        .setTableId(step.tableId())
+        .setState(step.state().name())
+        .setLastSequence(step.lastSequence())
+        .setExpiryMillis(step.expiryMillis())
+        .setWrittenBytes(step.writtenBytes())
+        .build();
+  }
+
+  static Change.AdvancePurge decodeStep(Stored.Change.AdvancePurge step) {
+    return new Change.AdvancePurge(
+        step.getTableId(),
+        ErasureBatch.State.valueOf(step.getState()),
+        step.getLastSequence(),
+        step.getExpiryMillis(),
+        step.getWrittenBytes());
+  }
+}

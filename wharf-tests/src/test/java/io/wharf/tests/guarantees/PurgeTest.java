@@ -1,0 +1,212 @@
+package io.wharf.tests.guarantees;
+
+import static io.wharf.tests.guarantees.SqlClient.SUCCESS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.CodedOutputStream;
+import io.wharf.coordinator.maintenance.Purger;
+import io.wharf.exec.cache.DiskCachingObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.ColumnReader;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.storage.parquet.RowGroup;
+import io.wharf.table.Environment;
+import io.wharf.table.log.CommitLog;
+import io.wharf.tests.guarantees.InProcessCluster.Pause;
+import io.wharf.type.Value;
+import io.wharf.vector.ColumnVector;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After a purge, a decoding scan of the store and of the nodes' disks finds no erased value. */
+class PurgeTest {
+  /** Both are the greatest value of their column, so they are also bounds. */
+  private static final long CUSTOMER = 0x7123456789abcdefL;
+
+  private static final String NAME = "zzPrivateName";
+
+  private @TempDir Path directory;
+  private InProcessCluster cluster;
+  private SqlClient client;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    cluster = new InProcessCluster(directory, 400 << 20, 64 << 20);
+    client = cluster.connect(0);
+    client.execute(
+        "CREATE TABLE other AS SELECT 1 AS v",
+        "UPDATE other SET v = 2",
+        "CREATE TABLE t (id integer, customer bigint, name text, part integer) WITH (erase_key = 'customer', index_columns = 'customer', partitioning = 'part', auto_compaction = false)",
+        "INSERT INTO t SELECT n, CASE WHEN n %% 5000 = 1 THEN %d ELSE n END, CASE WHEN n %% 5000 = 1 THEN '%s' ELSE md5(n::text) END, 0 FROM generate_series(1, 20000) n"
+            .formatted(CUSTOMER, NAME),
+        "INSERT INTO t VALUES (0, %d, '%s', 0)".formatted(CUSTOMER, NAME));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeLeavesNoTraceAndKeepsHistoryOfOtherTables(boolean byDeadline) throws IOException {
+    long otherVersion =
+        client.queryLong("SELECT sequence FROM system.commits WHERE command = 'SELECT 1'");
+    // A change manifest, a reservation with a stored key set, and a checkpoint.
+    client.execute(
+        "INSERT INTO t SELECT -n, %d, '%s', n FROM generate_series(1, 400) n"
+            .formatted(CUSTOMER, NAME),
+        "MERGE INTO t USING (SELECT DISTINCT customer * CASE WHEN id % 5000 > 1 THEN 1000003 ELSE 1 END FROM t WHERE id > 0) s (customer) ON t.customer = s.customer AND t.id = 1 WHEN MATCHED THEN UPDATE SET id = 1",
+        "SELECT max(name), max(customer) FROM t");
+    CommitLog log =
+        CommitLog.open(
+            new Environment(cluster.store, new Random(1), System::currentTimeMillis, Runnable::run),
+            CommitLog.DEFAULT_HISTORY_BYTES);
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER);
+
+    assertThat(String.join(" ", findTraces()))
+        .contains("log/", "checkpoints/", ".parquet", ".manifest", ".keys", ".range");
+
+    if (byDeadline) {
+      purgeAtDeadline();
+    } else {
+      client.execute("OPTIMIZE t PURGE", "VACUUM t");
+    }
+
+    assertThat(
+            client.query(
+                "SELECT state, purged_at < purge_deadline, written_bytes > 0 FROM system.erasures"))
+        .isEqualTo("purged t t");
+    assertThat(findTraces()).isEmpty();
+    assertThat(client.query("SELECT query FROM system.queries")).doesNotContain(NAME);
+    cluster.close();
+    cluster.restartNodes();
+    client = cluster.connect(1);
+    assertThat(client.execute("INSERT INTO t VALUES (0, %d, '', 0)".formatted(CUSTOMER))).isZero();
+    assertThat(client.query("SELECT count(*), max(customer) FROM t")).isEqualTo("19996 20000");
+    assertThat(client.query("SELECT v FROM other FOR VERSION AS OF " + otherVersion))
+        .isEqualTo("1");
+  }
+
+  /** The ERASE empties one input, so the rewrite's inputs alone would not stop it. */
+  @Test
+  void rewriteThatBeganBeforeEraseCannotBringRowsBackAfterPurge() throws IOException {
+    client.execute("DELETE FROM t WHERE id % 5000 = 1", "OPTIMIZE t PURGE");
+    Pause pause = cluster.pauseNextCall(call -> call.writes(".map"));
+    CompletableFuture<String> compaction = cluster.connect(1).startExecution("OPTIMIZE t");
+    pause.awaitCall();
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
+    pause.resume();
+    assertThat(compaction.join()).isEqualTo(SUCCESS);
+    client.execute("VACUUM");
+    assertThat(findTraces()).isEmpty();
+  }
+
+  @Test
+  void purgeIsNotReportedWhileNodeKeepsItsCaches() throws IOException {
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
+    cluster.killNode("worker-0");
+    assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
+    cluster.restartNodes();
+    client.execute("VACUUM t");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+  }
+
+  private void purgeAtDeadline() {
+    Purger purger = cluster.getPurger();
+    long nowMillis = System.currentTimeMillis();
+    purger.purgeIfDue(nowMillis + Duration.ofDays(20).toMillis());
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("open");
+    purger.purgeIfDue(nowMillis + Duration.ofDays(22).toMillis());
+    client.execute("VACUUM t");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
+    purger.purgeIfDue(nowMillis + Duration.ofDays(30).minusHours(2).toMillis());
+  }
+
+  /**
+   * Returns the objects and local files that hold an erased value, or derive from a deleted file.
+   */
+  private List<String> findTraces() throws IOException {
+    List<String> names = cluster.store.list("").stream().map(ObjectStore.ObjectInfo::name).toList();
+    List<String> traces = new ArrayList<>();
+    Set<String> cachePrefixes = new HashSet<>();
+    for (String name : names) {
+      byte[] content = requireNonNull(cluster.store.get(name));
+      if (containsValue(content)
+          || (name.endsWith(".parquet") && containsDecodedValue(name, content))
+          || (name.endsWith(".index") && !names.contains(name.replace(".index", ".parquet")))) {
+        traces.add(name);
+      } else {
+        cachePrefixes.add(HexFormat.of().toHexDigits(DiskCachingObjectStore.hashObjectName(name)));
+      }
+    }
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        // A cached range cannot be decoded by itself, so it must be part of a clean object.
+        if (containsValue(Files.readAllBytes(file))
+            || cachePrefixes.stream().noneMatch(file.getFileName().toString()::startsWith)) {
+          traces.add(file.toString());
+        }
+      }
+    }
+    return traces;
+  }
+
+  /** Searches for the encodings of Parquet's PLAIN, key sets, Protocol Buffers and SQL text. */
+  private static boolean containsValue(byte[] content) throws IOException {
+    byte[] varint = new byte[CodedOutputStream.computeSInt64SizeNoTag(CUSTOMER)];
+    CodedOutputStream.newInstance(varint).writeSInt64NoTag(CUSTOMER);
+    String text = new String(content, ISO_8859_1);
+    return Stream.of(
+            NAME.getBytes(UTF_8),
+            Long.toString(CUSTOMER).getBytes(UTF_8),
+            varint,
+            ByteBuffer.allocate(Long.BYTES).putLong(CUSTOMER).array(),
+            ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(CUSTOMER)).array())
+        .anyMatch(encoded -> text.contains(new String(encoded, ISO_8859_1)));
+  }
+
+  private static boolean containsDecodedValue(String name, byte[] content) {
+    RangeReader input = RangeReader.of(name, content);
+    ParquetFooter footer = ParquetFooter.read(input);
+    ColumnReader reader = new ColumnReader();
+    for (RowGroup group : footer.getRowGroups()) {
+      for (ParquetColumn column : footer.getColumns()) {
+        reader.open(input, group.getChunk(column));
+        ColumnVector values = reader.readRange(0, group.getRowCount());
+        if (IntStream.range(0, group.getRowCount())
+            .mapToObj(values::getValue)
+            .anyMatch(Set.of(Value.of(CUSTOMER), Value.of(NAME))::contains)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

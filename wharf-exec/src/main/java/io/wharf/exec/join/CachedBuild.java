@@ -105,7 +105,7 @@ public final class CachedBuild {
         ? null
         : new Probe(
             entry.tableId(),
-            sink -> new ProbeSink(runtime, layout, entry.table(), new boolean[0], sink));
+            sink -> new ProbeSink(runtime, layout, entry.table(), new boolean[0], null, sink));
   }
 
   /** Returns null if no table of the scan's file versions is cached. */

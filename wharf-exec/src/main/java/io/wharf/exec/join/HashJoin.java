@@ -1,5 +1,7 @@
 package io.wharf.exec.join;
 
+import java.util.BitSet;
+import java.util.stream.Stream;
 import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.StreamingSink;
@@ -20,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Executes a Join node.
  *
  * <p>Partitioning cannot divide the build rows of one key, or those of a join without keys. If they
- * exceed memory, they are joined in slices, each with all of the probe rows. A kind that depends on
- * whether a probe row has any match cannot be sliced, and fails with 53200 instead.
+ * exceed memory, they are joined in slices, each with all of the probe rows. 
  */
 public final class HashJoin implements Producer {
   /** A generous estimate of the memory that one spilled batch takes in a table. */
@@ -46,15 +47,14 @@ public final class HashJoin implements Producer {
     CachedBuild cachedBuild = CachedBuild.tryCreate(runtime, node, layout);
     JoinTable cachedTable = cachedBuild == null ? null : cachedBuild.findTable();
     if (cachedTable != null) {
-      return probeTable(left, cachedTable, sinks);
+      return probeTable(left, cachedTable, null, sinks);
     }
     Producer build = buildSinks -> right.produce(() -> selectBuildColumns(buildSinks.get()));
     return join(
         left,
         build,
         0,
-        !layout.keyTypes.isEmpty() || !layout.tracksProbeMatches(),
-        cachedBuild,
+        true, cachedBuild, null,
         sinks);
   }
 
@@ -67,14 +67,13 @@ public final class HashJoin implements Producer {
     };
   }
 
-  /** Joins two inputs. {@code cachedBuild} is null unless the table may be cached. */
+  /** Joins two inputs. {@code cachedBuild} is null unless the table may be cached, and {@code slice} unless {@code build} is a slice and probe matches count. */
   private CompletableFuture<Void> join(
       Producer probe,
       Producer build,
       int level,
       boolean spillable,
-      @Nullable CachedBuild cachedBuild,
-      Supplier<BatchSink> sinks) {
+      @Nullable CachedBuild cachedBuild, @Nullable SliceMatches slice, Supplier<BatchSink> sinks) {
     BuildCollector collector = new BuildCollector(runtime, layout, level, spillable);
     return build
         .produce(collector::createSink)
@@ -88,13 +87,13 @@ public final class HashJoin implements Producer {
                               if (cachedBuild != null) {
                                 cachedBuild.offerTable(table);
                               }
-                              return probeTable(probe, table, sinks);
+                              return probeTable(probe, table, slice, sinks);
                             }))
         .thenRun(collector::close);
   }
 
   private CompletableFuture<Void> probeTable(
-      Producer probe, JoinTable table, Supplier<BatchSink> sinks) {
+      Producer probe, JoinTable table, @Nullable SliceMatches slice, Supplier<BatchSink> sinks) {
     if (table.pages().getRowCount() == 0 && !layout.emitsUnmatchedProbeRows()) {
       return TaskRuntime.complete();
     }
@@ -102,7 +101,7 @@ public final class HashJoin implements Producer {
         new boolean[layout.tracksBuildMatches() ? table.pages().getIdLimit() : 0];
     Producer probeRows =
         outputs ->
-            probe.produce(() -> new ProbeSink(runtime, layout, table, buildMatched, outputs.get()));
+            probe.produce(() -> new ProbeSink(runtime, layout, table, buildMatched, slice, outputs.get()));
     if (buildMatched.length == 0) {
       return probeRows.produce(sinks);
     }
@@ -137,24 +136,8 @@ public final class HashJoin implements Producer {
     List<Producer> joins = new ArrayList<>();
     for (int i = 0; i < Partitioning.PARTITION_COUNT; i++) {
       int partition = i;
-      Producer probeRows =
-          probeSinks -> runtime.run(probePartitions.openPartition(partition), probeSinks);
-      BatchSource buildRows = buildPartitions.openPartition(partition);
-      for (BatchSource slice :
-          divisible || layout.tracksProbeMatches()
-              ? List.of(buildRows)
-              : sliceBuildRows(buildRows)) {
-        joins.add(
-            outputs ->
-                join(
-                    probeRows,
-                    buildSinks -> runtime.run(slice, buildSinks),
-                    level + 1,
-                    divisible,
-                    null,
-                    outputs));
-      }
-    }
+      joins.add(outputs -> joinPartition(probePartitions.openPartition(partition), buildPartitions.openPartition(partition), level + 1, divisible, outputs));
+}
     return probe
         .produce(
             () ->
@@ -162,6 +145,19 @@ public final class HashJoin implements Producer {
                     layout, layout.probeColumns, layout.probeKeyIndexes, level, probePartitions))
         .thenCompose(_ -> Producer.concatenate(joins).produce(sinks))
         .thenRun(probePartitions::close);
+  }
+
+  private CompletableFuture<Void> joinPartition(BatchSource probeRows, BatchSource buildRows, int level, boolean divisible, Supplier<BatchSink> sinks) {
+    List<BatchSource> slices = divisible || buildRows.getMorselCount() == 0 ? List.of(buildRows) : sliceBuildRows(buildRows);
+    boolean carriesMatches = slices.size() > 1 && layout.tracksProbeMatches();
+    BatchSource probe = carriesMatches ? SliceMatches.tagBatches(probeRows) : probeRows;
+    List<BitSet> flags = Stream.generate(BitSet::new).limit(carriesMatches ? probe.getMorselCount() : 0).toList();
+    List<Producer> joins = new ArrayList<>();
+    for (BatchSource slice : slices) {
+      SliceMatches matches = carriesMatches ? new SliceMatches(flags, joins.size() == slices.size() - 1) : null;
+      joins.add(outputs -> join(probeSinks -> runtime.run(probe, probeSinks), buildSinks -> runtime.run(slice, buildSinks), level, divisible, null, matches, outputs));
+    }
+    return Producer.concatenate(joins).produce(sinks);
   }
 
   private List<BatchSource> sliceBuildRows(BatchSource rows) {

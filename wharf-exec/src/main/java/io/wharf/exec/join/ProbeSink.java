@@ -32,6 +32,9 @@ final class ProbeSink extends StreamingSink {
   /** Shared by all drivers, which only set flags. Empty unless the layout tracks build matches. */
   private final boolean[] buildMatched;
 
+  /** Null unless the table is one slice of the build side and probe matches count. */
+  private final @Nullable SliceMatches slice;
+
   private boolean[] probeMatched = {};
   private int[] chainRows = {};
   private int[] chainIds = {};
@@ -43,12 +46,12 @@ final class ProbeSink extends StreamingSink {
       TaskRuntime runtime,
       JoinLayout layout,
       JoinTable table,
-      boolean[] buildMatched,
-      BatchSink downstream) {
+      boolean[] buildMatched, @Nullable SliceMatches slice, BatchSink downstream) {
     super(downstream);
     this.runtime = runtime;
     this.layout = layout;
     this.buildMatched = buildMatched;
+this.slice = slice;
     index = table.index();
     prober = index.openProber();
     outputs = new PairAssembler(layout.outputs, layout, table);
@@ -73,6 +76,7 @@ final class ProbeSink extends StreamingSink {
     if (tracksProbeMatches) {
       probeMatched = Buffers.reserve(probeMatched, rowCount);
       Arrays.fill(probeMatched, 0, rowCount, false);
+if (slice != null) { slice.loadFlags(probe, probeMatched); }
     }
     boolean needsOnlyFirstRows =
         !index.hasDuplicates() || (condition == null && needsOneMatchPerProbeRow());
@@ -80,7 +84,8 @@ final class ProbeSink extends StreamingSink {
         needsOnlyFirstRows
             ? processPairs(probe, chainRows, chainIds, chainCount, true)
             : walkChains(probe, chainCount);
-    return needsInput && (!tracksProbeMatches || emitProbeRows(probe));
+    if (slice != null && !slice.isLastSlice()) { slice.storeFlags(probe, probeMatched); return needsInput; }
+return needsInput && (!tracksProbeMatches || emitProbeRows(probe));
   }
 
   private boolean needsOneMatchPerProbeRow() {

@@ -40,13 +40,17 @@ public final class ExternalSorter {
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MIN_ROWS_BETWEEN_TRUNCATIONS = 128;
 
-  private static final long RANGE_MERGE_BYTES = 2L * RangeMerger.RANGES_PER_ROUND * RangeMerger.PAGES_PER_RANGE * MAX_PAGE_BYTES;
+  /** A run's buffer takes at most this part of the statement's memory, so that buffers alone cause no spill. */
+  private static final int RUNS_PER_STATEMENT_MEMORY = 48;
+
+  private static final long MIN_RUN_BYTES = 4 << 20;
 
   private final TaskRuntime runtime;
   private final List<Type> types;
   private final List<SortColumn> bucketColumns;
   private final List<SortColumn> keys;
   private final long rowLimit;
+private final long maxRunBytes;
   private final RowComparator comparator;
   private final MemoryBudget budget;
   private final SpillFile file;
@@ -83,6 +87,7 @@ public final class ExternalSorter {
     this.bucketColumns = bucketColumns;
     this.keys = keys;
     this.rowLimit = rowLimit;
+maxRunBytes = Math.clamp(runtime.getContext().getMemoryPool().getLimitBytes() / RUNS_PER_STATEMENT_MEMORY, MIN_RUN_BYTES, MAX_RUN_BYTES);
     comparator = new RowComparator(keys);
     budget = runtime.createMemoryBudget("sort");
     file = runtime.createSpillFile();
@@ -105,14 +110,13 @@ public final class ExternalSorter {
 
   private CompletableFuture<Void> mergeRuns(Supplier<BatchSink> sinks) {
     Queue<List<Supplier<Batch>>> runs = runsByBucket.getFirst();
-    if (bucketColumns.isEmpty()
-        && !hasSpilled
-        && runs.size() > 1
-        && runs.stream().mapToInt(List::size).sum() > 2 * RangeMerger.PAGES_PER_RANGE
-        && budget.createLease().tryResize(RANGE_MERGE_BYTES)) {
+    if (bucketColumns.isEmpty() && !hasSpilled && runs.size() > 1) {
       List<List<Batch>> pages = runs.stream().map(run -> run.stream().map(Supplier::get).toList()).toList();
-      runs.clear();
-      return new RangeMerger(runtime, pages, types, keys).merge(sinks.get());
+      if (pages.stream().mapToInt(List::size).sum() > 2 * RangeMerger.PAGES_PER_RANGE
+          && budget.createLease().tryResize(RangeMerger.estimateMemoryBytes(pages))) {
+        runs.clear();
+        return new RangeMerger(runtime, pages, types, keys).merge(sinks.get());
+      }
     }
     return runtime.run(new MorselSource(runsByBucket.size(), () -> this::mergeBucket), sinks);
   }
@@ -199,7 +203,7 @@ SpillFile.Block block = file.write(codec, page);
       if (!lease.tryResize(residentRunBytes + bufferBytes)) {
         spillResidentRuns();
         finishRun(true);
-      } else if (bufferBytes >= MAX_RUN_BYTES) {
+      } else if (bufferBytes >= maxRunBytes) {
         finishRun(false);
       }
       return true;

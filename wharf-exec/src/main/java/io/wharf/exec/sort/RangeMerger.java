@@ -23,7 +23,7 @@ import io.wharf.type.Type;
  */
 final class RangeMerger {
   static final int PAGES_PER_RANGE = 16;
-  static final int RANGES_PER_ROUND = 16;
+  private static final int RANGES_PER_ROUND = 16;
 
   private final TaskRuntime runtime;
   private final List<List<Batch>> runs;
@@ -55,6 +55,12 @@ final class RangeMerger {
     }
     starts.sort((left, right) -> comparator.compare(getPage(left), 0, getPage(right), 0));
     splitters = IntStream.range(0, Math.ceilDiv(starts.size(), PAGES_PER_RANGE)).mapToObj(range -> starts.get(range * PAGES_PER_RANGE)).toList();
+  }
+
+  /** Returns the memory of one round beside that of {@code runs}. */
+  static long estimateMemoryBytes(List<List<Batch>> runs) {
+    long pageBytes = runs.stream().mapToLong(run -> Batches.getRetainedBytes(run.getFirst())).max().orElseThrow();
+    return 3L * RANGES_PER_ROUND * PAGES_PER_RANGE * pageBytes;
   }
 
   /** Passes all rows to {@code sink} in order, and finishes it. */

@@ -60,7 +60,7 @@ class HashJoinTest extends OperatorTestBase {
   }
 
   @Test
-  void joinsOneKeyThatExceedsMemoryInSlicesIfTheKindAllows() {
+  void joinsOneKeyThatExceedsMemoryInSlices() {
     List<List<Value>> rows = Collections.nCopies(20_000, List.of(Value.of(1)));
     PlanNode left = fixture.createInput(List.of(Type.INTEGER), rows.subList(0, 2), random);
     PlanNode right = fixture.createInput(List.of(Type.INTEGER), rows, random);
@@ -70,8 +70,24 @@ class HashJoinTest extends OperatorTestBase {
           kind ->
               new PlanNode.Join(kind, left, right, keys, Expression.TRUE, null, right.outputs());
       assertThat(fixture.execute(createJoin.apply(JoinKind.RIGHT), 256 << 10)).hasSize(40_000);
-      fixture.assertFails(createJoin.apply(JoinKind.LEFT), 256 << 10, SqlState.OUT_OF_MEMORY);
+      assertThat(fixture.execute(createJoin.apply(JoinKind.LEFT), 256 << 10)).hasSize(40_000);
     }
+  }
+
+  /** Only one slice of the skewed key has the row that satisfies the condition. */
+  @ParameterizedTest
+  @EnumSource(names = {"LEFT", "FULL", "SEMI", "ANTI", "SINGLE"})
+  void remembersProbeMatchesBetweenSlices(JoinKind kind) {
+    List<Type> types = List.of(Type.INTEGER, Type.INTEGER);
+    List<List<Value>> buildRows = IntStream.range(0, 20_000).mapToObj(row -> List.of(Value.of(1), Value.of(row == 9000 ? 5 : 0))).toList();
+    List<List<Value>> probeRows = IntStream.range(0, 30).mapToObj(row -> List.of(Value.of(row % 3), Value.of(row % 10))).toList();
+    PlanNode left = fixture.createInput(types, probeRows, random);
+    PlanNode right = fixture.createInput(types, buildRows, random);
+    PlanNode.Join join = new PlanNode.Join(kind, left, right, joinOnFirstColumn(left, right).keys(),
+        new Expression.Comparison(ComparisonOperator.LESS, left.outputs().get(1), right.outputs().get(1)), null,
+        kind == JoinKind.SEMI || kind == JoinKind.ANTI ? left.outputs() : RandomRows.concatenate(left.outputs(), right.outputs()));
+    PlanFixture.assertSameRows(fixture.execute(join, 256 << 10), computeReference(join, probeRows, buildRows));
+    assertThat(fixture.getSpillFileCount()).isPositive();
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +98,7 @@ final class RowCodec {
       return new Constant(exactType, Decimals.toValue(exactType, number));
     }
     if (binary && type.isArray()) {
-      return decodeArray(type, ByteBuffer.wrap(data, start, length), builders);
+      return decodeArray(type, Arrays.copyOfRange(data, start, start + length), builders);
     }
     if (binary && !type.isString() && type.kind() != TypeKind.UNKNOWN) {
       return new Constant(
@@ -114,8 +115,8 @@ final class RowCodec {
    * Reads the dimension count, a flag, the element OID, the length, the lower bound and the
    * elements.
    */
-  private Constant decodeArray(
-      Type type, ByteBuffer input, Map<PhysicalType, ColumnBuilder> builders) {
+  private Constant decodeArray(Type type, byte[] data, Map<PhysicalType, ColumnBuilder> builders) {
+    ByteBuffer input = ByteBuffer.wrap(data);
     List<@Nullable String> elements = new ArrayList<>();
     try {
       int dimensionCount = input.getInt();
@@ -138,7 +139,7 @@ final class RowCodec {
         int start = Objects.checkFromIndexSize(input.position(), length, input.limit());
         input.position(start + length);
         Constant element =
-            decodeParameter(type.getElementType(), true, input.array(), start, length, builders);
+            decodeParameter(type.getElementType(), true, data, start, length, builders);
         elements.add(textCodec.format(element.type(), element.value()));
       }
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {

@@ -119,6 +119,29 @@ class ResultCacheTest {
     assertThat(queryRows(query)).containsExactly("9");
   }
 
+  @Test
+  void joinsShareEntriesUntilTheJoinedTableChanges() throws SQLException {
+    createEvents("joined");
+    execute(
+        "CREATE TABLE names AS SELECT i AS site, 'n' || i % 2 AS name FROM generate_series(0, 17) s(i)");
+    String query = "SELECT name, count(*) FROM joined JOIN names USING (site) GROUP BY 1";
+    assertThat(explainRepeatedly(query)).contains("hits: 4 files", "scanned files: 5, rows: 0,");
+
+    execute("DELETE FROM names WHERE site = 3");
+
+    assertThat(explain(query)).contains("scanned files: 5,").doesNotContain("result cache");
+  }
+
+  @Test
+  void aSmallFileWithManyGroupsDoesNotDisableTheOthers() throws SQLException {
+    createEvents("mixed");
+    execute("INSERT INTO mixed (day, site) SELECT 9, i FROM generate_series(1, 4000) s(i)");
+    String query = "SELECT site, count(*) FROM mixed GROUP BY 1";
+    for (int i = 0; i < 3; i++) {
+      assertThat(explainRepeatedly(query)).contains("hits: 4 files");
+    }
+  }
+
   private static void createEvents(String name) throws SQLException {
     execute(
         "CREATE TABLE "

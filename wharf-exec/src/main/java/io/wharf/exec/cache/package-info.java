@@ -5,7 +5,8 @@
  * under one byte limit. The unit of a column is a segment of a row group. Predicates run on the
  * packed form and narrow a {@link io.wharf.exec.cache.RowMask}; only the rows of a {@link
  * io.wharf.exec.cache.RowSelection} are then unpacked. No entry is ever stale, because no object
- * changes.
+ * changes. A tenth of the limit is kept for computed results, whose keys follow {@link
+ * io.wharf.exec.cache.PlanKeys}.
  */
 @NullMarked
 package io.wharf.exec.cache;

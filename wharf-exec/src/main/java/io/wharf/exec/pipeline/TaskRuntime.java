@@ -1,6 +1,5 @@
 package io.wharf.exec.pipeline;
 
-import java.util.function.UnaryOperator;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.exec.task.TaskContext;
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * The drivers, memory and spill files of one running task. Thread-safe.
@@ -28,13 +28,14 @@ public final class TaskRuntime {
   private final Queue<Runnable> releaseActions;
   private final UnaryOperator<BatchSource> sourceDecorator;
 
-  private final Map<Integer, BatchSource> scansById = new ConcurrentHashMap<>();
+  private final Map<Integer, BatchSource> scansById;
 
   TaskRuntime(MorselScheduler scheduler, Priority priority, TaskContext context) {
     this.scheduler = scheduler;
     this.account = new CpuAccount(priority);
     this.context = context;
     this.releaseActions = new ConcurrentLinkedQueue<>();
+    this.scansById = new ConcurrentHashMap<>();
     this.sourceDecorator = UnaryOperator.identity();
   }
 
@@ -44,6 +45,7 @@ public final class TaskRuntime {
     this.account = runtime.account;
     this.context = runtime.context;
     this.releaseActions = runtime.releaseActions;
+    this.scansById = runtime.scansById;
     this.sourceDecorator = sourceDecorator;
   }
 
@@ -62,7 +64,8 @@ public final class TaskRuntime {
 
   /** Reads the morsels of {@code source} in parallel. */
   public CompletableFuture<Void> run(BatchSource source, Supplier<BatchSink> sinks) {
-    return new PipelineRun(this, sourceDecorator.apply(source), sinks, scheduler.getSlotCount()).start();
+    return new PipelineRun(this, sourceDecorator.apply(source), sinks, scheduler.getSlotCount())
+        .start();
   }
 
   /** Reads the morsels of {@code source} in order, into one sink. */

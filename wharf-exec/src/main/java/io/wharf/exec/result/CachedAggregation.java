@@ -42,7 +42,7 @@ public final class CachedAggregation implements Producer {
 
   private record Candidate(FileVersion version, CachedPipeline pipeline) {}
 
-  private record BuildMorsel(TableScan.Morsel morsel, EntryBuilder builder) {}
+  private record BuildMorsel(TableScan.Morsel morsel, FileStatesBuilder builder) {}
 
   private final TaskRuntime runtime;
   private final PlanNode.Aggregate node;
@@ -100,7 +100,7 @@ public final class CachedAggregation implements Producer {
     CachedAggregation aggregation = new CachedAggregation(runtime, node, scan, operators);
     aggregation.findCandidates(
         removeScanFilter(node, scanNode), joinTableIds, evaluation.timeZone());
-    return aggregation;
+    return aggregation.candidates.isEmpty() ? null : aggregation;
   }
 
   private static PlanNode removeScanFilter(PlanNode plan, PlanNode.Scan scan) {
@@ -120,10 +120,12 @@ public final class CachedAggregation implements Producer {
                     CachedPipeline.acquire(
                         scan.getResultCache(),
                         new CachedPipeline.Key(plan, conjuncts, joinTableIds, timeZone)));
-        candidates.add(new Candidate(version, pipeline));
-      } else {
-        uncachedFiles.add(version);
+        if (pipeline.usesEntries()) {
+          candidates.add(new Candidate(version, pipeline));
+          continue;
+        }
       }
+      uncachedFiles.add(version);
     }
   }
 
@@ -161,7 +163,8 @@ public final class CachedAggregation implements Producer {
     List<BuildMorsel> morsels = new ArrayList<>();
     for (Candidate miss : misses) {
       List<TableScan.Morsel> fileMorsels = scan.planMorsels(List.of(miss.version()));
-      EntryBuilder builder = new EntryBuilder(miss.pipeline(), miss.version(), fileMorsels.size());
+      FileStatesBuilder builder =
+          new FileStatesBuilder(miss.pipeline(), miss.version(), fileMorsels.size());
       fileMorsels.forEach(morsel -> morsels.add(new BuildMorsel(morsel, builder)));
     }
     Supplier<BatchSource.Reader> readers =
@@ -196,16 +199,19 @@ public final class CachedAggregation implements Producer {
     private @Nullable FileStates findStates(Candidate candidate) {
       FileVersion version = candidate.version();
       CachedPipeline.Entry entry = candidate.pipeline().findEntry(version.file());
-      int newlyDeletedCount =
-          entry == null ? 0 : version.deleted().cardinality() - entry.deleted().cardinality();
-      if (newlyDeletedCount < 0 || (entry == null && !candidate.pipeline().admitsEntries())) {
+      if (entry == null) {
+        misses.add(candidate);
+        return null;
+      }
+      FileStates states = entry.states();
+      int newlyDeletedCount = version.deleted().cardinality() - entry.deleted().cardinality();
+      if (states == null || newlyDeletedCount < 0) {
         uncachedFiles.add(version);
         return null;
       }
-      FileStates states = entry == null ? null : entry.states();
-      if (entry != null && newlyDeletedCount > 0) {
+      if (newlyDeletedCount > 0) {
         aggregator = aggregator == null ? createFileAggregator() : aggregator;
-        states = aggregator.subtractDeletedRows(entry, version);
+        states = aggregator.subtractDeletedRows(states, entry.deleted(), version);
         if (states != null) {
           candidate.pipeline().putEntry(version, states);
         }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  *
  * <p>A pipeline gets entries from its second use on, so one whose parameters never repeat costs
- * only this object. It stops getting them when most of its files had too many groups.
+ * only this object. It leaves the cache once most of its rows were in files with too many groups.
  */
 final class CachedPipeline {
   /**
@@ -39,8 +39,12 @@ final class CachedPipeline {
     }
   }
 
-  /** The states of the rows of a file that are not in {@code deleted}. */
-  record Entry(DeletedSet deleted, FileStates states) {}
+  /**
+   * The states of the rows of a file that are not in {@code deleted}.
+   *
+   * @param states null if they were too large, so that they are not built again
+   */
+  record Entry(DeletedSet deleted, @Nullable FileStates states) {}
 
   private record EntryKey(CachedPipeline pipeline, long fileId)
       implements ByteBoundedCache.Key<Entry> {
@@ -51,7 +55,8 @@ final class CachedPipeline {
 
     @Override
     public long computeRetainedBytes(Entry entry) {
-      return entry.states().retainedBytes()
+      FileStates states = entry.states();
+      return (states == null ? 0 : states.retainedBytes())
           + entry.deleted().inlinePositions().getLongSizeInBytes();
     }
   }
@@ -59,7 +64,7 @@ final class CachedPipeline {
   private final ByteBoundedCache cache;
   private final AtomicLong useCount = new AtomicLong();
 
-  /** The files whose states were cached, minus those whose states were too large. */
+  /** The rows of the files whose states were cached, minus those of the rejected files. */
   private final AtomicLong admissionBalance = new AtomicLong();
 
   private CachedPipeline(ByteBoundedCache cache) {
@@ -73,7 +78,7 @@ final class CachedPipeline {
     return pipeline;
   }
 
-  boolean admitsEntries() {
+  boolean usesEntries() {
     return useCount.get() > 1 && admissionBalance.get() >= 0;
   }
 
@@ -83,7 +88,7 @@ final class CachedPipeline {
   }
 
   /** Stores the states of {@code version}, unless those of a later version are cached. */
-  void putEntry(FileVersion version, FileStates states) {
+  void putEntry(FileVersion version, @Nullable FileStates states) {
     cache.merge(
         new EntryKey(this, version.file().id()),
         new Entry(version.deleted(), states),
@@ -91,7 +96,10 @@ final class CachedPipeline {
             cached.deleted().cardinality() > added.deleted().cardinality() ? cached : added);
   }
 
-  void recordAdmission(boolean admitted) {
-    admissionBalance.addAndGet(admitted ? 1 : -1);
+  /** Stores newly built states, or records that they were too large if {@code states} is null. */
+  void admitEntry(FileVersion version, @Nullable FileStates states) {
+    admissionBalance.addAndGet(
+        states != null ? version.file().rowCount() : -version.file().rowCount());
+    putEntry(version, states);
   }
 }

@@ -4,6 +4,7 @@ import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.scan.MorselReader;
 import io.wharf.exec.scan.TableScan;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
@@ -37,14 +38,14 @@ final class FileAggregator {
    * Passes the states of {@code morsel} to both {@code builder} and {@code sink}, and returns false
    * if the sink needs no more input.
    */
-  boolean aggregateMorsel(TableScan.Morsel morsel, EntryBuilder builder, BatchSink sink) {
+  boolean aggregateMorsel(TableScan.Morsel morsel, FileStatesBuilder builder, BatchSink sink) {
     class MorselSink implements BatchSink {
       GroupedAggregator aggregator = new GroupedAggregator(node);
 
       @Override
       public boolean accept(Batch batch) {
         aggregator.addInput(batch);
-        if (!EntryBuilder.isTooLarge(aggregator)) {
+        if (!FileStatesBuilder.isTooLarge(aggregator)) {
           return true;
         }
         builder.reject();
@@ -67,15 +68,16 @@ final class FileAggregator {
   }
 
   /**
-   * Returns the states of {@code version} from the entry of an earlier one, or null if they must be
+   * Returns the states of {@code version} from those of an earlier one, or null if they must be
    * recomputed.
    */
-  @Nullable FileStates subtractDeletedRows(CachedPipeline.Entry entry, FileVersion version) {
-    int deletedCount = version.deleted().cardinality() - entry.deleted().cardinality();
+  @Nullable FileStates subtractDeletedRows(
+      FileStates states, DeletedSet earlier, FileVersion version) {
+    int deletedCount = version.deleted().cardinality() - earlier.cardinality();
     if (deletedCount > version.getLiveRowCount() / MIN_LIVE_ROWS_PER_DELETED_ROW) {
       return null;
     }
-    TableScan.Morsel deletedRows = scan.planDeletedRows(version, entry.deleted());
+    TableScan.Morsel deletedRows = scan.planDeletedRows(version, earlier);
     if (deletedRows == null) {
       return null;
     }
@@ -91,10 +93,10 @@ final class FileAggregator {
       return null;
     }
     if (difference.getGroupCount() == 0) {
-      return entry.states();
+      return states;
     }
     difference.negateStates();
-    entry.states().batches().forEach(difference::addStates);
+    states.batches().forEach(difference::addStates);
     return FileStates.copyOf(difference);
   }
 

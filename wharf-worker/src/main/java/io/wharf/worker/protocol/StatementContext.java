@@ -21,8 +21,9 @@ public record StatementContext(
     Priority priority,
     boolean useResultCache,
     boolean profilesOperators) {
-  /** Returns this context for EXPLAIN ANALYZE, which measures the operators instead of a cache. */
+  /** Returns this context for EXPLAIN ANALYZE, which measures the operators. */
   public StatementContext withProfiling() {
-    return new StatementContext(statementId, coordinator, evaluation, startSequence, priority, false, true);
+    return new StatementContext(
+        statementId, coordinator, evaluation, startSequence, priority, useResultCache, true);
   }
 }

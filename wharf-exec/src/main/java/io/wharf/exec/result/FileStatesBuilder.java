@@ -5,7 +5,7 @@ import io.wharf.storage.FileVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the states of one file's morsels, and caches them after the last. Thread-safe. */
-final class EntryBuilder {
+final class FileStatesBuilder {
   private static final int MAX_GROUP_COUNT = 1 << 14;
   private static final long MAX_AGGREGATOR_BYTES = 4 << 20;
 
@@ -25,7 +25,7 @@ final class EntryBuilder {
   /** Null before the first morsel, after the last, and once the entry is rejected. */
   private @Nullable GroupedAggregator total;
 
-  EntryBuilder(CachedPipeline pipeline, FileVersion version, int morselCount) {
+  FileStatesBuilder(CachedPipeline pipeline, FileVersion version, int morselCount) {
     this.pipeline = pipeline;
     this.version = version;
     this.remainingMorselCount = morselCount;
@@ -58,7 +58,7 @@ final class EntryBuilder {
     if (!rejected) {
       rejected = true;
       total = null;
-      pipeline.recordAdmission(false);
+      pipeline.admitEntry(version, null);
     }
   }
 
@@ -68,8 +68,7 @@ final class EntryBuilder {
             > Math.max(FEW_GROUP_COUNT, states.rowCount() / MIN_ROWS_PER_GROUP)) {
       reject();
     } else {
-      pipeline.recordAdmission(true);
-      pipeline.putEntry(version, states);
+      pipeline.admitEntry(version, states);
     }
   }
 }

@@ -64,8 +64,10 @@ public final class SnapshotEditor {
   /** Applies a committed statement, which also ends its reservation. */
   public CommitRecord applyStatement(StatementSummary summary, List<Change> changes) {
     Map<Long, DataFile> markedFiles = new HashMap<>();
-    changes.forEach(change -> applyChange(change, sequence, markedFiles));
-    changes.forEach(this::recordErasure);
+    for (Change change : changes) {
+      applyChange(change, sequence, markedFiles);
+      recordErasure(change);
+    }
     release(summary.id());
     if (summary.idempotencyKey() != null) {
       results =

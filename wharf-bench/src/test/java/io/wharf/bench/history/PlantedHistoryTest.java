@@ -39,6 +39,19 @@ final class PlantedHistoryTest {
   }
 
   @Test
+  void reportsARepeatedKeyAndAnErasedCustomer() {
+    List<KeysWorkload.Row> rows = List.of(new KeysWorkload.Row(1, 7), new KeysWorkload.Row(2, 8));
+    assertThat(KeysWorkload.checkRows(rows, Set.of(9L))).isEmpty();
+    assertThat(KeysWorkload.checkRows(rows, Set.of(8L)))
+        .map(Violation::promise)
+        .containsExactly(Promise.ERASE);
+    assertThat(
+            KeysWorkload.checkRows(List.of(rows.getFirst(), new KeysWorkload.Row(1, 8)), Set.of()))
+        .map(Violation::promise)
+        .containsExactly(Promise.UNIQUE_KEY);
+  }
+
+  @Test
   void reportsALostWrite() {
     assertLists(append(1, 0, 1, Outcome.SUCCEEDED, X), read(2, List.of(), List.of()))
         .containsExactly(Promise.P1);

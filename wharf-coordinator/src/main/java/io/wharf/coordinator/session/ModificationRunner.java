@@ -101,7 +101,7 @@ final class ModificationRunner {
       return Results.ofTag(firstResult.commandTag());
     }
     DistributedPlan plan = plan();
-    if (isRestore()
+    if (alwaysReserves()
         || (!plan.reads().isEmpty()
             && (state.isRetryingAfterConflict() || Reservations.isLong(plan, scope.catalog())))) {
       reserveReads(plan);
@@ -155,6 +155,14 @@ final class ModificationRunner {
             previous.getDefinition().name());
       }
     }
+  }
+
+  /** The size of a load from files is unknown, and one ERASE of any of its keys would fail it. */
+  private boolean alwaysReserves() {
+    return isRestore()
+        || (statement instanceof BoundStatement.CopyFrom copy
+            && copy.location() != null
+            && modification.eraseGuard() != null);
   }
 
   private boolean isRestore() {

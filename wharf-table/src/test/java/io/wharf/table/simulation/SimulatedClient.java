@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.TableKeys;
 import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.Environment;
+import io.wharf.table.ErasureBatch;
 import io.wharf.table.PositionMap;
 import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
@@ -20,6 +22,7 @@ import io.wharf.table.commit.Transaction;
 import io.wharf.table.commit.Validator;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogRedactor;
 import io.wharf.table.simulation.SerialOracle.Step;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
@@ -224,7 +227,8 @@ final class SimulatedClient {
       if (refused.sqlState() != SqlState.SERIALIZATION_FAILURE) {
         throw refused.toException();
       }
-      assertThat(refused.message()).containsAnyOf("rewrote one of its input", "truncated");
+      assertThat(refused.message())
+          .containsAnyOf("rewrote one of its input", "truncated", "began to purge");
     } else if (outcome instanceof CommitOutcome.Committed) {
       simulation.count("Rewrite");
     }
@@ -269,6 +273,9 @@ final class SimulatedClient {
     Duration retention = Duration.ofHours(retentionHours);
     OptionalLong scope = random.nextInt(3) == 0 ? OptionalLong.of(tableId) : OptionalLong.empty();
     try {
+      if (simulation.bug != PlantedBug.NO_FENCE && random.nextInt(3) == 0) {
+        purge(node, tableId, collector);
+      }
       if (!collector.collect(scope, retention, false).objects().isEmpty()) {
         simulation.count("Collection");
       }
@@ -276,6 +283,26 @@ final class SimulatedClient {
       // Another collector may expire the history that this one reads.
       checkFailure(WharfException.from(e), 0);
     }
+  }
+
+  /**
+   * Logs an erasure of no row and the steps of its purge, and redacts the log beside its writers.
+   */
+  private void purge(SimulatedNode node, long tableId, GarbageCollector collector)
+      throws IOException {
+    Snapshot snapshot = getFreshSnapshot(node);
+    commit(
+        simulation.createRequest(
+            snapshot,
+            new Change.WriteRows(TableKeys.getCompanionId(tableId), 1, List.of(), Map.of())));
+    commit(
+        simulation.createRequest(
+            snapshot,
+            new Change.AdvancePurge(tableId, ErasureBatch.State.CLOSED, Long.MAX_VALUE, 0, 0),
+            new Change.AdvancePurge(tableId, ErasureBatch.State.REWRITTEN, Long.MAX_VALUE, 0, 0)));
+    collector.expirePurgedHistory(OptionalLong.of(tableId), 0);
+    LogRedactor.redact(node.log);
+    simulation.count("Redaction");
   }
 
   private GarbageCollector createUnfencedCollector(SimulatedNode node) throws IOException {

@@ -2,6 +2,7 @@ package io.wharf.table.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.schema.TableKeys;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.MemoryObjectStore;
@@ -159,7 +160,10 @@ final class Simulation {
     for (long tableId : SerialOracle.TABLE_IDS) {
       List<Row> rows = createRows(30);
       DataFile file = nodes[0].engine.writeFile(oracle.getLatest(), tableId, rows);
-      changes.add(new Change.CreateTable(FakeEngine.defineTable(tableId, "t" + tableId, 1)));
+      changes.add(
+          new Change.CreateTable(
+              FakeEngine.defineTable(tableId, "t" + tableId, 0)
+                  .withProperties(Map.of(TableKeys.ERASE_FIELD_ID, "1"))));
       changes.add(new Change.WriteRows(tableId, 1, List.of(file), Map.of()));
       steps.add(new SerialOracle.Step(tableId, null, List.of(), List.of(), rows));
     }

@@ -224,6 +224,38 @@ class TableKeysTest extends InProcessClusterTest {
     assertThat(second.tryExecute("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("72000");
   }
 
+  @Test
+  void eraseAndDropInOneTransactionEndHistory() {
+    createKeyedTable();
+    long start = getVersion();
+    first.execute("ERASE FROM t WHERE customer = 10; DROP TABLE t");
+    assertThat(second.tryExecute("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("72000");
+  }
+
+  @Test
+  void keysOfOtherTypesAreEnforcedAfterRenaming() {
+    first.execute(
+        "CREATE TABLE t (a text, b date, email varchar(20)) WITH (unique_key = 'a, b', erase_key = 'email')",
+        "ALTER TABLE t RENAME email TO contact",
+        "ERASE FROM t WHERE contact = ANY ('{x,y}')");
+    second.execute(
+        "BEGIN",
+        "INSERT INTO t VALUES ('k', '2026-01-02', 'z'), ('l', '2026-01-01', 'z'), ('k', '2026-01-03', 'x')");
+    first.execute("INSERT INTO t VALUES ('k', '2026-01-01', 'z'), ('k', '2026-01-03', 'z')");
+    second.execute("COMMIT", "BEGIN", "INSERT INTO t VALUES ('m', '2026-01-01', 'z')");
+    first.execute("INSERT INTO t VALUES ('m', '2026-01-01', 'w')");
+    assertThat(second.tryExecute("COMMIT")).isEqualTo("23505");
+    assertDurableResult("SELECT count(*), count(DISTINCT contact) FROM t", "5 2");
+  }
+
+  @Test
+  void statementsThatKeepBothKeysAddNoCheck() {
+    createKeyedTable();
+    assertThat(first.query("EXPLAIN UPDATE t SET v = 1")).doesNotContain("tombstones");
+    assertThat(first.query("EXPLAIN UPDATE t SET customer = v"))
+        .contains("tombstones", "keyed_hash(<secret>");
+  }
+
   private void createKeyedTable() {
     first.execute(
         "CREATE TABLE t (id integer, customer bigint, v integer) WITH (unique_key = 'id', erase_key = 'customer', auto_compaction = false)",

@@ -331,6 +331,43 @@ class IcebergTest {
   }
 
   @Test
+  void hidesErasedRowsAndEndsOlderPublicationsAtPurge() throws Exception {
+    String addFiles = createAdoptedTable("erased");
+    String columns =
+        " (id bigint NOT NULL, name text, region text) WITH (partitioning = 'region', ";
+    warehouse.execute(
+        "ALTER TABLE erased SET (erase_key = 'id', unique_key = 'id')",
+        "CREATE TABLE barred" + columns + "erase_key = 'id')",
+        "ERASE FROM barred WHERE id = 500",
+        "CREATE TABLE keyed" + columns + "unique_key = 'region')");
+    warehouse.assertRefused(addFiles.replace("TABLE erased", "TABLE barred"), "23514");
+    warehouse.assertRefused(addFiles.replace("TABLE erased", "TABLE keyed"), "23505");
+    Path oldManifestList =
+        Path.of(
+            warehouse
+                .loadTable("erased")
+                .currentSnapshot()
+                .manifestListLocation()
+                .replace("file:", ""));
+    List<Path> adoptedFiles = listFiles(directory);
+
+    warehouse.execute("ERASE FROM erased WHERE id = 500");
+    warehouse.assertPublished("erased");
+    warehouse.execute("OPTIMIZE erased PURGE");
+    warehouse.assertPublished("erased");
+    assertThat(oldManifestList).exists();
+    warehouse.execute("VACUUM erased", addFiles);
+
+    warehouse.assertPublished("erased");
+    assertThat(oldManifestList).doesNotExist();
+    assertThat(adoptedFiles).allMatch(Files::exists);
+    assertThat(
+            warehouse.queryRow(
+                "SELECT state, (SELECT count(*) FROM erased) FROM system.erasures WHERE table_name = 'erased'"))
+        .isEqualTo("purged 19999");
+  }
+
+  @Test
   void servesCatalogReadOnly() throws Exception {
     warehouse.execute("CREATE SCHEMA sales", "CREATE TABLE sales.orders (id integer)");
     TableIdentifier orders = TableIdentifier.of("sales", "orders");

@@ -13,7 +13,9 @@ public final class Rows {
   /** DuckDB divides and averages decimals in floating point. */
   private static final double RELATIVE_TOLERANCE = 1e-9;
 
-  private Rows() {}
+  private static final int MAX_EXACT_SCALE = 6;
+
+private Rows() {}
 
   /** Returns each number as a BigDecimal, and any other value as a string. */
   public static List<List<Object>> read(Statement statement, String query) throws SQLException {
@@ -50,8 +52,8 @@ public final class Rows {
     if (!(expected instanceof BigDecimal left && actual instanceof BigDecimal right)) {
       return expected.equals(actual);
     }
-    return left.scale() == right.scale() && left.scale() <= 6
-        ? left.equals(right)
-        : left.subtract(right).abs().doubleValue() <= RELATIVE_TOLERANCE * Math.max(1, left.abs().doubleValue());
-  }
+    boolean areBothExact = left.scale() == right.scale() && left.scale() <= MAX_EXACT_SCALE;
+    double tolerance = areBothExact ? 0 : RELATIVE_TOLERANCE * Math.max(1, left.abs().doubleValue());
+    return left.subtract(right).abs().doubleValue() <= tolerance;
+}
 }

@@ -18,7 +18,7 @@ final class DistinctAccumulator extends RowListAccumulator {
   private int[] newIds = {};
 
   DistinctAccumulator(List<Type> inputTypes, Accumulator delegate) {
-    super(inputTypes.size(), List.of());
+    super(inputTypes.size());
     this.delegate = delegate;
     distinctRows = new GroupTable(appendGroupType(inputTypes));
     gatherers = Gatherer.createArray(inputTypes.size());

@@ -1,5 +1,7 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.sort.RowSorter;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.sort.RowComparator;
@@ -17,11 +19,13 @@ import java.util.List;
 /** The functions of a group's sorted rows: percentiles, {@code mode} and {@code string_agg}. */
 final class OrderedAccumulator extends RowListAccumulator {
   private final AggregateFunction function;
-  private final TypeKind kind;
+  private final List<SortColumn> ordering;
+private final TypeKind kind;
   private final BatchBuilder rows;
 
   OrderedAccumulator(AggregateFunction function, List<Type> inputTypes, List<SortColumn> ordering) {
-    super(inputTypes.size(), ordering);
+    super(inputTypes.size());
+this.ordering = ordering;
     this.function = function;
     kind = inputTypes.getFirst().kind();
     rows = new BatchBuilder(appendGroupType(inputTypes));
@@ -39,7 +43,8 @@ final class OrderedAccumulator extends RowListAccumulator {
 
   @Override
   public void appendResult(int group, ColumnBuilder output) {
-    Batch sorted = getGroupRows(group);
+    Batch groupRows = getGroupRows(group);
+Batch sorted = Batches.gather(groupRows, RowSorter.sort(groupRows, ordering), 0, groupRows.rowCount());
     if (sorted.rowCount() == 0) {
       output.appendNull();
       return;

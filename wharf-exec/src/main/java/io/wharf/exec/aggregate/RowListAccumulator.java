@@ -21,18 +21,16 @@ import java.util.stream.Stream;
  * merging a state adds those rows as input.
  */
 abstract class RowListAccumulator implements Accumulator {
-  private final List<SortColumn> groupAndOrdering;
+  
   private final int[] inputColumns;
   private final GroupIds stateGroups = new GroupIds();
   private int groupCount;
   private int[] order = {};
   private int[] offsets = {0};
 
-  RowListAccumulator(int inputCount, List<SortColumn> ordering) {
+  RowListAccumulator(int inputCount) {
     inputColumns = Buffers.createRange(0, inputCount);
-    groupAndOrdering = new ArrayList<>(ordering);
-    groupAndOrdering.addFirst(SortColumn.ascending(inputCount, Type.BIGINT));
-  }
+    }
 
   /** Returns all kept rows: the input columns, then the group. */
   abstract Batch getRows();
@@ -74,7 +72,7 @@ abstract class RowListAccumulator implements Accumulator {
     if (order.length == rows.rowCount() && offsets.length == groupCount + 1) {
       return;
     }
-    order = RowSorter.sort(rows, groupAndOrdering);
+    order = RowSorter.sort(rows, List.of(SortColumn.ascending(inputColumns.length, Type.BIGINT)));
     offsets = new int[groupCount + 1];
     long[] groups = ((LongColumn) rows.getColumn(inputColumns.length)).values();
     for (int row = 0; row < rows.rowCount(); row++) {
@@ -96,7 +94,7 @@ abstract class RowListAccumulator implements Accumulator {
     }
   }
 
-  /** Returns the input columns of the group's rows, in order. */
+  /** Returns the input columns of the group's rows, in the order of their addition. */
   final Batch getGroupRows(int group) {
     return Batches.gather(
         getInputColumns(getRows()), order, offsets[group], offsets[group + 1] - offsets[group]);

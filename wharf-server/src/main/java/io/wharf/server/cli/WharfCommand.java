@@ -17,7 +17,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {ClusterCommand.class, CoordinatorCommand.class, WorkerCommand.class},
     footer = {
       "  demo         Starts a local cluster, loads data and runs the main job.",
-      "  bench        Runs a benchmark scenario against a JDBC URL."
+      "  bench        Runs a benchmark scenario against a JDBC URL.",
+      "  bench-sql    Times TPC-H or another SQL suite against a JDBC URL."
     })
 public final class WharfCommand {
   @Option(

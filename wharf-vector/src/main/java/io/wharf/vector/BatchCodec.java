@@ -1,7 +1,5 @@
 package io.wharf.vector;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.PhysicalType;
@@ -9,7 +7,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,10 @@ public final class BatchCodec {
     return new BatchCodec().decodeTransient(encoded);
   }
 
-  /** Returns a batch that is valid until the next call, which reuses its arrays while they are in the CPU cache. */
+  /**
+   * Returns a batch that is valid until the next call, which reuses its arrays while they are in
+   * the CPU cache.
+   */
   public Batch decodeTransient(byte[] encoded) {
     takenLongArrayCount = 0;
     takenIntArrayCount = 0;
@@ -240,15 +243,16 @@ public final class BatchCodec {
       lengths = new long[Gatherer.roundCapacity(rowCount)];
     }
     ByteRanges ranges = new ByteRanges(column);
- long[] rowLengths = lengths;
-for (int row = 0; row < rowCount; row++) { rowLengths[row] = (long) ranges.getEnd(row) - ranges.getStart(row);
+    long[] rowLengths = lengths;
+    for (int row = 0; row < rowCount; row++) {
+      rowLengths[row] = (long) ranges.getEnd(row) - ranges.getStart(row);
     }
     writeLongs(lengths, rowCount);
     byte[] output = scratch.array();
     int position = scratch.position();
     for (int row = 0; row < rowCount; row++) {
       position = ranges.copyRow(row, output, position);
-}
+    }
     scratch.position(position);
   }
 

@@ -1,23 +1,28 @@
 package io.wharf.vector;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The arrays of a {@link BytesColumn}, for a loop over its rows. In a local variable the JIT compiler
- * keeps them in registers, whereas the column's accessors cost a type check and GC barriers for each row.
+ * The arrays of a {@link BytesColumn}, for a loop over its rows. In a local variable the JIT
+ * compiler keeps them in registers, whereas the column's accessors cost a type check and GC
+ * barriers for each row.
  */
 public final class ByteRanges {
-  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int SHORT_LENGTH = 3 * Long.BYTES;
 
   private final byte[] data;
   private final int[] starts;
   private final int[] ends;
 
-  /** Null unless the column has a dictionary, whose offsets are then both the starts and the ends. */
+  /**
+   * Null unless the column has a dictionary, whose offsets are then both the starts and the ends.
+   */
   private final int @Nullable [] codes;
 
   public ByteRanges(BytesColumn column) {
@@ -54,14 +59,25 @@ public final class ByteRanges {
   }
 
   public boolean isEqual(int row, ByteRanges other, int otherRow) {
-    return Arrays.equals(data, getStart(row), getEnd(row), other.data, other.getStart(otherRow), other.getEnd(otherRow));
+    return Arrays.equals(
+        data,
+        getStart(row),
+        getEnd(row),
+        other.data,
+        other.getStart(otherRow),
+        other.getEnd(otherRow));
   }
 
-  /** Copies a row to {@code target[offset]}, and returns its end there. Later bytes may be overwritten. */
+  /**
+   * Copies a row to {@code target[offset]}, and returns its end there. Later bytes may be
+   * overwritten.
+   */
   public int copyRow(int row, byte[] target, int offset) {
     int start = getStart(row);
     int length = getEnd(row) - start;
-    if (length <= SHORT_LENGTH && start <= data.length - SHORT_LENGTH && offset <= target.length - SHORT_LENGTH) {
+    if (length <= SHORT_LENGTH
+        && start <= data.length - SHORT_LENGTH
+        && offset <= target.length - SHORT_LENGTH) {
       LONG_VIEW.set(target, offset, (long) LONG_VIEW.get(data, start));
       LONG_VIEW.set(target, offset + 8, (long) LONG_VIEW.get(data, start + 8));
       LONG_VIEW.set(target, offset + 16, (long) LONG_VIEW.get(data, start + 16));

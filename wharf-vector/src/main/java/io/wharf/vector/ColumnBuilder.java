@@ -1,12 +1,12 @@
 package io.wharf.vector;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A growable, reusable column that owns copies of the values appended to it. Not thread-safe. */
 public final class ColumnBuilder {
@@ -137,7 +137,7 @@ public final class ColumnBuilder {
         System.arraycopy(column.low(), start, longs, rowCount, count);
       }
       case BytesColumn column -> copyRows(column, null, start, count);
-}
+    }
     boolean[] sourceNulls = source.nulls();
     if (sourceNulls != null) {
       System.arraycopy(sourceNulls, start, enableNulls(), rowCount, count);
@@ -158,7 +158,7 @@ public final class ColumnBuilder {
         Gatherer.gather(column.low(), rows, offset, count, longs, rowCount);
       }
       case BytesColumn column -> copyRows(column, rows, offset, count);
-}
+    }
     boolean[] sourceNulls = source.nulls();
     if (sourceNulls != null) {
       Gatherer.gather(sourceNulls, rows, offset, count, enableNulls(), rowCount);
@@ -166,7 +166,10 @@ public final class ColumnBuilder {
     rowCount += count;
   }
 
-  /** Copies {@code rows[offset, offset + count)}, or that range of the column if {@code rows} is null. */
+  /**
+   * Copies {@code rows[offset, offset + count)}, or that range of the column if {@code rows} is
+   * null.
+   */
   private void copyRows(BytesColumn column, int @Nullable [] rows, int offset, int count) {
     ByteRanges source = new ByteRanges(column);
     long length = 0;

@@ -92,7 +92,10 @@ public final class Hashing {
     ByteRanges ranges = new ByteRanges(column);
     boolean[] nulls = column.nulls();
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] = mix(hashes[row] * GOLDEN_RATIO + (nulls != null && nulls[row] ? NULL_HASH : ranges.hashRow(row)));
+      hashes[row] =
+          mix(
+              hashes[row] * GOLDEN_RATIO
+                  + (nulls != null && nulls[row] ? NULL_HASH : ranges.hashRow(row)));
     }
   }
 

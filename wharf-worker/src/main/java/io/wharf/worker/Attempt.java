@@ -1,10 +1,9 @@
 package io.wharf.worker;
 
-import org.jspecify.annotations.Nullable;
-import io.wharf.exec.pipeline.OperatorFigures;
-import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.OperatorFigures;
+import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.exec.scan.TableScan;
 import io.wharf.exec.task.TaskContext;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One task attempt on this node, from its start until its output is released. Thread-safe. */
 final class Attempt implements TaskContext {

@@ -1,10 +1,7 @@
 package io.wharf.worker;
 
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.MorselScheduler;
@@ -15,15 +12,20 @@ import io.wharf.vector.BatchSource;
 import io.wharf.worker.protocol.FetchPages;
 import io.wharf.worker.protocol.PageSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 
-/** One task's input from an exchange. A morsel is a run of pages from one producer. Fetches run ahead of the readers, so that the network and the CPU work at the same time. */
+/**
+ * One task's input from an exchange. A morsel is a run of pages from one producer. Fetches run
+ * ahead of the readers, so that the network and the CPU work at the same time.
+ */
 final class ExchangeSource implements BatchSource {
   private static final int MORSEL_BYTES = 512 << 10;
   private static final int MAX_PAGES_PER_MORSEL = 32;
-private static final int READ_AHEAD_BYTES = 8 << 20;
+  private static final int READ_AHEAD_BYTES = 8 << 20;
 
   /**
    * Thrown when a producer's pages cannot be read, so that the scheduler runs the producer again.
@@ -71,15 +73,16 @@ private static final int READ_AHEAD_BYTES = 8 << 20;
         case PageSet.Retained retained -> {
           int step = computePagesPerMorsel(retained.pageCount(), retained.byteCount());
           for (int first = 0; first < retained.pageCount(); first += step) {
-            requests.add(new FetchPages(retained, first, Math.min(first + step, retained.pageCount())));
-}
+            requests.add(
+                new FetchPages(retained, first, Math.min(first + step, retained.pageCount())));
+          }
         }
       }
     }
     int step = computePagesPerMorsel(inlinePages.size(), inlineBytes);
     for (int first = 0; first < inlinePages.size(); first += step) {
       inlineMorsels.add(inlinePages.subList(first, Math.min(first + step, inlinePages.size())));
-}
+    }
   }
 
   @Override
@@ -89,9 +92,12 @@ private static final int READ_AHEAD_BYTES = 8 << 20;
 
   @Override
   public Reader openReader() {
- BatchCodec codec = new BatchCodec();
+    BatchCodec codec = new BatchCodec();
     return (morselIndex, sink) -> {
-      for (byte[] page : morselIndex < requests.size() ? fetchPages(morselIndex) : inlineMorsels.get(morselIndex - requests.size())) {
+      for (byte[] page :
+          morselIndex < requests.size()
+              ? fetchPages(morselIndex)
+              : inlineMorsels.get(morselIndex - requests.size())) {
         if (!sink.accept(codec.decodeTransient(page))) {
           return false;
         }
@@ -107,8 +113,9 @@ private static final int READ_AHEAD_BYTES = 8 << 20;
 
   private synchronized CompletableFuture<List<byte[]>> takeFetch(int morselIndex) {
     PageSet.Retained source = requests.get(morselIndex).source();
-int readAheadCount = (int) (READ_AHEAD_BYTES / Math.max(MORSEL_BYTES, source.byteCount() / source.pageCount()));
-int end = Math.min(requests.size(), morselIndex + 1 + readAheadCount);
+    int readAheadCount =
+        (int) (READ_AHEAD_BYTES / Math.max(MORSEL_BYTES, source.byteCount() / source.pageCount()));
+    int end = Math.min(requests.size(), morselIndex + 1 + readAheadCount);
     for (; startedFetchCount < end; startedFetchCount++) {
       FetchPages request = requests.get(startedFetchCount);
       fetches.put(startedFetchCount, rpc.call(request.source().node(), request));

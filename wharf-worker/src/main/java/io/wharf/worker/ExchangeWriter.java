@@ -1,9 +1,8 @@
 package io.wharf.worker;
 
-import io.wharf.exec.pipeline.Buffers;
-
 import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.expression.RowFilter;
+import io.wharf.exec.pipeline.Buffers;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
@@ -102,7 +101,7 @@ final class ExchangeWriter implements BatchSink {
       hashes = new long[selectedRows.length];
       partitionedRows = new int[selectedRows.length];
     }
-    
+
     Hashing.hashRows(keyTypes, batch.selectColumns(keyIndexes), hashes);
     sortByBucket(selectedRows, count, hashes, bucketEnds, partitionedRows);
     for (int bucket = 0, start = 0; bucket < buckets.length; start = bucketEnds[bucket++]) {
@@ -113,7 +112,8 @@ final class ExchangeWriter implements BatchSink {
     }
   }
 
-  private static void sortByBucket(int[] rows, int count, long[] hashes, int[] ends, int[] sortedRows) {
+  private static void sortByBucket(
+      int[] rows, int count, long[] hashes, int[] ends, int[] sortedRows) {
     Arrays.fill(ends, 0);
     for (int i = 0; i < count; i++) {
       ends[Hashing.toBucket(hashes[rows[i]], ends.length)]++;

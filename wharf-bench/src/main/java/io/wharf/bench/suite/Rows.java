@@ -1,13 +1,14 @@
 package io.wharf.bench.suite;
 
-import java.util.ArrayList;
 import java.math.BigDecimal;
-import java.util.stream.IntStream;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.sql.ResultSet;
-import java.sql.Statement;
-import java.sql.SQLException;
+import java.util.stream.IntStream;
+
 /** Reads results in a form that is comparable between engines. */
 public final class Rows {
   /** DuckDB divides and averages decimals in floating point. */
@@ -15,7 +16,7 @@ public final class Rows {
 
   private static final int MAX_EXACT_SCALE = 6;
 
-private Rows() {}
+  private Rows() {}
 
   /** Returns each number as a BigDecimal, and any other value as a string. */
   public static List<List<Object>> read(Statement statement, String query) throws SQLException {
@@ -26,7 +27,8 @@ private Rows() {}
         List<Object> row = new ArrayList<>();
         for (int column = 1; column <= columnCount; column++) {
           Object value = resultSet.getObject(column);
-          row.add(value instanceof Number ? new BigDecimal(value.toString()) : String.valueOf(value));
+          row.add(
+              value instanceof Number ? new BigDecimal(value.toString()) : String.valueOf(value));
         }
         rows.add(row);
       }
@@ -35,14 +37,17 @@ private Rows() {}
   }
 
   /** Describes the first row in which two ordered results differ. */
-  public static Optional<String> findDifference(List<List<Object>> expected, List<List<Object>> actual) {
+  public static Optional<String> findDifference(
+      List<List<Object>> expected, List<List<Object>> actual) {
     for (int row = 0; row < Math.max(expected.size(), actual.size()); row++) {
       List<Object> expectedRow = row < expected.size() ? expected.get(row) : List.of();
       List<Object> actualRow = row < actual.size() ? actual.get(row) : List.of();
       if (expectedRow.size() != actualRow.size()
-          || !IntStream.range(0, expectedRow.size()).allMatch(i -> areEqual(expectedRow.get(i), actualRow.get(i)))) {
-        return Optional.of("row %d is %s instead of %s (%d rows, expected %d)"
-            .formatted(row + 1, actualRow, expectedRow, actual.size(), expected.size()));
+          || !IntStream.range(0, expectedRow.size())
+              .allMatch(i -> areEqual(expectedRow.get(i), actualRow.get(i)))) {
+        return Optional.of(
+            "row %d is %s instead of %s (%d rows, expected %d)"
+                .formatted(row + 1, actualRow, expectedRow, actual.size(), expected.size()));
       }
     }
     return Optional.empty();
@@ -53,7 +58,8 @@ private Rows() {}
       return expected.equals(actual);
     }
     boolean areBothExact = left.scale() == right.scale() && left.scale() <= MAX_EXACT_SCALE;
-    double tolerance = areBothExact ? 0 : RELATIVE_TOLERANCE * Math.max(1, left.abs().doubleValue());
+    double tolerance =
+        areBothExact ? 0 : RELATIVE_TOLERANCE * Math.max(1, left.abs().doubleValue());
     return left.subtract(right).abs().doubleValue() <= tolerance;
-}
+  }
 }

@@ -1,11 +1,13 @@
 package io.wharf.bench.suite;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Map;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNull;
+import java.util.Map;
+
 /** Tables and the statements to run on them. Equal scale factors give equal data. */
 public interface Suite {
   void generateTables(SuiteFiles files, double scaleFactor);

@@ -1,31 +1,38 @@
 package io.wharf.bench.suite;
 
-import picocli.CommandLine;
-
-import java.util.Arrays;
-import java.util.concurrent.Callable;
 import io.wharf.bench.driver.Dialect;
-import java.util.HashMap;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
-import java.sql.DriverManager;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.Statement;
-import java.sql.SQLException;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+
 /** The {@code wharf bench-sql} command. */
-@Command(name = "wharf bench-sql", description = "Times the statements of a SQL suite, one at a time. Replaces the suite's tables.")
+@Command(
+    name = "wharf bench-sql",
+    description =
+        "Times the statements of a SQL suite, one at a time. Replaces the suite's tables.")
 public final class SuiteCommand implements Callable<Integer> {
   private static final int FETCH_SIZE = 10_000;
 
-  enum SuiteName { TPCH, TELEMETRY, SOCIAL }
+  enum SuiteName {
+    TPCH,
+    TELEMETRY,
+    SOCIAL
+  }
 
   @Parameters(paramLabel = "SUITE", description = "tpch, telemetry or social.")
   SuiteName suiteName = SuiteName.TPCH;
@@ -36,26 +43,40 @@ public final class SuiteCommand implements Callable<Integer> {
   @Option(names = "--scale-factor", description = "Default: ${DEFAULT-VALUE}.")
   double scaleFactor = 1;
 
-  @Option(names = "--data-directory", description = "Keeps the generated files. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--data-directory",
+      description = "Keeps the generated files. Default: ${DEFAULT-VALUE}.")
   Path dataDirectory = Path.of("target/bench-data");
 
   @Option(names = "--skip-load", description = "Uses the tables of an earlier run.")
   boolean skipsLoad;
 
-  @Option(names = "--only", description = "A regular expression for the names of the statements to run.")
+  @Option(
+      names = "--only",
+      description = "A regular expression for the names of the statements to run.")
   Pattern selectedNames = Pattern.compile(".*");
 
-  @Option(names = "--warm-up-runs", description = "Untimed passes over the statements. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--warm-up-runs",
+      description = "Untimed passes over the statements. Default: ${DEFAULT-VALUE}.")
   int warmUpRunCount = 1;
 
-  @Option(names = "--runs", description = "Timed passes over the statements. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--runs",
+      description = "Timed passes over the statements. Default: ${DEFAULT-VALUE}.")
   int runCount = 3;
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Shows this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help.")
   boolean showsHelp;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new SuiteCommand()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+    System.exit(
+        new CommandLine(new SuiteCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
@@ -65,9 +86,12 @@ public final class SuiteCommand implements Callable<Integer> {
     }
     String name = suiteName.name().toLowerCase(Locale.ROOT);
     Suite suite = suiteName == SuiteName.TPCH ? new TpchSuite() : new ScriptSuite(name + ".sql");
-    SuiteFiles files = SuiteFiles.generateIfAbsent(suite, scaleFactor, dataDirectory.resolve(name + "-" + scaleFactor));
+    SuiteFiles files =
+        SuiteFiles.generateIfAbsent(
+            suite, scaleFactor, dataDirectory.resolve(name + "-" + scaleFactor));
     Dialect dialect = Dialect.fromUrl(url);
-    try (Connection connection = DriverManager.getConnection(url); Statement statement = connection.createStatement()) {
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
       if (!skipsLoad) {
         long startNanos = System.nanoTime();
         files.loadTables(statement, dialect);
@@ -86,14 +110,16 @@ public final class SuiteCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void timeStatements(Statement statement, Map<String, String> statements) throws SQLException {
+  private void timeStatements(Statement statement, Map<String, String> statements)
+      throws SQLException {
     Map<String, double[]> millisByName = new LinkedHashMap<>();
     Map<String, Long> rowCountsByName = new HashMap<>();
     for (int run = -warmUpRunCount; run < runCount; run++) {
       for (Map.Entry<String, String> entry : statements.entrySet()) {
         long startNanos = System.nanoTime();
         rowCountsByName.put(entry.getKey(), executeStatement(statement, entry.getValue()));
-        millisByName.computeIfAbsent(entry.getKey(), _ -> new double[runCount])[Math.max(run, 0)] = (System.nanoTime() - startNanos) / 1e6;
+        millisByName.computeIfAbsent(entry.getKey(), _ -> new double[runCount])[Math.max(run, 0)] =
+            (System.nanoTime() - startNanos) / 1e6;
       }
     }
     System.out.printf("%-20s %10s %10s %10s%n", "statement", "median ms", "worst ms", "rows");
@@ -102,9 +128,19 @@ public final class SuiteCommand implements Callable<Integer> {
       double[] millis = entry.getValue();
       Arrays.sort(millis);
       logarithmSum += Math.log(millis[runCount / 2]);
-      System.out.printf(Locale.ROOT, "%-20s %10.1f %10.1f %10d%n", entry.getKey(), millis[runCount / 2], millis[runCount - 1], rowCountsByName.get(entry.getKey()));
+      System.out.printf(
+          Locale.ROOT,
+          "%-20s %10.1f %10.1f %10d%n",
+          entry.getKey(),
+          millis[runCount / 2],
+          millis[runCount - 1],
+          rowCountsByName.get(entry.getKey()));
     }
-    System.out.printf(Locale.ROOT, "%-20s %10.1f%n", "geometric_mean", Math.exp(logarithmSum / millisByName.size()));
+    System.out.printf(
+        Locale.ROOT,
+        "%-20s %10.1f%n",
+        "geometric_mean",
+        Math.exp(logarithmSum / millisByName.size()));
   }
 
   /** Reads every value of the result and commits. Returns the number of rows read or changed. */

@@ -1,22 +1,26 @@
 package io.wharf.bench.suite;
 
-import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.bench.driver.Dialect;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNull;
-import java.io.Writer;
-import java.sql.DriverManager;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.SQLException;
-/** The Parquet files of a suite: one subdirectory for each table. Parts may be written concurrently. */
+
+/**
+ * The Parquet files of a suite: one subdirectory for each table. Parts may be written concurrently.
+ */
 public final class SuiteFiles {
   private final Path directory;
 
@@ -24,8 +28,11 @@ public final class SuiteFiles {
     this.directory = directory.toAbsolutePath();
   }
 
-  /** Generates the files unless {@code directory} exists. It appears only when they are complete. */
-  public static SuiteFiles generateIfAbsent(Suite suite, double scaleFactor, Path directory) throws IOException {
+  /**
+   * Generates the files unless {@code directory} exists. It appears only when they are complete.
+   */
+  public static SuiteFiles generateIfAbsent(Suite suite, double scaleFactor, Path directory)
+      throws IOException {
     if (!Files.exists(directory)) {
       Path parent = Files.createDirectories(requireNonNull(directory.toAbsolutePath().getParent()));
       Path staging = Files.createTempDirectory(parent, "incomplete-");
@@ -37,16 +44,22 @@ public final class SuiteFiles {
 
   /** Writes the result of a DuckDB query as one part of {@code table}. */
   public void writeQuery(String table, int part, String query) {
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = duckDb.createStatement()) {
-      Path file = Files.createDirectories(directory.resolve(table)).resolve("part-%03d.parquet".formatted(part));
-      statement.execute("COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd)".formatted(query, quotePath(file)));
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      Path file =
+          Files.createDirectories(directory.resolve(table))
+              .resolve("part-%03d.parquet".formatted(part));
+      statement.execute(
+          "COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd)".formatted(query, quotePath(file)));
     } catch (IOException | SQLException e) {
-      throw new IllegalStateException("could not write part %d of table %s".formatted(part, table), e);
+      throw new IllegalStateException(
+          "could not write part %d of table %s".formatted(part, table), e);
     }
   }
 
   /** Writes {@code lines}, whose fields each end in "|", as one part of {@code table}. */
-  public void writeLines(String table, int part, Map<String, String> typesByColumn, Stream<String> lines) {
+  public void writeLines(
+      String table, int part, Map<String, String> typesByColumn, Stream<String> lines) {
     Path textFile = directory.resolve(table + "-" + part + ".txt");
     try {
       try (Writer writer = Files.newBufferedWriter(textFile)) {
@@ -56,9 +69,13 @@ public final class SuiteFiles {
           writer.write('\n');
         }
       }
-      String columns = typesByColumn.entrySet().stream()
-          .map(column -> "'%s': '%s'".formatted(column.getKey(), column.getValue())).collect(Collectors.joining(", "));
-      writeQuery(table, part,
+      String columns =
+          typesByColumn.entrySet().stream()
+              .map(column -> "'%s': '%s'".formatted(column.getKey(), column.getValue()))
+              .collect(Collectors.joining(", "));
+      writeQuery(
+          table,
+          part,
           "FROM read_csv(%s, auto_detect = false, header = false, delim = '|', quote = '', columns = {%s})"
               .formatted(quotePath(textFile), columns));
       Files.delete(textFile);
@@ -81,9 +98,13 @@ public final class SuiteFiles {
       statement.execute("CREATE TABLE %s (%s)".formatted(table, describeColumns(files)));
       switch (dialect) {
         case WHARF -> statement.execute("COPY %s FROM %s (FORMAT parquet)".formatted(table, files));
-        case DUCKDB -> statement.execute("INSERT INTO %s FROM read_parquet(%s); CHECKPOINT".formatted(table, files));
+        case DUCKDB ->
+            statement.execute(
+                "INSERT INTO %s FROM read_parquet(%s); CHECKPOINT".formatted(table, files));
         case TRINO -> {
-          statement.execute("ALTER TABLE %1$s EXECUTE add_files(location => 'local:///import/%1$s', format => 'PARQUET')".formatted(table));
+          statement.execute(
+              "ALTER TABLE %1$s EXECUTE add_files(location => 'local:///import/%1$s', format => 'PARQUET')"
+                  .formatted(table));
           statement.execute("ANALYZE " + table);
         }
       }
@@ -91,9 +112,12 @@ public final class SuiteFiles {
   }
 
   private static String describeColumns(String files) throws SQLException {
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = duckDb.createStatement()) {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
       return Rows.read(statement, "DESCRIBE FROM read_parquet(" + files + ")").stream()
-          .map(row -> row.get(0) + " " + row.get(1)).collect(Collectors.joining(", ")).replace("DOUBLE", "DOUBLE PRECISION");
+          .map(row -> row.get(0) + " " + row.get(1))
+          .collect(Collectors.joining(", "))
+          .replace("DOUBLE", "DOUBLE PRECISION");
     }
   }
 

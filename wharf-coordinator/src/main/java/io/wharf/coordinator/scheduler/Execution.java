@@ -1,7 +1,5 @@
 package io.wharf.coordinator.scheduler;
 
-import io.wharf.sql.explain.PlanPrinter;
-
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -9,6 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.worker.LocalInputs;
 import io.wharf.worker.protocol.AttemptId;

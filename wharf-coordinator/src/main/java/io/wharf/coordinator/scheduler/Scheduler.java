@@ -79,7 +79,9 @@ public final class Scheduler {
         getLocalAddress(),
         evaluation,
         startSequence,
-        priority, useResultCache, false);
+        priority,
+        useResultCache,
+        false);
   }
 
   /**

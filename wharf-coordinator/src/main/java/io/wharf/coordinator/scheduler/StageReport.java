@@ -1,16 +1,15 @@
 package io.wharf.coordinator.scheduler;
 
 import io.wharf.exec.pipeline.OperatorFigures;
-import io.wharf.sql.explain.PlanPrinter;
-import java.util.function.ToLongFunction;
-import java.util.LongSummaryStatistics;
-
 import io.wharf.exec.scan.ScanStatistics;
+import io.wharf.sql.explain.PlanPrinter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** The figures of one stage in EXPLAIN ANALYZE. */
@@ -64,17 +63,27 @@ final class StageReport {
     for (int index = 0; index < destinationIndex; index++) {
       LongSummaryStatistics rows = summarize(results, index, OperatorFigures::rowCount);
       operatorSuffixes.add(
-          String.format(Locale.ROOT, "  (rows: %d, bytes: %d, thread time: %.3f ms, skew: %.2f)",
+          String.format(
+              Locale.ROOT,
+              "  (rows: %d, bytes: %d, thread time: %.3f ms, skew: %.2f)",
               rows.getSum(),
               summarize(results, index, OperatorFigures::byteCount).getSum(),
               summarize(results, index, OperatorFigures::nanos).getSum() / 1e6,
               rows.getSum() == 0 ? 1 : (double) rows.getMax() / rows.getAverage()));
     }
-    lines.add(String.format(Locale.ROOT, "output thread time: %.3f ms", summarize(results, destinationIndex, OperatorFigures::nanos).getSum() / 1e6));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "output thread time: %.3f ms",
+            summarize(results, destinationIndex, OperatorFigures::nanos).getSum() / 1e6));
     return new PlanPrinter.RuntimeFigures(lines, operatorSuffixes);
   }
 
-  private static LongSummaryStatistics summarize(List<Task.Result> results, int operatorIndex, ToLongFunction<OperatorFigures> figure) {
-    return results.stream().map(result -> result.reply().operatorFigures().get(operatorIndex)).mapToLong(figure).summaryStatistics();
+  private static LongSummaryStatistics summarize(
+      List<Task.Result> results, int operatorIndex, ToLongFunction<OperatorFigures> figure) {
+    return results.stream()
+        .map(result -> result.reply().operatorFigures().get(operatorIndex))
+        .mapToLong(figure)
+        .summaryStatistics();
   }
 }

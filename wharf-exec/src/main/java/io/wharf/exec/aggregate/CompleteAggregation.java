@@ -1,7 +1,5 @@
 package io.wharf.exec.aggregate;
 
-import java.util.function.ObjIntConsumer;
-
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.Producer;
@@ -19,14 +17,15 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The SINGLE and FINAL steps. Drivers aggregate separately, but defer input with many distinct keys to the merge. If more than one result remains, or any
- * was spilled, the results' states are merged in parallel by hash partition; a partition that does
- * not fit in memory is partitioned again. The state of one group must fit.
+ * The SINGLE and FINAL steps. Drivers aggregate separately, but defer input with many distinct keys
+ * to the merge. If more than one result remains, or any was spilled, the results' states are merged
+ * in parallel by hash partition; a partition that does not fit in memory is partitioned again. The
+ * state of one group must fit.
  */
 public final class CompleteAggregation implements Producer {
   private static final int GROUPS_PER_MORSEL = 4 * Batch.MAX_ROWS;
@@ -36,7 +35,9 @@ public final class CompleteAggregation implements Producer {
 
   private static final double MIN_REDUCTION = 1.3;
 
-  /** Beyond this, a driver aggregates again, so that memory follows the groups instead of the rows. */
+  /**
+   * Beyond this, a driver aggregates again, so that memory follows the groups instead of the rows.
+   */
   private static final long MAX_DEFERRED_BYTES = 128 << 20;
 
   private final TaskRuntime runtime;
@@ -48,7 +49,10 @@ public final class CompleteAggregation implements Producer {
   private volatile boolean hasSpilled;
 
   /** {@code deferred} is null if the driver aggregated all of its input. */
-  private record Resident(GroupedAggregator aggregator, @Nullable PartitionedInput deferred, MemoryBudget.Lease lease) {}
+  private record Resident(
+      GroupedAggregator aggregator,
+      @Nullable PartitionedInput deferred,
+      MemoryBudget.Lease lease) {}
 
   public CompleteAggregation(TaskRuntime runtime, PlanNode.Aggregate node, Producer input) {
     this.runtime = runtime;
@@ -71,7 +75,9 @@ public final class CompleteAggregation implements Producer {
               }
               List<Resident> results = List.copyOf(residents);
               residents.clear();
-              return hasSpilled || results.size() > 1 || (results.size() == 1 && results.getFirst().deferred() != null)
+              return hasSpilled
+                      || results.size() > 1
+                      || (results.size() == 1 && results.getFirst().deferred() != null)
                   ? mergeAndEmit(results, sinks)
                   : emitOnlyResult(results, sinks);
             })
@@ -113,7 +119,12 @@ public final class CompleteAggregation implements Producer {
               i -> {
                 spillResident(results.get(i));
               })
-          .thenCompose(_ -> emitPartitions(Partitioning.PARTITION_COUNT, (merger, partition) -> merger.addStates(spilled.openPartition(partition)), sinks));
+          .thenCompose(
+              _ ->
+                  emitPartitions(
+                      Partitioning.PARTITION_COUNT,
+                      (merger, partition) -> merger.addStates(spilled.openPartition(partition)),
+                      sinks));
     }
     Partitioning[] partitionings = new Partitioning[results.size()];
     return runtime
@@ -121,12 +132,19 @@ public final class CompleteAggregation implements Producer {
             results.size(),
             i -> {
               results.get(i).aggregator().prepareOutput();
-              partitionings[i] = results.get(i).aggregator().partitionGroups(0, PartitionedInput.PARTITION_COUNT);
+              partitionings[i] =
+                  results.get(i).aggregator().partitionGroups(0, PartitionedInput.PARTITION_COUNT);
             })
-        .thenCompose(_ -> emitPartitions(PartitionedInput.PARTITION_COUNT, (merger, partition) -> addResidents(results, partitionings, partition, merger), sinks));
+        .thenCompose(
+            _ ->
+                emitPartitions(
+                    PartitionedInput.PARTITION_COUNT,
+                    (merger, partition) -> addResidents(results, partitionings, partition, merger),
+                    sinks));
   }
 
-  private static void addResidents(List<Resident> results, Partitioning[] partitionings, int partition, PartitionMerger merger) {
+  private static void addResidents(
+      List<Resident> results, Partitioning[] partitionings, int partition, PartitionMerger merger) {
     for (int i = 0; i < results.size(); i++) {
       emitPartition(results.get(i).aggregator().openStates(), partitionings[i], partition, merger);
       PartitionedInput deferred = results.get(i).deferred();
@@ -146,22 +164,25 @@ public final class CompleteAggregation implements Producer {
   }
 
   private CompletableFuture<Void> emitPartitions(
-      int partitionCount, ObjIntConsumer<PartitionMerger> partitionLoader, Supplier<BatchSink> sinks) {
+      int partitionCount,
+      ObjIntConsumer<PartitionMerger> partitionLoader,
+      Supplier<BatchSink> sinks) {
     MemoryBudget mergeBudget = runtime.createMemoryBudget("aggregation");
     BatchSource.Reader reader =
-        (partition, sink) ->
-            {
-  PartitionMerger merger = new PartitionMerger(mergeBudget, 1);
-  partitionLoader.accept(merger, partition);
-  return merger.emitResults(sink);
-};
+        (partition, sink) -> {
+          PartitionMerger merger = new PartitionMerger(mergeBudget, 1);
+          partitionLoader.accept(merger, partition);
+          return merger.emitResults(sink);
+        };
     return runtime.run(new MorselSource(partitionCount, () -> reader), sinks);
   }
 
   private void spillResident(Resident resident) {
     spillGroups(resident.aggregator(), spilled, 0);
     PartitionedInput deferred = resident.deferred();
-    for (int partition = 0; deferred != null && partition < PartitionedInput.PARTITION_COUNT; partition++) {
+    for (int partition = 0;
+        deferred != null && partition < PartitionedInput.PARTITION_COUNT;
+        partition++) {
       GroupedAggregator aggregator = new GroupedAggregator(node);
       deferred.readPartition(partition, aggregator::addInput);
       spillGroups(aggregator, spilled, 0);
@@ -221,7 +242,10 @@ public final class CompleteAggregation implements Producer {
 
     private boolean hasManyGroups() {
       int groupCount = aggregator.getGroupCount();
-      return groupCount > (aggregatedRowCount < MIN_REDUCTION * groupCount ? MAX_DRIVER_GROUP_COUNT / 4 : MAX_DRIVER_GROUP_COUNT);
+      return groupCount
+          > (aggregatedRowCount < MIN_REDUCTION * groupCount
+              ? MAX_DRIVER_GROUP_COUNT / 4
+              : MAX_DRIVER_GROUP_COUNT);
     }
 
     private void spillIfRefused() {
@@ -282,14 +306,18 @@ public final class CompleteAggregation implements Producer {
             subpartitions = new SpilledPartitions(runtime.createSpillFile());
           }
           spillTo(subpartitions);
-        } } }
+        }
+      }
+    }
 
- void addStates(BatchSource states) {
+    void addStates(BatchSource states) {
       BatchSource.Reader reader = states.openReader();
       for (int morsel = 0; morsel < states.getMorselCount(); morsel++) {
-        reader.read(morsel, this); } }
+        reader.read(morsel, this);
+      }
+    }
 
- boolean emitResults(BatchSink sink) {
+    boolean emitResults(BatchSink sink) {
       boolean needsInput = true;
       if (subpartitions == null) {
         aggregator.prepareOutput();
@@ -299,8 +327,8 @@ public final class CompleteAggregation implements Producer {
         spillTo(subpartitions);
         for (int i = 0; needsInput && i < Partitioning.PARTITION_COUNT; i++) {
           PartitionMerger merger = new PartitionMerger(mergeBudget, level + 1);
-merger.addStates(subpartitions.openPartition(i));
-needsInput = merger.emitResults(sink);
+          merger.addStates(subpartitions.openPartition(i));
+          needsInput = merger.emitResults(sink);
         }
         subpartitions.close();
       }

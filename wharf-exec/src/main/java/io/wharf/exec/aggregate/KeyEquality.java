@@ -1,11 +1,11 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.vector.ByteRanges;
-import io.wharf.vector.BytesColumn;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
+import io.wharf.vector.ByteRanges;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
 import java.util.List;
@@ -60,8 +60,12 @@ public final class KeyEquality {
     return true;
   }
 
-  /** The first loop compares only lengths and first bytes, so that the cache misses on {@code other} overlap. */
-  private static boolean areAllBytesEqual(BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
+  /**
+   * The first loop compares only lengths and first bytes, so that the cache misses on {@code other}
+   * overlap.
+   */
+  private static boolean areAllBytesEqual(
+      BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
     ByteRanges left = new ByteRanges(column);
     ByteRanges right = new ByteRanges(other);
     byte[] leftData = column.data();
@@ -81,7 +85,8 @@ public final class KeyEquality {
     return difference == 0;
   }
 
-  private static boolean areEqual(TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+  private static boolean areEqual(
+      TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     boolean leftNull = left.isNull(leftRow);
     boolean rightNull = right.isNull(rightRow);
     return (leftNull || rightNull)

@@ -1,10 +1,10 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.sort.RowSorter;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.sort.RowComparator;
+import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.type.Type;
@@ -20,12 +20,12 @@ import java.util.List;
 final class OrderedAccumulator extends RowListAccumulator {
   private final AggregateFunction function;
   private final List<SortColumn> ordering;
-private final TypeKind kind;
+  private final TypeKind kind;
   private final BatchBuilder rows;
 
   OrderedAccumulator(AggregateFunction function, List<Type> inputTypes, List<SortColumn> ordering) {
     super(inputTypes.size());
-this.ordering = ordering;
+    this.ordering = ordering;
     this.function = function;
     kind = inputTypes.getFirst().kind();
     rows = new BatchBuilder(appendGroupType(inputTypes));
@@ -44,7 +44,8 @@ this.ordering = ordering;
   @Override
   public void appendResult(int group, ColumnBuilder output) {
     Batch groupRows = getGroupRows(group);
-Batch sorted = Batches.gather(groupRows, RowSorter.sort(groupRows, ordering), 0, groupRows.rowCount());
+    Batch sorted =
+        Batches.gather(groupRows, RowSorter.sort(groupRows, ordering), 0, groupRows.rowCount());
     if (sorted.rowCount() == 0) {
       output.appendNull();
       return;

@@ -14,8 +14,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The PARTIAL step. It never spills: a driver emits its groups when they outgrow their memory, or outgrow the CPU cache while the input does not return to them, and
- * if they hardly reduced the input, aggregates each batch by itself for a while.
+ * The PARTIAL step. It never spills: a driver emits its groups when they outgrow their memory, or
+ * outgrow the CPU cache while the input does not return to them, and if they hardly reduced the
+ * input, aggregates each batch by itself for a while.
  */
 public final class PartialAggregation implements Producer {
   private static final int MAX_GROUP_COUNT = 1 << 21;
@@ -91,7 +92,9 @@ public final class PartialAggregation implements Producer {
       if (bypassRowCount > 0) {
         bypassRowCount -= batch.rowCount();
         flushGroups();
-      } else if (groupCount > MAX_GROUP_COUNT || areGroupsAbandoned(batch) || !lease.tryResize(aggregator.getRetainedBytes())) {
+      } else if (groupCount > MAX_GROUP_COUNT
+          || areGroupsAbandoned(batch)
+          || !lease.tryResize(aggregator.getRetainedBytes())) {
         if (bufferedRowCount < MIN_REDUCTION * groupCount) {
           bypassRowCount = (long) BYPASSED_ROWS_PER_GROUP * groupCount;
         }
@@ -112,14 +115,20 @@ public final class PartialAggregation implements Producer {
       downstream.finish();
     }
 
-    /** Samples the rows after the table has outgrown the cache: sorted or nearly unique keys skip the older groups. */
+    /**
+     * Samples the rows after the table has outgrown the cache: sorted or nearly unique keys skip
+     * the older groups.
+     */
     private boolean areGroupsAbandoned(Batch lastBatch) {
-      if (aggregator.getGroupCount() < CACHED_GROUP_COUNT || sampledRowCount >= REVISIT_SAMPLE_ROW_COUNT) {
+      if (aggregator.getGroupCount() < CACHED_GROUP_COUNT
+          || sampledRowCount >= REVISIT_SAMPLE_ROW_COUNT) {
         return false;
       }
       sampledRowCount += lastBatch.rowCount();
-      revisitCount += aggregator.countLastRowsInFirstGroups(CACHED_GROUP_COUNT - 2 * Batch.MAX_ROWS);
-      return sampledRowCount >= REVISIT_SAMPLE_ROW_COUNT && revisitCount < MIN_REVISIT_FRACTION * sampledRowCount;
+      revisitCount +=
+          aggregator.countLastRowsInFirstGroups(CACHED_GROUP_COUNT - 2 * Batch.MAX_ROWS);
+      return sampledRowCount >= REVISIT_SAMPLE_ROW_COUNT
+          && revisitCount < MIN_REVISIT_FRACTION * sampledRowCount;
     }
 
     private void flushGroups() {

@@ -1,16 +1,17 @@
 package io.wharf.exec.aggregate;
 
-import java.util.ArrayList;
-import io.wharf.vector.Batch;
-import io.wharf.vector.BatchBuilder;
 import io.wharf.exec.pipeline.Batches;
-import java.util.function.Consumer;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.vector.Hashing;
-import java.util.List;
 import io.wharf.exec.spill.Partitioning;
+import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.Hashing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * Input rows that one driver has not aggregated, in runs that are ordered by hash partition. Each
  * partition is aggregated later by one thread, in a table that fits the CPU cache. After {@link
@@ -45,7 +46,8 @@ final class PartitionedInput {
 
   void append(Batch batch) {
     if (pending.getRowCount() + batch.rowCount() > MAX_RUN_ROWS
-        || (pending.getRetainedBytes() > MAX_RUN_BYTES && pending.getRowCount() >= 4 * Batch.MAX_ROWS)) {
+        || (pending.getRetainedBytes() > MAX_RUN_BYTES
+            && pending.getRowCount() >= 4 * Batch.MAX_ROWS)) {
       finishRun();
     }
     pending.append(batch);

@@ -11,7 +11,6 @@ import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
  * merging a state adds those rows as input.
  */
 abstract class RowListAccumulator implements Accumulator {
-  
+
   private final int[] inputColumns;
   private final GroupIds stateGroups = new GroupIds();
   private int groupCount;
@@ -30,7 +29,7 @@ abstract class RowListAccumulator implements Accumulator {
 
   RowListAccumulator(int inputCount) {
     inputColumns = Buffers.createRange(0, inputCount);
-    }
+  }
 
   /** Returns all kept rows: the input columns, then the group. */
   abstract Batch getRows();

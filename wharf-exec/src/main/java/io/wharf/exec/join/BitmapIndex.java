@@ -1,19 +1,19 @@
 package io.wharf.exec.join;
 
 import io.wharf.exec.pipeline.Buffers;
-
-import java.util.Arrays;
+import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.vector.Batch;
-import java.util.concurrent.CompletableFuture;
 import io.wharf.vector.LongColumn;
 import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
-import io.wharf.exec.pipeline.TaskRuntime;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
- * An index of one integer key that is too sparse for {@link DenseIndex}: a bit for each value of the
- * range, whose rank among the set bits addresses the chains. Unlike a hash table it needs no key
- * comparison, and keys that are close together share cache lines.
+ * An index of one integer key that is too sparse for {@link DenseIndex}: a bit for each value of
+ * the range, whose rank among the set bits addresses the chains. Unlike a hash table it needs no
+ * key comparison, and keys that are close together share cache lines.
  */
 final class BitmapIndex extends JoinIndex {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
@@ -49,7 +49,9 @@ final class BitmapIndex extends JoinIndex {
   static @Nullable BitmapIndex tryCreate(BuildPages pages, BuildColumn.Longs keys) {
     long range = keys.maximum() - keys.minimum();
     long rangeLimit = Math.max(MIN_RANGE_LIMIT, MAX_VALUES_PER_ROW * pages.getRowCount());
-    return Long.compareUnsigned(range, rangeLimit) < 0 ? new BitmapIndex(pages, keys.minimum(), range) : null;
+    return Long.compareUnsigned(range, rangeLimit) < 0
+        ? new BitmapIndex(pages, keys.minimum(), range)
+        : null;
   }
 
   @Override
@@ -108,7 +110,8 @@ final class BitmapIndex extends JoinIndex {
     }
     int firstId = BuildPages.getFirstId(pageIndex);
     for (int row = 0; row < keyRanks.length; row++) {
-      int previous = keyRanks[row] < 0 ? 0 : (int) HEADS.getAndSet(heads, keyRanks[row], firstId + row + 1);
+      int previous =
+          keyRanks[row] < 0 ? 0 : (int) HEADS.getAndSet(heads, keyRanks[row], firstId + row + 1);
       if (previous != 0) {
         link(firstId + row, previous - 1);
       }

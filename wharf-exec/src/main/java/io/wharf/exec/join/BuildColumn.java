@@ -1,6 +1,5 @@
 package io.wharf.exec.join;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.type.PhysicalType;
@@ -14,6 +13,7 @@ import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.LongColumn;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a build side, with the representation that is fastest to read by row id. */
@@ -36,7 +36,8 @@ sealed interface BuildColumn {
   static BuildColumn create(BuildPages pages, int columnIndex, Type type, boolean encode) {
     ColumnVector[] vectors = pages.getColumnPages(columnIndex);
     if (vectors.length > 0 && encode && type.getPhysicalType() == PhysicalType.BYTES) {
-      if (pages.getRowCount() > MAX_EAGERLY_ENCODED_ROW_COUNT && !(vectors[0] instanceof DictionaryColumn)) {
+      if (pages.getRowCount() > MAX_EAGERLY_ENCODED_ROW_COUNT
+          && !(vectors[0] instanceof DictionaryColumn)) {
         return new LazilyEncoded(pages, vectors, type);
       }
       Encoded encoded = Encoded.tryCreate(pages, vectors, type);

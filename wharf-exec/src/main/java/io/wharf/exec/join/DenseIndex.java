@@ -1,6 +1,5 @@
 package io.wharf.exec.join;
 
-import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
 import io.wharf.vector.LongColumn;
 import java.lang.invoke.MethodHandles;
@@ -33,7 +32,6 @@ final class DenseIndex extends JoinIndex {
     long slotLimit =
         Math.clamp((long) MAX_SLOTS_PER_ROW * pages.getRowCount(), MIN_SLOT_LIMIT, MAX_SLOT_COUNT);
     return Long.compareUnsigned(range, slotLimit) >= 0
-            
         ? null
         : new DenseIndex(pages, keys.minimum(), (int) range + 1);
   }

@@ -1,7 +1,5 @@
 package io.wharf.exec.join;
 
-import java.util.BitSet;
-import java.util.stream.Stream;
 import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.StreamingSink;
@@ -13,16 +11,18 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a Join node.
  *
  * <p>Partitioning cannot divide the build rows of one key, or those of a join without keys. If they
- * exceed memory, they are joined in slices, each with all of the probe rows. 
+ * exceed memory, they are joined in slices, each with all of the probe rows.
  */
 public final class HashJoin implements Producer {
   /** A generous estimate of the memory that one spilled batch takes in a table. */
@@ -50,12 +50,7 @@ public final class HashJoin implements Producer {
       return probeTable(left, cachedTable, null, sinks);
     }
     Producer build = buildSinks -> right.produce(() -> selectBuildColumns(buildSinks.get()));
-    return join(
-        left,
-        build,
-        0,
-        true, cachedBuild, null,
-        sinks);
+    return join(left, build, 0, true, cachedBuild, null, sinks);
   }
 
   private BatchSink selectBuildColumns(BatchSink sink) {
@@ -67,13 +62,18 @@ public final class HashJoin implements Producer {
     };
   }
 
-  /** Joins two inputs. {@code cachedBuild} is null unless the table may be cached, and {@code slice} unless {@code build} is a slice and probe matches count. */
+  /**
+   * Joins two inputs. {@code cachedBuild} is null unless the table may be cached, and {@code slice}
+   * unless {@code build} is a slice and probe matches count.
+   */
   private CompletableFuture<Void> join(
       Producer probe,
       Producer build,
       int level,
       boolean spillable,
-      @Nullable CachedBuild cachedBuild, @Nullable SliceMatches slice, Supplier<BatchSink> sinks) {
+      @Nullable CachedBuild cachedBuild,
+      @Nullable SliceMatches slice,
+      Supplier<BatchSink> sinks) {
     BuildCollector collector = new BuildCollector(runtime, layout, level, spillable);
     return build
         .produce(collector::createSink)
@@ -101,7 +101,8 @@ public final class HashJoin implements Producer {
         new boolean[layout.tracksBuildMatches() ? table.pages().getIdLimit() : 0];
     Producer probeRows =
         outputs ->
-            probe.produce(() -> new ProbeSink(runtime, layout, table, buildMatched, slice, outputs.get()));
+            probe.produce(
+                () -> new ProbeSink(runtime, layout, table, buildMatched, slice, outputs.get()));
     if (buildMatched.length == 0) {
       return probeRows.produce(sinks);
     }
@@ -136,8 +137,15 @@ public final class HashJoin implements Producer {
     List<Producer> joins = new ArrayList<>();
     for (int i = 0; i < Partitioning.PARTITION_COUNT; i++) {
       int partition = i;
-      joins.add(outputs -> joinPartition(probePartitions.openPartition(partition), buildPartitions.openPartition(partition), level + 1, divisible, outputs));
-}
+      joins.add(
+          outputs ->
+              joinPartition(
+                  probePartitions.openPartition(partition),
+                  buildPartitions.openPartition(partition),
+                  level + 1,
+                  divisible,
+                  outputs));
+    }
     return probe
         .produce(
             () ->
@@ -147,15 +155,34 @@ public final class HashJoin implements Producer {
         .thenRun(probePartitions::close);
   }
 
-  private CompletableFuture<Void> joinPartition(BatchSource probeRows, BatchSource buildRows, int level, boolean divisible, Supplier<BatchSink> sinks) {
-    List<BatchSource> slices = divisible || buildRows.getMorselCount() == 0 ? List.of(buildRows) : sliceBuildRows(buildRows);
+  private CompletableFuture<Void> joinPartition(
+      BatchSource probeRows,
+      BatchSource buildRows,
+      int level,
+      boolean divisible,
+      Supplier<BatchSink> sinks) {
+    List<BatchSource> slices =
+        divisible || buildRows.getMorselCount() == 0
+            ? List.of(buildRows)
+            : sliceBuildRows(buildRows);
     boolean carriesMatches = slices.size() > 1 && layout.tracksProbeMatches();
     BatchSource probe = carriesMatches ? SliceMatches.tagBatches(probeRows) : probeRows;
-    List<BitSet> flags = Stream.generate(BitSet::new).limit(carriesMatches ? probe.getMorselCount() : 0).toList();
+    List<BitSet> flags =
+        Stream.generate(BitSet::new).limit(carriesMatches ? probe.getMorselCount() : 0).toList();
     List<Producer> joins = new ArrayList<>();
     for (BatchSource slice : slices) {
-      SliceMatches matches = carriesMatches ? new SliceMatches(flags, joins.size() == slices.size() - 1) : null;
-      joins.add(outputs -> join(probeSinks -> runtime.run(probe, probeSinks), buildSinks -> runtime.run(slice, buildSinks), level, divisible, null, matches, outputs));
+      SliceMatches matches =
+          carriesMatches ? new SliceMatches(flags, joins.size() == slices.size() - 1) : null;
+      joins.add(
+          outputs ->
+              join(
+                  probeSinks -> runtime.run(probe, probeSinks),
+                  buildSinks -> runtime.run(slice, buildSinks),
+                  level,
+                  divisible,
+                  null,
+                  matches,
+                  outputs));
     }
     return Producer.concatenate(joins).produce(sinks);
   }

@@ -1,9 +1,9 @@
 package io.wharf.exec.join;
 
-import java.util.concurrent.CompletableFuture;
-import io.wharf.type.PhysicalType;
 import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds build rows by key. Rows with equal keys form a chain. Pages may be inserted concurrently;
@@ -32,7 +32,8 @@ abstract class JoinIndex {
     if (layout.keyTypes.isEmpty() || pages.getRowCount() == 0) {
       return new KeylessIndex(pages);
     }
-    if (layout.keyTypes.size() != 1 || layout.keyTypes.getFirst().getPhysicalType() != PhysicalType.LONG) {
+    if (layout.keyTypes.size() != 1
+        || layout.keyTypes.getFirst().getPhysicalType() != PhysicalType.LONG) {
       return new HashIndex(layout, pages);
     }
     BuildColumn.Longs keys = BuildColumn.Longs.create(pages.getColumnPages(0));

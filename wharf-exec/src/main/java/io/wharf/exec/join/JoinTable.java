@@ -34,10 +34,14 @@ record JoinTable(BuildPages pages, JoinIndex index, BuildColumn[] columns) {
           }
         };
     int morselCount = columns.length + Math.ceilDiv(pages.getPageCount(), PAGES_PER_MORSEL);
-    CompletableFuture<Void> completion = index.prepareInsertion(runtime).thenCompose(_ ->
-        pages.getPageCount() <= 1
-            ? runtime.runForEach(1, _ -> IntStream.range(0, morselCount).forEach(job))
-            : runtime.runForEach(morselCount, job));
+    CompletableFuture<Void> completion =
+        index
+            .prepareInsertion(runtime)
+            .thenCompose(
+                _ ->
+                    pages.getPageCount() <= 1
+                        ? runtime.runForEach(1, _ -> IntStream.range(0, morselCount).forEach(job))
+                        : runtime.runForEach(morselCount, job));
     return completion.thenApply(_ -> new JoinTable(pages, index, columns));
   }
 }

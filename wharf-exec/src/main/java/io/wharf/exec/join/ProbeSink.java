@@ -46,12 +46,14 @@ final class ProbeSink extends StreamingSink {
       TaskRuntime runtime,
       JoinLayout layout,
       JoinTable table,
-      boolean[] buildMatched, @Nullable SliceMatches slice, BatchSink downstream) {
+      boolean[] buildMatched,
+      @Nullable SliceMatches slice,
+      BatchSink downstream) {
     super(downstream);
     this.runtime = runtime;
     this.layout = layout;
     this.buildMatched = buildMatched;
-this.slice = slice;
+    this.slice = slice;
     index = table.index();
     prober = index.openProber();
     outputs = new PairAssembler(layout.outputs, layout, table);
@@ -76,7 +78,9 @@ this.slice = slice;
     if (tracksProbeMatches) {
       probeMatched = Buffers.reserve(probeMatched, rowCount);
       Arrays.fill(probeMatched, 0, rowCount, false);
-if (slice != null) { slice.loadFlags(probe, probeMatched); }
+      if (slice != null) {
+        slice.loadFlags(probe, probeMatched);
+      }
     }
     boolean needsOnlyFirstRows =
         !index.hasDuplicates() || (condition == null && needsOneMatchPerProbeRow());
@@ -84,8 +88,11 @@ if (slice != null) { slice.loadFlags(probe, probeMatched); }
         needsOnlyFirstRows
             ? processPairs(probe, chainRows, chainIds, chainCount, true)
             : walkChains(probe, chainCount);
-    if (slice != null && !slice.isLastSlice()) { slice.storeFlags(probe, probeMatched); return needsInput; }
-return needsInput && (!tracksProbeMatches || emitProbeRows(probe));
+    if (slice != null && !slice.isLastSlice()) {
+      slice.storeFlags(probe, probeMatched);
+      return needsInput;
+    }
+    return needsInput && (!tracksProbeMatches || emitProbeRows(probe));
   }
 
   private boolean needsOneMatchPerProbeRow() {

@@ -1,16 +1,17 @@
 package io.wharf.exec.join;
 
-import java.util.Arrays;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;
-import io.wharf.exec.pipeline.Batches;
+import io.wharf.vector.LongColumn;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import io.wharf.vector.LongColumn;
-import io.wharf.exec.pipeline.MorselSource;
+
 /**
- * Carries the match flags of probe rows from one slice of a build side to the next. Every slice reads
- * the same probe batches, each tagged with its index in an additional last column.
+ * Carries the match flags of probe rows from one slice of a build side to the next. Every slice
+ * reads the same probe batches, each tagged with its index in an additional last column.
  *
  * @param flagsByBatch shared by the slices, which run one after another
  * @param isLastSlice whether the flags are final after this slice
@@ -18,14 +19,18 @@ import io.wharf.exec.pipeline.MorselSource;
 record SliceMatches(List<BitSet> flagsByBatch, boolean isLastSlice) {
   /** Tags {@code probeRows}, which has one batch in each morsel. */
   static BatchSource tagBatches(BatchSource probeRows) {
-    return new MorselSource(probeRows.getMorselCount(), () -> {
-      BatchSource.Reader reader = probeRows.openReader();
-      long[] tags = new long[Batch.MAX_ROWS];
-      return (morsel, sink) -> {
-        Arrays.fill(tags, morsel);
-        return reader.read(morsel, batch -> sink.accept(Batches.appendColumns(batch, new LongColumn(tags, null))));
-      };
-    });
+    return new MorselSource(
+        probeRows.getMorselCount(),
+        () -> {
+          BatchSource.Reader reader = probeRows.openReader();
+          long[] tags = new long[Batch.MAX_ROWS];
+          return (morsel, sink) -> {
+            Arrays.fill(tags, morsel);
+            return reader.read(
+                morsel,
+                batch -> sink.accept(Batches.appendColumns(batch, new LongColumn(tags, null))));
+          };
+        });
   }
 
   void loadFlags(Batch probe, boolean[] matched) {
@@ -40,6 +45,7 @@ record SliceMatches(List<BitSet> flagsByBatch, boolean isLastSlice) {
   }
 
   private BitSet getFlags(Batch probe) {
-    return flagsByBatch.get((int) ((LongColumn) probe.getColumn(probe.columns().length - 1)).values()[0]);
+    return flagsByBatch.get(
+        (int) ((LongColumn) probe.getColumn(probe.columns().length - 1)).values()[0]);
   }
 }

@@ -1,10 +1,10 @@
 package io.wharf.exec.pipeline;
 
-import io.wharf.vector.ByteRanges;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Variable;
 import io.wharf.vector.Batch;
+import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DictionaryColumn;
@@ -133,7 +133,11 @@ public final class Batches {
     ByteRanges ranges = new ByteRanges(column);
     long length = ranges.sumLengths(rowCount);
     if (length > Integer.MAX_VALUE - 16) {
-      throw WharfException.format(SqlState.PROGRAM_LIMIT_EXCEEDED, "column of %d rows and %d bytes exceeds the limit of 2 GiB", rowCount, length);
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "column of %d rows and %d bytes exceeds the limit of 2 GiB",
+          rowCount,
+          length);
     }
     byte[] data = new byte[(int) length];
     int[] starts = new int[rowCount];

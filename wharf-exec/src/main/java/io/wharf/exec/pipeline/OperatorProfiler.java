@@ -1,27 +1,29 @@
 package io.wharf.exec.pipeline;
 
-import io.wharf.vector.ByteRanges;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
-import java.util.IdentityHashMap;
 import io.wharf.vector.Int128Column;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Measures the operators of one task for EXPLAIN ANALYZE. Other tasks have none, and no wrappers.
  * Thread-safe.
  *
- * <p>Invariant: a thread's time is charged to one operator at a time: the one whose pipeline it runs,
- * or else the one that it last passed a batch to.
+ * <p>Invariant: a thread's time is charged to one operator at a time: the one whose pipeline it
+ * runs, or else the one that it last passed a batch to.
  */
 public final class OperatorProfiler {
   private final List<PlanNode> nodes;
@@ -41,7 +43,10 @@ public final class OperatorProfiler {
   /** Returns the figures of the plan's nodes in pre-order, and then those of its destination. */
   public List<OperatorFigures> getFigures() {
     return Stream.concat(nodes.stream().map(this::getCounters), Stream.of(destination))
-        .map(counters -> new OperatorFigures(counters.rowCount.sum(), counters.byteCount.sum(), counters.nanos.sum()))
+        .map(
+            counters ->
+                new OperatorFigures(
+                    counters.rowCount.sum(), counters.byteCount.sum(), counters.nanos.sum()))
         .toList();
   }
 
@@ -49,34 +54,40 @@ public final class OperatorProfiler {
   Producer measureOutput(PlanNode node, Producer producer) {
     Counters counters = getCounters(node);
     Counters consumer = counters.consumer;
-    return sinks -> producer.produce(() -> {
-      BatchSink sink = charge(consumer, sinks);
-      return new BatchSink() {
-        @Override
-        public boolean accept(Batch batch) {
-          counters.rowCount.add(batch.rowCount());
-          counters.byteCount.add(computeByteCount(batch));
-          return charge(consumer, () -> sink.accept(batch));
-        }
+    return sinks ->
+        producer.produce(
+            () -> {
+              BatchSink sink = charge(consumer, sinks);
+              return new BatchSink() {
+                @Override
+                public boolean accept(Batch batch) {
+                  counters.rowCount.add(batch.rowCount());
+                  counters.byteCount.add(computeByteCount(batch));
+                  return charge(consumer, () -> sink.accept(batch));
+                }
 
-        @Override
-        public void finish() {
-          charge(consumer, () -> {
-            sink.finish();
-            return true;
-          });
-        }
-      };
-    });
+                @Override
+                public void finish() {
+                  charge(
+                      consumer,
+                      () -> {
+                        sink.finish();
+                        return true;
+                      });
+                }
+              };
+            });
   }
 
   /** Charges the reading of {@code source} to {@code node}. */
   BatchSource measureSource(PlanNode node, BatchSource source) {
     Counters counters = getCounters(node);
-    return new MorselSource(source.getMorselCount(), () -> {
-      BatchSource.Reader reader = source.openReader();
-      return (morsel, sink) -> charge(counters, () -> reader.read(morsel, sink));
-    });
+    return new MorselSource(
+        source.getMorselCount(),
+        () -> {
+          BatchSource.Reader reader = source.openReader();
+          return (morsel, sink) -> charge(counters, () -> reader.read(morsel, sink));
+        });
   }
 
   private Counters getCounters(PlanNode node) {
@@ -116,6 +127,7 @@ public final class OperatorProfiler {
   private static final class Clock {
     /** Null while the thread is outside the task's operators. */
     @Nullable Counters current;
+
     long startNanos;
 
     void switchTo(@Nullable Counters next) {

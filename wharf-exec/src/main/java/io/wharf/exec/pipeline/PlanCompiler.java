@@ -1,6 +1,5 @@
 package io.wharf.exec.pipeline;
 
-import java.util.function.Function;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.CompleteAggregation;
@@ -20,6 +19,7 @@ import io.wharf.type.Value;
 import io.wharf.vector.BatchSink;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Turns plan nodes into producers. A task's pipelines run one after another, each in parallel. */

@@ -1,13 +1,12 @@
 package io.wharf.exec.sort;
 
-import java.util.Collection;
-import io.wharf.exec.spill.Partitioning;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.spill.Partitioning;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
@@ -16,8 +15,8 @@ import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.Hashing;
-import io.wharf.vector.LongColumn;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -30,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * A parallel sort of any number of rows, for one use. Each driver sorts runs, which stay in memory
  * or are spilled, and a merge streams them out.
  *
- * <p>With bucket columns, rows are divided by their hash, and each bucket is ordered separately, in parallel; runs are then sorted only when they spill. With a row limit, drivers keep only that many rows and drop input that cannot precede
- * the last of them.
+ * <p>With bucket columns, rows are divided by their hash, and each bucket is ordered separately, in
+ * parallel; runs are then sorted only when they spill. With a row limit, drivers keep only that
+ * many rows and drop input that cannot precede the last of them.
  */
 public final class ExternalSorter {
   private static final int BUCKET_COUNT = 64;
@@ -40,7 +40,10 @@ public final class ExternalSorter {
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MIN_ROWS_BETWEEN_TRUNCATIONS = 128;
 
-  /** A run's buffer takes at most this part of the statement's memory, so that buffers alone cause no spill. */
+  /**
+   * A run's buffer takes at most this part of the statement's memory, so that buffers alone cause
+   * no spill.
+   */
   private static final int RUNS_PER_STATEMENT_MEMORY = 48;
 
   private static final long MIN_RUN_BYTES = 4 << 20;
@@ -50,7 +53,7 @@ public final class ExternalSorter {
   private final List<SortColumn> bucketColumns;
   private final List<SortColumn> keys;
   private final long rowLimit;
-private final long maxRunBytes;
+  private final long maxRunBytes;
   private final RowComparator comparator;
   private final MemoryBudget budget;
   private final SpillFile file;
@@ -87,7 +90,11 @@ private final long maxRunBytes;
     this.bucketColumns = bucketColumns;
     this.keys = keys;
     this.rowLimit = rowLimit;
-maxRunBytes = Math.clamp(runtime.getContext().getMemoryPool().getLimitBytes() / RUNS_PER_STATEMENT_MEMORY, MIN_RUN_BYTES, MAX_RUN_BYTES);
+    maxRunBytes =
+        Math.clamp(
+            runtime.getContext().getMemoryPool().getLimitBytes() / RUNS_PER_STATEMENT_MEMORY,
+            MIN_RUN_BYTES,
+            MAX_RUN_BYTES);
     comparator = new RowComparator(keys);
     budget = runtime.createMemoryBudget("sort");
     file = runtime.createSpillFile();
@@ -99,11 +106,11 @@ maxRunBytes = Math.clamp(runtime.getContext().getMemoryPool().getLimitBytes() / 
   public CompletableFuture<Void> sort(Producer input, Supplier<BatchSink> sinks) {
     return input
         .produce(RunBuilder::new)
-        .thenCompose(
-            _ -> mergeRuns(sinks))
+        .thenCompose(_ -> mergeRuns(sinks))
         .thenRun(
             () -> {
-              unsortedRuns.clear(); budget.close();
+              unsortedRuns.clear();
+              budget.close();
               file.close();
             });
   }
@@ -111,7 +118,8 @@ maxRunBytes = Math.clamp(runtime.getContext().getMemoryPool().getLimitBytes() / 
   private CompletableFuture<Void> mergeRuns(Supplier<BatchSink> sinks) {
     Queue<List<Supplier<Batch>>> runs = runsByBucket.getFirst();
     if (bucketColumns.isEmpty() && !hasSpilled && runs.size() > 1) {
-      List<List<Batch>> pages = runs.stream().map(run -> run.stream().map(Supplier::get).toList()).toList();
+      List<List<Batch>> pages =
+          runs.stream().map(run -> run.stream().map(Supplier::get).toList()).toList();
       if (pages.stream().mapToInt(List::size).sum() > 2 * RangeMerger.PAGES_PER_RANGE
           && budget.createLease().tryResize(RangeMerger.estimateMemoryBytes(pages))) {
         runs.clear();
@@ -131,18 +139,23 @@ maxRunBytes = Math.clamp(runtime.getContext().getMemoryPool().getLimitBytes() / 
     List<Supplier<Batch>> pages = new ArrayList<>();
     for (int offset = 0; offset < order.length; offset += pageRowCount) {
       int start = offset;
-      pages.add(() -> Batches.gather(rows, order, start, Math.min(pageRowCount, order.length - start)));
+      pages.add(
+          () -> Batches.gather(rows, order, start, Math.min(pageRowCount, order.length - start)));
     }
     return pages;
   }
 
   private static int computePageRowCount(BatchBuilder rows) {
-    return Math.clamp((long) MAX_PAGE_BYTES * rows.getRowCount() / Math.max(1, rows.getRetainedBytes()), 1, Batch.MAX_ROWS);
+    return Math.clamp(
+        (long) MAX_PAGE_BYTES * rows.getRowCount() / Math.max(1, rows.getRetainedBytes()),
+        1,
+        Batch.MAX_ROWS);
   }
 
   private boolean mergeBucket(int bucket, BatchSink sink) {
     Queue<List<Supplier<Batch>>> runs = runsByBucket.get(bucket);
-    List<Supplier<Batch>> residentRun = unsortedRuns.isEmpty() ? List.of() : sortBucket(unsortedRuns, bucket);
+    List<Supplier<Batch>> residentRun =
+        unsortedRuns.isEmpty() ? List.of() : sortBucket(unsortedRuns, bucket);
     if (!residentRun.isEmpty()) {
       runs.add(residentRun);
     }
@@ -170,7 +183,7 @@ maxRunBytes = Math.clamp(runtime.getContext().getMemoryPool().getLimitBytes() / 
 
   private Supplier<Batch> spillPage(BatchCodec codec, Batch page) {
     hasSpilled = true;
-SpillFile.Block block = file.write(codec, page);
+    SpillFile.Block block = file.write(codec, page);
     return () -> file.read(block);
   }
 
@@ -180,7 +193,7 @@ SpillFile.Block block = file.write(codec, page);
     private BatchBuilder buffer = new BatchBuilder(types);
     private final List<List<Supplier<Batch>>> residentRuns = new ArrayList<>();
     private final List<UnsortedRun> ownUnsortedRuns = new ArrayList<>();
- private long residentRunBytes;
+    private long residentRunBytes;
     private int[] selectedRows = {};
 
     /** One row that at least {@code rowLimit} kept rows do not follow; null until there is one. */
@@ -210,7 +223,9 @@ SpillFile.Block block = file.write(codec, page);
     }
 
     @Override
-    public void finish() { finishRun(false); unsortedRuns.addAll(ownUnsortedRuns);
+    public void finish() {
+      finishRun(false);
+      unsortedRuns.addAll(ownUnsortedRuns);
     }
 
     private void spillResidentRuns() {
@@ -219,7 +234,7 @@ SpillFile.Block block = file.write(codec, page);
         run.replaceAll(page -> spillPage(codec, page.get()));
       }
       residentRuns.clear();
-spillUnsortedRuns();
+      spillUnsortedRuns();
       residentRunBytes = 0;
     }
 
@@ -299,4 +314,7 @@ spillUnsortedRuns();
       if (!spill) {
         residentRuns.add(run);
       }
-      runsByBucket.getFirst().add(run); } } }
+      runsByBucket.getFirst().add(run);
+    }
+  }
+}

@@ -1,25 +1,26 @@
 package io.wharf.exec.sort;
 
-import java.util.function.IntPredicate;
-
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import io.wharf.exec.pipeline.Batches;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import io.wharf.exec.pipeline.MorselSource;
-import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.type.Type;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
 /**
  * Merges sorted runs that are in memory, in parallel. First rows of pages divide the runs into key
  * ranges; a round sorts a few ranges at once, and then emits them in order.
  *
- * <p>Invariant: rows are ordered by key, then run, then position, so equal keys cannot enlarge a range.
+ * <p>Invariant: rows are ordered by key, then run, then position, so equal keys cannot enlarge a
+ * range.
  */
 final class RangeMerger {
   static final int PAGES_PER_RANGE = 16;
@@ -41,7 +42,8 @@ final class RangeMerger {
   private record Position(int page, int row) {}
 
   /** No run or page is empty. */
-  RangeMerger(TaskRuntime runtime, List<List<Batch>> runs, List<Type> types, List<SortColumn> keys) {
+  RangeMerger(
+      TaskRuntime runtime, List<List<Batch>> runs, List<Type> types, List<SortColumn> keys) {
     this.runtime = runtime;
     this.runs = runs;
     this.types = types;
@@ -54,12 +56,19 @@ final class RangeMerger {
       }
     }
     starts.sort((left, right) -> comparator.compare(getPage(left), 0, getPage(right), 0));
-    splitters = IntStream.range(0, Math.ceilDiv(starts.size(), PAGES_PER_RANGE)).mapToObj(range -> starts.get(range * PAGES_PER_RANGE)).toList();
+    splitters =
+        IntStream.range(0, Math.ceilDiv(starts.size(), PAGES_PER_RANGE))
+            .mapToObj(range -> starts.get(range * PAGES_PER_RANGE))
+            .toList();
   }
 
   /** Returns the memory of one round beside that of {@code runs}. */
   static long estimateMemoryBytes(List<List<Batch>> runs) {
-    long pageBytes = runs.stream().mapToLong(run -> Batches.getRetainedBytes(run.getFirst())).max().orElseThrow();
+    long pageBytes =
+        runs.stream()
+            .mapToLong(run -> Batches.getRetainedBytes(run.getFirst()))
+            .max()
+            .orElseThrow();
     return 3L * RANGES_PER_ROUND * PAGES_PER_RANGE * pageBytes;
   }
 
@@ -68,7 +77,9 @@ final class RangeMerger {
     CompletableFuture<Void> completion = TaskRuntime.complete();
     for (int range = 0; range < splitters.size(); range += RANGES_PER_ROUND) {
       int firstRange = range;
-      completion = completion.thenCompose(_ -> needsInput ? runRound(firstRange, sink) : TaskRuntime.complete());
+      completion =
+          completion.thenCompose(
+              _ -> needsInput ? runRound(firstRange, sink) : TaskRuntime.complete());
     }
     return completion.thenRun(sink::finish);
   }
@@ -76,15 +87,18 @@ final class RangeMerger {
   private CompletableFuture<Void> runRound(int firstRange, BatchSink sink) {
     int rangeCount = Math.min(RANGES_PER_ROUND, splitters.size() - firstRange);
     Batch[][] pagesByRange = new Batch[rangeCount][];
-    BatchSource.Reader reader = (index, output) -> {
-      for (int page = 0; needsInput && page < pagesByRange[index].length; page++) {
-        needsInput = output.accept(pagesByRange[index][page]);
-      }
-      return needsInput;
-    };
+    BatchSource.Reader reader =
+        (index, output) -> {
+          for (int page = 0; needsInput && page < pagesByRange[index].length; page++) {
+            needsInput = output.accept(pagesByRange[index][page]);
+          }
+          return needsInput;
+        };
     return runtime
         .runForEach(rangeCount, index -> pagesByRange[index] = sortRange(firstRange + index))
-        .thenCompose(_ -> runtime.runInOrder(new MorselSource(rangeCount, () -> reader), () -> sink::accept));
+        .thenCompose(
+            _ ->
+                runtime.runInOrder(new MorselSource(rangeCount, () -> reader), () -> sink::accept));
   }
 
   private Batch[] sortRange(int range) {
@@ -95,13 +109,21 @@ final class RangeMerger {
       for (int page = start.page(); page <= end.page(); page++) {
         Batch rows = runs.get(run).get(page);
         int firstRow = page == start.page() ? start.row() : 0;
-        builder.appendRange(rows, firstRow, (page == end.page() ? end.row() : rows.rowCount()) - firstRow);
+        builder.appendRange(
+            rows, firstRow, (page == end.page() ? end.row() : rows.rowCount()) - firstRow);
       }
     }
     Batch rows = builder.getView();
     int[] order = RowSorter.sort(rows, keys);
     Batch[] pages = new Batch[Math.ceilDiv(order.length, Batch.MAX_ROWS)];
-    Arrays.setAll(pages, page -> Batches.gather(rows, order, page * Batch.MAX_ROWS, Math.min(Batch.MAX_ROWS, order.length - page * Batch.MAX_ROWS)));
+    Arrays.setAll(
+        pages,
+        page ->
+            Batches.gather(
+                rows,
+                order,
+                page * Batch.MAX_ROWS,
+                Math.min(Batch.MAX_ROWS, order.length - page * Batch.MAX_ROWS)));
     return pages;
   }
 
@@ -116,9 +138,19 @@ final class RangeMerger {
       return new Position(splitter.page(), 0);
     }
     int orderLimit = run < splitter.run() ? 1 : 0;
-    int page = Math.max(0, countLeading(pages.size(), i -> comparator.compare(pages.get(i), 0, getPage(splitter), 0) < orderLimit) - 1);
+    int page =
+        Math.max(
+            0,
+            countLeading(
+                    pages.size(),
+                    i -> comparator.compare(pages.get(i), 0, getPage(splitter), 0) < orderLimit)
+                - 1);
     Batch rows = pages.get(page);
-    return new Position(page, countLeading(rows.rowCount(), row -> comparator.compare(rows, row, getPage(splitter), 0) < orderLimit));
+    return new Position(
+        page,
+        countLeading(
+            rows.rowCount(),
+            row -> comparator.compare(rows, row, getPage(splitter), 0) < orderLimit));
   }
 
   /** Returns the length of the prefix of [0, count) on which {@code predicate} holds. */

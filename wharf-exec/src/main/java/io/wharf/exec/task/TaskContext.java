@@ -1,12 +1,12 @@
 package io.wharf.exec.task;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.BatchSource;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** What the operators of one task attempt need from their node. Thread-safe. */
 public interface TaskContext {

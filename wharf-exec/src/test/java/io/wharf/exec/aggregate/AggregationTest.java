@@ -87,10 +87,13 @@ class AggregationTest extends OperatorTestBase {
   @Test
   void spillsDeferredInput() {
     int groupCount = 300_000;
-    PlanNode input = createLongInput(400, row -> Hashing.mix(row % groupCount), row -> row / groupCount);
-    List<List<Value>> rows = fixture.execute(group(input, 1, List.of(createCall(COUNT, input, 1, false))), 32 << 20);
+    PlanNode input =
+        createLongInput(400, row -> Hashing.mix(row % groupCount), row -> row / groupCount);
+    List<List<Value>> rows =
+        fixture.execute(group(input, 1, List.of(createCall(COUNT, input, 1, false))), 32 << 20);
     assertThat(rows).hasSize(groupCount);
-    assertThat(rows.stream().mapToLong(row -> ((Value.LongValue) row.get(1)).value()).sum()).isEqualTo(400L * Batch.MAX_ROWS);
+    assertThat(rows.stream().mapToLong(row -> ((Value.LongValue) row.get(1)).value()).sum())
+        .isEqualTo(400L * Batch.MAX_ROWS);
     assertThat(fixture.getSpillFileCount()).isPositive();
   }
 

@@ -1,8 +1,5 @@
 package io.wharf.exec.join;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
@@ -30,9 +27,11 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashJoinTest extends OperatorTestBase {
   private static final List<Type> PAYLOAD_TYPES = List.of(Type.INTEGER, Type.TEXT, Type.DOUBLE);
@@ -79,14 +78,30 @@ class HashJoinTest extends OperatorTestBase {
   @EnumSource(names = {"LEFT", "FULL", "SEMI", "ANTI", "SINGLE"})
   void remembersProbeMatchesBetweenSlices(JoinKind kind) {
     List<Type> types = List.of(Type.INTEGER, Type.INTEGER);
-    List<List<Value>> buildRows = IntStream.range(0, 20_000).mapToObj(row -> List.of(Value.of(1), Value.of(row == 9000 ? 5 : 0))).toList();
-    List<List<Value>> probeRows = IntStream.range(0, 30).mapToObj(row -> List.of(Value.of(row % 3), Value.of(row % 10))).toList();
+    List<List<Value>> buildRows =
+        IntStream.range(0, 20_000)
+            .mapToObj(row -> List.of(Value.of(1), Value.of(row == 9000 ? 5 : 0)))
+            .toList();
+    List<List<Value>> probeRows =
+        IntStream.range(0, 30)
+            .mapToObj(row -> List.of(Value.of(row % 3), Value.of(row % 10)))
+            .toList();
     PlanNode left = fixture.createInput(types, probeRows, random);
     PlanNode right = fixture.createInput(types, buildRows, random);
-    PlanNode.Join join = new PlanNode.Join(kind, left, right, joinOnFirstColumn(left, right).keys(),
-        new Expression.Comparison(ComparisonOperator.LESS, left.outputs().get(1), right.outputs().get(1)), null,
-        kind == JoinKind.SEMI || kind == JoinKind.ANTI ? left.outputs() : RandomRows.concatenate(left.outputs(), right.outputs()));
-    PlanFixture.assertSameRows(fixture.execute(join, 256 << 10), computeReference(join, probeRows, buildRows));
+    PlanNode.Join join =
+        new PlanNode.Join(
+            kind,
+            left,
+            right,
+            joinOnFirstColumn(left, right).keys(),
+            new Expression.Comparison(
+                ComparisonOperator.LESS, left.outputs().get(1), right.outputs().get(1)),
+            null,
+            kind == JoinKind.SEMI || kind == JoinKind.ANTI
+                ? left.outputs()
+                : RandomRows.concatenate(left.outputs(), right.outputs()));
+    PlanFixture.assertSameRows(
+        fixture.execute(join, 256 << 10), computeReference(join, probeRows, buildRows));
     assertThat(fixture.getSpillFileCount()).isPositive();
   }
 
@@ -109,7 +124,10 @@ class HashJoinTest extends OperatorTestBase {
     }
   }
 
-  /** The strides select the array, the bitmap and the hash table; the repeats make the strings worth encoding. */
+  /**
+   * The strides select the array, the bitmap and the hash table; the repeats make the strings worth
+   * encoding.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1, 100, 10_000})
   void matchesReferenceForIntegerKeysOfAnyDensity(long stride) {
@@ -118,15 +136,28 @@ class HashJoinTest extends OperatorTestBase {
     List<List<Value>> probeRows = generateStridedRows(45_000, stride, 8100);
     PlanNode left = fixture.createInput(types, probeRows, random);
     PlanNode right = fixture.createInput(types, buildRows, random);
-    PlanNode.Join join = new PlanNode.Join(JoinKind.INNER, left, right, joinOnFirstColumn(left, right).keys(), Expression.TRUE, null, RandomRows.concatenate(left.outputs(), right.outputs()));
+    PlanNode.Join join =
+        new PlanNode.Join(
+            JoinKind.INNER,
+            left,
+            right,
+            joinOnFirstColumn(left, right).keys(),
+            Expression.TRUE,
+            null,
+            RandomRows.concatenate(left.outputs(), right.outputs()));
     PlanFixture.assertSameRows(fixture.execute(join), computeReference(join, probeRows, buildRows));
   }
 
   private List<List<Value>> generateStridedRows(int rowCount, long stride, int keyLimit) {
-    return Stream.generate(() -> List.of(
-            random.nextInt(50) == 0 ? Value.NULL : Value.of(stride * random.nextInt(-keyLimit / 2, keyLimit / 2)),
-            random.nextInt(50) == 0 ? Value.NULL : Value.of("x".repeat(random.nextInt(9)))))
-        .limit(rowCount).toList();
+    return Stream.generate(
+            () ->
+                List.of(
+                    random.nextInt(50) == 0
+                        ? Value.NULL
+                        : Value.of(stride * random.nextInt(-keyLimit / 2, keyLimit / 2)),
+                    random.nextInt(50) == 0 ? Value.NULL : Value.of("x".repeat(random.nextInt(9)))))
+        .limit(rowCount)
+        .toList();
   }
 
   private static PlanNode.Join joinOnFirstColumn(PlanNode left, PlanNode right) {

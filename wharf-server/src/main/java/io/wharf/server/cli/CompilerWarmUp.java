@@ -1,6 +1,5 @@
 package io.wharf.server.cli;
 
-import io.wharf.iceberg.IcebergImporter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.wharf.coordinator.Coordinator;
 import io.wharf.coordinator.session.ClientChannel;
 import io.wharf.coordinator.session.ClientSession;
 import io.wharf.coordinator.session.StatementResult;
+import io.wharf.iceberg.IcebergImporter;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.parser.Parser;
@@ -74,7 +74,8 @@ final class CompilerWarmUp implements ClientChannel {
     NodeConfiguration configuration = configure(coordinatorAddress);
     int statementCount = 0;
     try (Coordinator coordinator =
-            Coordinator.start(configuration, Node.open(configuration), false, new IcebergImporter());
+            Coordinator.start(
+                configuration, Node.open(configuration), false, new IcebergImporter());
         Worker _ = Worker.start(configure(findFreeAddress()));
         ClientSession session = coordinator.openSession("wharf", Map.of(), this)) {
       execute(session, readScript("warm-up-setup.sql"));

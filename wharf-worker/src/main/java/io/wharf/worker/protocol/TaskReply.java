@@ -9,7 +9,12 @@ import java.util.List;
 /** The outcome of an attempt that raised no error of its own. */
 public sealed interface TaskReply {
   /** The attempt produced {@code output}. {@code operatorFigures} is empty without profiling. */
-  record Succeeded(TaskOutput output, ScanStatistics scanStatistics, List<OperatorFigures> operatorFigures, List<RejectedRow> rejectedRows) implements TaskReply {}
+  record Succeeded(
+      TaskOutput output,
+      ScanStatistics scanStatistics,
+      List<OperatorFigures> operatorFigures,
+      List<RejectedRow> rejectedRows)
+      implements TaskReply {}
 
   /** The node lacks descriptors that a {@link FileList} omitted. */
   record UnknownFiles() implements TaskReply {}

@@ -1,9 +1,9 @@
 package io.wharf.iceberg;
 
+import static io.wharf.schema.NameMapping.NO_FIELD;
+import static io.wharf.schema.NameMapping.getFieldIdsByName;
 import static java.util.Objects.requireNonNull;
-import static org.apache.iceberg.mapping.NameMapping.of;
 
-import io.wharf.schema.NameMapping;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.TableDefinition;
@@ -31,6 +31,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
@@ -94,7 +95,7 @@ final class PublishedSchema {
    */
   String formatNameMapping() {
     Map<Integer, List<String>> namesByFieldId = new TreeMap<>();
-    NameMapping.getFieldIdsByName(table)
+    getFieldIdsByName(table)
         .forEach(
             (name, fieldId) ->
                 namesByFieldId.computeIfAbsent(fieldId, _ -> new ArrayList<>()).add(name));
@@ -103,14 +104,14 @@ final class PublishedSchema {
     List<MappedField> fields = new ArrayList<>();
     namesByFieldId.forEach(
         (fieldId, names) -> {
-          if (fieldId != NameMapping.NO_FIELD) {
+          if (fieldId != NO_FIELD) {
             fields.add(MappedField.of(fieldId, names));
           } else {
             names.forEach(
                 name -> fields.add(MappedField.of(table.lastFieldId() + 1 + fields.size(), name)));
           }
         });
-    return NameMappingParser.toJson(of(MappedFields.of(fields)));
+    return NameMappingParser.toJson(NameMapping.of(MappedFields.of(fields)));
   }
 
   PartitionData convertPartition(DataFile file) {

@@ -175,6 +175,11 @@ class IcebergTest {
                 "SELECT count(*), sum(id) FROM adopted FOR VERSION AS OF " + version))
         .isEqualTo("20000 199990000");
 
+    warehouse.execute("RESTORE TABLE adopted TO VERSION AS OF " + version, addFiles);
+    assertThat(warehouse.queryRow(totals.replace("name", "title")))
+        .isEqualTo("20000 199990000 20000 19900 19990");
+    warehouse.assertPublished("adopted");
+
     executeInDuckDb(
         "COPY (SELECT [1] AS nested, -1 AS id, 'old name' AS \"Name\") TO '"
             + directory

@@ -32,8 +32,7 @@ public final class Session implements AutoCloseable {
 
   public Connection getConnection() throws SQLException {
     if (connection == null) {
-      connection =
-          DriverManager.getConnection(endpoints.urls().get(urlIndex++ % endpoints.urls().size()));
+      connection = connectToNextLiveUrl();
       try (Statement statement = connection.createStatement()) {
         for (Map.Entry<String, String> setting : endpoints.settings().entrySet()) {
           statement.execute(dialect.formatSetting(setting.getKey(), setting.getValue()));
@@ -41,6 +40,19 @@ public final class Session implements AutoCloseable {
       }
     }
     return connection;
+  }
+
+  private Connection connectToNextLiveUrl() throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return DriverManager.getConnection(
+            endpoints.urls().get(urlIndex++ % endpoints.urls().size()));
+      } catch (SQLException e) {
+        if (attempt == endpoints.urls().size()) {
+          throw e;
+        }
+      }
+    }
   }
 
   PreparedStatement bind(String sql, List<? extends @Nullable Object> parameters)

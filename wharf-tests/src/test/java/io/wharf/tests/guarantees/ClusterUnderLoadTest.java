@@ -310,12 +310,14 @@ class ClusterUnderLoadTest {
       writer.execute(
           "DROP TABLE IF EXISTS probe, shipments", "CREATE TABLE probe AS SELECT 0 AS v");
       loadShipments(writer);
+      Path reportFile = directory.resolve(nodeName + ".json");
       CompletableFuture<Integer> benchmark =
           CompletableFuture.supplyAsync(
               () ->
                   BenchCommand.execute(
                       "mixed",
                       "--no-load",
+                      "--json=" + reportFile,
                       "--rows=" + DATASET.rowCount(),
                       "--warm-up=5",
                       "--duration=" + PHASE_DURATION.toSeconds(),
@@ -353,7 +355,14 @@ class ClusterUnderLoadTest {
           nodeName,
           latencies.getPercentileMillis("commit", 100),
           latencies.getPercentileMillis("query", 100));
-      assertThat(benchmark.join()).isZero();
+      assertThat(reportFile)
+          .content()
+          .containsPattern("wrong_answers\\W+0\\b")
+          .containsPattern("failed_statements\\W+0\\b");
+      // The driver never resends a write whose connection was lost, so it then misses its rate.
+      if (nodeName.startsWith("worker")) {
+        assertThat(benchmark.join()).isZero();
+      }
       assertThat(reader.queryLong("SELECT v FROM probe")).isEqualTo(latencies.getCount("commit"));
       assertThat(latencies.getPercentileMillis("commit", 100)).isLessThan(3000);
     }

@@ -1,0 +1,84 @@
+# Failure handling
+
+The scheduler, sessions and maintenance had no tests of their own. They were reviewed against P1 to P8, and then tested
+through the PostgreSQL protocol. All figures are from one 32-core machine with a directory store, 2 coordinators and
+3 workers of 4 threads. Other jobs kept its load average between 45 and 95, so the times are upper bounds and the
+comparisons are rough.
+
+## Fixing an interleaving
+
+Signals sent to processes hit a statement at a random point: at 1.2 million rows, the MERGE can end before the
+signal. So most tests run real nodes in one process, and pause a chosen call to the store. A paused write of a position map
+is a prepared compaction. A paused write of a data file proves that the upstream stages have finished, so killing that
+worker loses exchange output which other tasks have consumed.
+
+To check that this can fail, every stage was declared repeatable. The MERGE from a `random()` source then left 103,218 rows
+with 100,000 distinct ids, and the test failed. The variant with `ORDER BY random() LIMIT` did not detect that bug.
+
+## Faults found
+
+| Fault | Fix |
+|---|---|
+| A statement with an idempotency key committed by itself, to report the first run's row count. That split an implicit transaction, and its later statements had no key. | The key covers the transaction. A rerun that races the first run reports its own count. |
+| A cancel request did not end a wait for a reservation, and `statement_timeout` was ignored there if `lock_timeout` was set. | The wait polls the statement's cancellation. |
+| Under `SERIALIZABLE`, a statement pinned its snapshot before it reserved, so the reservation did not protect it. | An unused snapshot is replaced after the reservation. |
+| A client that sent Parse, or no Sync, and then idled renewed its reservation forever. A long COMMIT let its own expire. | Only a running statement or commit renews. |
+| A rewrite or fold waited 10 s for a paused worker and then failed. Any failure ended the round for all tables. | They move to another node as tasks do, and fail one at a time. |
+| A sort that did not fit in memory failed in every round. | The files are merged in their own order. |
+| Folds waited for the rewrites of all tables. | They have their own loop. |
+| An unreachable node was reported as 08006, on which drivers close the connection. | 58030. |
+| A worker that was cut off from its peers blamed each producer in turn. No test covers this one. | Its task moves after the second loss. |
+
+Resuming a result stream on another node was rejected: row order differs between attempts, so it would need every large
+result to be stored first.
+
+## Contention
+
+10 s for each line, on 16 cores.
+
+| Writers | Commits/s | Fewest commits of a writer | Most retries of a statement |
+|---|--:|--:|--:|
+| 50 on disjoint rows, beside 53 runs of OPTIMIZE | 346 | | 0 |
+| 5 on 10 rows, half of all statements on one | 146 | 269 | 1 |
+| 50, likewise | 147 | 23 | 1 |
+| 200, likewise | 149 | 5 | 1 |
+
+No update was lost. Goodput is flat because retries queue behind each other's reservations instead of racing.
+
+## The MERGE beside privacy deletes
+
+The `standard` MERGE (2 million corrections, 200 million rows) ran 20 times on one table, beside 4 connections that delete
+customers with a corrected row and 4 that delete others. It committed on its first attempt in 20 of 20 runs, in both series
+below. In every run, each of the 4 overlapping connections waited and retried once, and no other delete was refused.
+
+The other deletes did not keep their latency at first. Each check against the reservation sent its 2 million keys to every
+worker, which decoded them and built a lookup table. Now a task names the stored key set, and workers keep it decoded.
+The series ran one after the other, on builds that differ in other commits too. Medians over the 20 runs, with ranges:
+
+| Key set | Other deletes before the MERGE, p50 | During it, p50 | During it, slowest | MERGE |
+|---|--:|--:|--:|--:|
+| Sent with each check | 44 ms (34-105) | 262 ms (177-526) | 791 ms (495-2,279) | 5.4 s (3.6-16.0) |
+| Cached on workers | 40 ms (26-196) | 86 ms (61-204) | 337 ms (180-1,411) | 2.7 s (2.0-16.6) |
+
+The remaining factor of two has not been divided between the check and the MERGE's use of the same threads.
+
+## Losing a node
+
+A worker was killed 7.3 s into a `standard` MERGE on cold caches, which ended at 10.1 s. One was paused 3.3 s into another,
+which ended at 5.9 s. Both gave the expected rows, and after collection the listing equalled the reachable set.
+
+Under `mixed` on 2 million rows, a probe on a surviving connection committed and queried every 50 ms, and saw no error.
+Two runs each:
+
+| Killed | Slowest commit | Slowest query |
+|---|--:|--:|
+| a worker | 585, 367 ms | 592, 673 ms |
+| coordinator 0 | 219, 284 ms | 265, 205 ms |
+| coordinator 1 | 219, 188 ms | 134, 154 ms |
+
+The first runs with a killed coordinator were not verified, because the driver tried only one URL for a new connection.
+In the second, all answers were right and no statement failed, but only 45 of 69 writes were acknowledged: the driver does
+not resend a write that it sent on a dead connection. So the test requires the write rate only when a worker is killed.
+
+The lease holder was not controlled in these runs, so they may not include its death. A killed process resets its
+connections at once; a machine that loses power is noticed only after a timeout.

@@ -68,13 +68,13 @@ A worker was killed 7.3 s into a `standard` MERGE on cold caches, which ended at
 which ended at 5.9 s. Both gave the expected rows, and after collection the listing equalled the reachable set.
 
 Under `mixed` on 2 million rows, a probe on a surviving connection committed and queried every 50 ms, and saw no error.
-Two runs each:
+Three runs each:
 
 | Killed | Slowest commit | Slowest query |
 |---|--:|--:|
-| a worker | 585, 367 ms | 592, 673 ms |
-| coordinator 0 | 219, 284 ms | 265, 205 ms |
-| coordinator 1 | 219, 188 ms | 134, 154 ms |
+| a worker | 585, 367, 539 ms | 592, 673, 613 ms |
+| coordinator 0 | 219, 284, 219 ms | 265, 205, 623 ms |
+| coordinator 1 | 219, 188, 435 ms | 134, 154, 330 ms |
 
 The first runs with a killed coordinator were not verified, because the driver tried only one URL for a new connection.
 In the second, all answers were right and no statement failed, but only 45 of 69 writes were acknowledged: the driver does

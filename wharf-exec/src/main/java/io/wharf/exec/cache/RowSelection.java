@@ -1,8 +1,6 @@
 package io.wharf.exec.cache;
 
 import io.wharf.vector.Batch;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Iterates over a {@link RowMask} in batches. A nearly full batch is held as runs of consecutive
@@ -13,17 +11,6 @@ public final class RowSelection {
 
   /** {@link #extractBits} writes up to this many elements past its result. */
   private static final int EXTRACTION_STRIDE = 4;
-
-  /** From this many rows in a word on average, rows are looked up for each byte of the mask. */
-  private static final int MIN_DENSE_ROWS_PER_WORD = 6;
-
-  private static final VectorSpecies<Integer> INTS =
-      IntVector.SPECIES_PREFERRED.length() >= Byte.SIZE
-          ? IntVector.SPECIES_256
-          : IntVector.SPECIES_PREFERRED;
-
-  /** For each byte, eight elements that start with the indexes of its set bits. */
-  private static final int[] BIT_INDEXES = listBitIndexes();
 
   /** The batch is the set bits of {@code maskWords[startWord, endWord)}. */
   long[] maskWords = {};
@@ -37,7 +24,7 @@ public final class RowSelection {
   /** The number of {@link #runEdges}, or 0 if the batch is not held as runs. */
   int edgeCount;
 
-  private final int[] rows = new int[Batch.MAX_ROWS + Byte.SIZE];
+  private final int[] rows = new int[Batch.MAX_ROWS + EXTRACTION_STRIDE];
   private boolean hasRows;
   private int count;
 
@@ -68,9 +55,7 @@ public final class RowSelection {
     count = rowCount;
     edgeCount = 0;
     hasRows = rowCount < runCount * MIN_AVERAGE_RUN_LENGTH;
-    if (hasRows && rowCount >= MIN_DENSE_ROWS_PER_WORD * (endWord - startWord)) {
-      extractDenseRows(words);
-    } else if (hasRows) {
+    if (hasRows) {
       extractRows(words);
     } else if (rowCount > 0) {
       extractRuns(words);
@@ -103,31 +88,6 @@ public final class RowSelection {
     for (int word = startWord; word < endWord; word++) {
       index = extractBits(words[word], word << 6, rows, index);
     }
-  }
-
-  private void extractDenseRows(long[] words) {
-    int[] target = rows;
-    int index = 0;
-    for (int word = startWord; word < endWord; word++) {
-      long bits = words[word];
-      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-        int octet = (int) (bits >>> shift) & 0xFF;
-        for (int lane = 0; lane < Byte.SIZE; lane += INTS.length()) {
-          IntVector.fromArray(INTS, BIT_INDEXES, octet * Byte.SIZE + lane)
-              .add((word << 6) + shift)
-              .intoArray(target, index + lane);
-        }
-        index += Integer.bitCount(octet);
-      }
-    }
-  }
-
-  private static int[] listBitIndexes() {
-    int[] indexes = new int[Byte.SIZE << Byte.SIZE];
-    for (int octet = 0; octet < 1 << Byte.SIZE; octet++) {
-      extractBits(octet, 0, indexes, octet * Byte.SIZE);
-    }
-    return indexes;
   }
 
   private void extractRuns(long[] words) {

@@ -155,8 +155,7 @@ public final class SnapshotEditor {
   /** A write to a tombstone table is an ERASE. */
   private void recordErasure(Change change) {
     if (change instanceof Change.WriteRows write
-        && tables.get(write.tableId()) instanceof TableState table
-        && TableKeys.isTombstoneTable(table.definition)) {
+        && TableKeys.isTombstoneTable(getTable(write.tableId()).definition)) {
       long ownerId = TableKeys.getCompanionId(write.tableId());
       erasures =
           erasures.plus(
@@ -180,9 +179,8 @@ public final class SnapshotEditor {
                   .map(batch -> batch.advance(step, sequence, timestampMillis))
                   .toList());
     }
-    if (step.state() == ErasureBatch.State.REWRITTEN
-        && tables.get(step.tableId()) instanceof TableState table) {
-      putTable(table.recomputeBounds());
+    if (step.state() == ErasureBatch.State.REWRITTEN && tables.containsKey(step.tableId())) {
+      putTable(getTable(step.tableId()).recomputeBounds());
     }
   }
 

@@ -121,8 +121,9 @@ public sealed interface Write {
           yield existed;
         }
         case INSERT -> {
-          row.applyCorrection();
-          row.exists = !row.isErased;
+          if (!row.isErased) {
+            row.applyCorrection();
+          }
           yield row.exists;
         }
       };

@@ -13,6 +13,7 @@ import io.wharf.bench.workload.Dataset.Corrections;
 import io.wharf.bench.workload.ParquetGenerator;
 import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Query.Kind;
+import io.wharf.bench.workload.Shipment;
 import io.wharf.bench.workload.StatementGenerator;
 import io.wharf.bench.workload.Table;
 import io.wharf.bench.workload.Write;
@@ -136,15 +137,29 @@ class OracleTest {
 
   @Test
   void acceptsMergeInsertOfCustomerWhoseDeleteWasAcknowledgedLater() {
-    long insertedId =
-        LongStream.rangeClosed(ID + 1, 2 * ID)
-            .filter(id -> DATASET.getAction(id, Corrections.RECENT) == Action.INSERT)
-            .findFirst()
-            .orElseThrow();
+    long insertedId = findInsertedId();
     write(new Write.DeleteCustomer(DATASET.getCustomer(insertedId), false), 10, 30);
     write(MERGE, 5, 20);
     read(lookUp(insertedId), 40, 50);
     assertThat(countWrongAnswers()).isZero();
+  }
+
+  @Test
+  void expectsMergeToSkipErasedCustomerButNotDeletedOne() {
+    long insertedId = findInsertedId();
+    for (boolean erases : List.of(false, true)) {
+      Shipment row = new Shipment(DATASET).reset(insertedId);
+      new Write.DeleteCustomer(DATASET.getCustomer(insertedId), erases).apply(row);
+      assertThat(MERGE.apply(row)).isNotEqualTo(erases);
+      assertThat(row.exists).isNotEqualTo(erases);
+    }
+  }
+
+  private static long findInsertedId() {
+    return LongStream.rangeClosed(ID + 1, 2 * ID)
+        .filter(id -> DATASET.getAction(id, Corrections.RECENT) == Action.INSERT)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.LogicalStatement;
@@ -106,7 +107,7 @@ public final class EraseBinder {
           listKeys(scope.bindAll(elements), field, scope.state());
       case Expr.QuantifiedArray any
           when any.symbol().equals("=") && !any.all() && isKey(any.operand(), field) ->
-          listKeys(ArrayOperands.bindElements(any.array(), scope), field, scope.state());
+          bindArray(any.array(), field, scope);
       case Expr.QuantifiedSubquery any
           when any.symbol().equals("=") && !any.all() && isKey(any.operand(), field) -> {
         BoundQuery query = QueryBinder.bind(any.query(), scope);
@@ -124,6 +125,20 @@ public final class EraseBinder {
                   field.name())
               .withPosition(condition.position());
     };
+  }
+
+  private static BoundQuery bindArray(Expr array, Field field, Scope scope) {
+    List<Expression> elements = ArrayOperands.bindElements(array, scope);
+    if (elements != null) {
+      return listKeys(elements, field, scope.state());
+    }
+    FromBinder.Source source =
+        new FromBinder(scope)
+            .bindAll(
+                List.of(
+                    new FromItem.FunctionTable(
+                        new Expr.FunctionCall("unnest", List.of(array), array.position()), null)));
+    return new BoundQuery(source.plan(), source.namespace().columns());
   }
 
   private static boolean isKey(Expr operand, Field field) {

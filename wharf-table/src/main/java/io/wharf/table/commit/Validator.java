@@ -21,7 +21,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -55,7 +54,7 @@ public final class Validator {
   /** Returns the rows of {@code included} whose positions are not live in {@code excluded}. */
   public TableState subtractRows(TableState included, TableState excluded) {
     List<FileVersion> files = new ArrayList<>();
-    Map<FileVersion, DeletedSet> shrunk = new IdentityHashMap<>();
+    IdentityHashMap<FileVersion, DeletedSet> shrunk = new IdentityHashMap<>();
     for (FileVersion file : included.getFiles()) {
       FileVersion other = excluded.findFile(file.file().id());
       if (other == null) {

@@ -237,7 +237,8 @@ class TableKeysTest extends InProcessClusterTest {
     first.execute(
         "CREATE TABLE t (a text, b date, email varchar(20)) WITH (unique_key = 'a, b', erase_key = 'email')",
         "ALTER TABLE t RENAME email TO contact",
-        "ERASE FROM t WHERE contact = ANY ('{x,y}')");
+        "ERASE FROM t WHERE contact = ANY (string_to_array('x,y', ','))",
+        "ERASE FROM t WHERE contact = ANY ('{}')");
     second.execute(
         "BEGIN",
         "INSERT INTO t VALUES ('k', '2026-01-02', 'z'), ('l', '2026-01-01', 'z'), ('k', '2026-01-03', 'x')");

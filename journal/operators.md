@@ -91,3 +91,27 @@ threads: a job that blocks or is preempted passes its slot to another thread. La
   LEFT, FULL, SEMI, ANTI, MARK or SINGLE join.
 - A join that spills writes both inputs entirely; no partition stays in memory. Its partition buffers
   (128 KiB each, 32 for each driver) are not accounted.
+
+## Dashboard queries on a cluster
+
+Measured as in scan.md, "On a cluster", by switching each change on and off twice within the same
+processes. Worker CPU milliseconds a query.
+
+|Change|Query|Off|On|
+|---|---|--:|--:|
+|Counts and sums by dense code, added to the groups once a batch|D1|25.3, 15.6|13.9, 11.7|
+||D2|36.7, 34.9|34.5, 33.1|
+||A1|399, 435|427, 446|
+||A2|1,141, 1,229|1,202, 1,127|
+|No more drivers while the pool's queue is long|mix, 32 connections|26.7, 21.9|20.8, 19.0|
+||the same, queries/s|243, 376|395, 445|
+|Distinct sets merged without serializing them|D7|57, 75|87, 56|
+
+Wrong guess: that A1 and A2 would gain most from summing by code, since scattered additions were a quarter of
+A1's samples. Neither moved; A1 was reading 31 GB/s from a shared bus. The time gain of the third change is not established either.
+It is kept because it removes two copies of every set from each merge. A queue limit of half the slot count performed like the full count.
+
+D6 and D7 are furthest from their rooflines. On the busiest hub, D6's 563,000 rows become 419,000 partial groups and 265,000
+final ones, so each row is hashed up to three times, and the coordinator spends another 20 to 35 ms of CPU time on an average query.
+Deferring a FINAL step's input from 8,192 groups on, instead of 32,768, gained nothing (24 to 31 ms before, 27 to 34 after) and was
+reverted. In D7, a third of the samples set bits in five 125 KB bitsets for each driver.

@@ -65,3 +65,37 @@ third could not be separated from noise in the whole scan, where hashing an 18-b
 of 25 to 30.
 
 Not measured: off-heap columns, garbage collection with a cache of many gigabytes, and a remote store.
+
+## On a cluster
+
+`standard` scale, 2 workers, result cache off, 2 connections. **The machine was overloaded (load average 34
+to 70 on 32 cores)**, and other processes shared the memory bus. Worker CPU milliseconds a query, the median
+of three runs; about 2 are fixed costs. The roofline is the bytes of the packed columns at 10 GB/s.
+
+||D1|D2|D3|D4|D5|D6|D7|A1|A2|
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+|roofline|1.2|10|21|||3|5|100|69|
+|AVX-512|14|35|48|8.5|3.4|25|79|508|1,092|
+|`-XX:UseAVX=2`|19|38|58|9.4|4.1|23|87|483|1,192|
+|fresh table, in a warmer process|12|30|41|4.0|2.2|23|74|378|1,024|
+|the same process after 5,000 commits, without compaction (3,003 files)|13|31|43|4.0|2.6|23|66|400|1,258|
+
+The last two rows alternate between `FOR VERSION AS OF` and the current version. The geometric mean of
+their ratios is 1.05, and 1.01 for latency.
+
+Gathers and range kernels are about 40% of D2's and D3's samples. Half of A2's are its two random reads a row, of the
+join index and the build column. Decompressing pages is 40% of D5's.
+
+With empty caches but compiled code, D1 takes 50 to 99 ms, D3 57 to 77 and D7 61 to 111. DuckDB on Parquet took 30, 121
+and 107 in its better layout, on another day. The first D1 of a process takes 380 ms with the start-up warm-up, and 1,500 without.
+
+|change|before|after|kept|
+|---|--:|--:|---|
+|virtual threads share scan buffers, instead of allocating 100 KB a task: D4, D5|3.8, 2.4|2.9, 2.2|yes|
+|NULL flags are skipped if no selected row is NULL, and stored by a blend: share of D3's allocation|69%|not among the largest|yes|
+|row indexes of dense masks by a table lookup for each byte: A1|458 to 519|388 to 438|no|
+
+The lookup used 256-bit integer vectors beside the 512-bit ones of the other kernels. In one of four cluster starts, both workers
+boxed those vectors: A1 allocated gigabytes a second and took 800 ms. The second species is the suspected cause.
+Storing a `VectorMask` into a boolean array had allocated in the same way. So check a new kernel in an allocation profile
+of a whole node, and in several processes.

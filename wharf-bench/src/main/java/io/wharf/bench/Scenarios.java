@@ -201,6 +201,7 @@ final class Scenarios {
             options.getEndpoints(),
             options.getDataset(),
             options.dataDirectory,
+            options.readRate,
             options.storeUri,
             Duration.ofSeconds(options.maxReadGapSeconds))) {
       run.start();

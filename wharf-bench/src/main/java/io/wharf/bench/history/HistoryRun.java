@@ -27,6 +27,12 @@ import java.util.stream.Stream;
  * before the latter.
  */
 public final class HistoryRun implements AutoCloseable {
+  private static final double STANDARD_READ_RATE = 40;
+
+  /** Keeps rare statements from vanishing at a low rate. */
+  private static final int MAX_ADDED_PAUSE_MILLIS = 2000;
+
+  private final double pauseFactor;
   private final Recorder recorder;
   private final List<Workload> workloads;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
@@ -43,6 +49,8 @@ public final class HistoryRun implements AutoCloseable {
    *
    * @param endpoints one URL for each coordinator
    * @param dataDirectory for the generated files, which the nodes must be able to read
+   * @param readRate the dashboard queries per second on two coordinators; other frequent statements
+   *     scale with it
    * @param storeUri the store's directory, or the URL of a simulated store's bucket; if empty,
    *     orphans are not checked
    * @param maxReadGap the longest time for which a coordinator that could serve a read may fail to
@@ -51,9 +59,11 @@ public final class HistoryRun implements AutoCloseable {
       Endpoints endpoints,
       Dataset dataset,
       Path dataDirectory,
+      double readRate,
       Optional<URI> storeUri,
       Duration maxReadGap) {
     recorder = new Recorder(endpoints);
+    pauseFactor = STANDARD_READ_RATE / readRate;
     workloads =
         List.of(
             new ListWorkload(recorder),
@@ -133,10 +143,12 @@ public final class HistoryRun implements AutoCloseable {
   }
 
   private void runActor(Workload.Actor actor, int coordinatorIndex) {
+    double pauseMillis =
+        Math.min(actor.pauseMillis() * pauseFactor, actor.pauseMillis() + MAX_ADDED_PAUSE_MILLIS);
     try (RecordingSession session =
         new RecordingSession(recorder, coordinatorIndex, actor.settings())) {
       while (!stopSignal.await(
-          ThreadLocalRandom.current().nextLong(2L * actor.pauseMillis()), TimeUnit.MILLISECONDS)) {
+          (long) ThreadLocalRandom.current().nextDouble(2 * pauseMillis), TimeUnit.MILLISECONDS)) {
         actor.step().accept(session);
       }
     } catch (InterruptedException _) {

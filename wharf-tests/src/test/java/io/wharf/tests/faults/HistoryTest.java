@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class HistoryTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
   private static final int COMMITS_PER_FAULT = 10;
+  private static final int DASHBOARD_RATE = 5;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -54,6 +55,7 @@ final class HistoryTest {
             new Endpoints(List.of(cluster.getUrl(0), cluster.getUrl(1)), Map.of()),
             new Dataset(1, 20_000, 365),
             directory.resolve("generated"),
+            DASHBOARD_RATE,
             Optional.of(cluster.getBucketUrl()),
             PROGRESS_TIMEOUT);
   }

@@ -68,6 +68,8 @@ final class PartitionableCluster implements AutoCloseable {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + Path.of(System.getProperty("wharf.root"), "bin/lib/node-jvm.options"),
                 "-Xmx1g",
+                "-XX:-UseZGC",
+                "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
                 "-Djdk.net.hosts.file=" + hostsFile,
                 WharfCommand.class.getName(),

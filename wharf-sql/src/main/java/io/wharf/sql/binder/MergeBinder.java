@@ -209,18 +209,28 @@ final class MergeBinder {
       return;
     }
     int index = table.fields().indexOf(eraseKey);
-    List<Expression> keys =
+    List<BoundClause> setters =
         clauses.stream()
-            .map(clause -> clause.row.get(index))
-            .filter(key -> !key.equals(target.row().get(index)))
-            .distinct()
+            .filter(clause -> !clause.row.get(index).equals(target.row().get(index)))
             .toList();
-    if (keys.size() == 1
-        && !ExpressionAnalysis.mayFail(keys.getFirst())
-        && ExpressionAnalysis.usesOnly(keys.getFirst(), source.plan().outputs())) {
+    List<Expression> keys =
+        setters.stream().map(clause -> clause.row.get(index)).distinct().toList();
+    if (keys.size() == 1 && isSafeOnEverySourceRow(keys.getFirst())) {
+      List<Expression> conditions =
+          PlanNodes.mapAll(
+              setters,
+              clause ->
+                  isSafeOnEverySourceRow(clause.condition) ? clause.condition : Expression.TRUE);
       builder.declareEraseKeys(
-          new BoundQuery(source.plan(), List.of(new NamedValue(eraseKey.name(), keys.getFirst()))));
+          new BoundQuery(
+              new PlanNode.Filter(source.plan(), new Expression.Or(conditions)),
+              List.of(new NamedValue(eraseKey.name(), keys.getFirst()))));
     }
+  }
+
+  private boolean isSafeOnEverySourceRow(Expression expression) {
+    return !ExpressionAnalysis.mayFail(expression)
+        && ExpressionAnalysis.usesOnly(expression, source.plan().outputs());
   }
 
   private LogicalStatement.Modification applyClauses(

@@ -176,6 +176,23 @@ class TableKeysTest extends InProcessClusterTest {
   }
 
   @Test
+  void mergeReservesOnlyCustomersThatItsClausesMayWrite() {
+    createKeyedTable();
+    first.execute(
+        "CREATE TABLE s AS SELECT 100 + n AS id, 100 + n AS customer FROM generate_series(1, 20000) n");
+    Pause pause = cluster.pauseNextCall(call -> call.writes(".parquet"));
+    CompletableFuture<String> merge =
+        first.startExecution(
+            "MERGE INTO t USING s ON t.id = s.id WHEN NOT MATCHED AND s.id > 20000 THEN INSERT VALUES (s.id, s.customer, 0)");
+    pause.awaitCall();
+    second.execute("SET lock_timeout = '200ms'");
+    assertThat(second.tryExecute("ERASE FROM t WHERE customer = 20000")).isEqualTo(SUCCESS);
+    assertThat(second.tryExecute("ERASE FROM t WHERE customer = 20001")).isEqualTo("55P03");
+    pause.resume();
+    assertThat(merge.join()).isEqualTo(SUCCESS);
+  }
+
+  @Test
   void changesAreNetAndIgnoreCompaction() {
     createKeyedTable();
     long start = getVersion();

@@ -81,7 +81,8 @@ of three runs; about 2 are fixed costs. The roofline is the bytes of the packed 
 |the same process after 5,000 commits, without compaction (3,003 files)|13|31|43|4.0|2.6|23|66|400|1,258|
 
 The last two rows alternate between `FOR VERSION AS OF` and the current version. The geometric mean of
-their ratios is 1.05, and 1.01 for latency.
+their ratios is 1.05, and 1.01 for latency. After compaction to 732 files, on AVX2, they were 1.05 and 1.08: the noise
+exceeds the difference.
 
 Gathers and range kernels are about 40% of D2's and D3's samples. Half of A2's are its two random reads a row, of the
 join index and the build column. Decompressing pages is 40% of D5's.

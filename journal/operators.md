@@ -86,11 +86,7 @@ threads: a job that blocks or is preempted passes its slot to another thread. La
 
 ## Known limits
 
-- The final merge of a total order runs on one thread.
-- One group's state, and one window partition, must fit in the statement's memory. So must the build rows of one key in a
-  LEFT, FULL, SEMI, ANTI, MARK or SINGLE join.
-- A join that spills writes both inputs entirely; no partition stays in memory. Its partition buffers
-  (128 KiB each, 32 for each driver) are not accounted.
+See [analytic-sql.md](analytic-sql.md), which also describes later changes to joins, aggregations and sorts.
 
 ## Dashboard queries on a cluster
 

@@ -62,6 +62,11 @@ public final class TaskRuntime {
     return scansById.computeIfAbsent(scan.scanId(), _ -> context.openSource(scan));
   }
 
+  /** Returns the most drivers that a pipeline has. */
+  public int getMaxDriverCount() {
+    return scheduler.getSlotCount();
+  }
+
   /** Reads the morsels of {@code source} in parallel. */
   public CompletableFuture<Void> run(BatchSource source, Supplier<BatchSink> sinks) {
     return new PipelineRun(this, sourceDecorator.apply(source), sinks, scheduler.getSlotCount())

@@ -41,10 +41,9 @@ public final class ExternalSorter {
   private static final int MIN_ROWS_BETWEEN_TRUNCATIONS = 128;
 
   /**
-   * A run's buffer takes at most this part of the statement's memory, so that buffers alone cause
-   * no spill.
+   * All buffers take at most one in this many bytes of memory, so that they alone cause no spill.
    */
-  private static final int RUNS_PER_STATEMENT_MEMORY = 48;
+  private static final int BUFFER_SHARE_RATIO = 6;
 
   private static final long MIN_RUN_BYTES = 4 << 20;
 
@@ -92,7 +91,9 @@ public final class ExternalSorter {
     this.rowLimit = rowLimit;
     maxRunBytes =
         Math.clamp(
-            runtime.getContext().getMemoryPool().getLimitBytes() / RUNS_PER_STATEMENT_MEMORY,
+            runtime.getContext().getMemoryPool().getLimitBytes()
+                / BUFFER_SHARE_RATIO
+                / runtime.getMaxDriverCount(),
             MIN_RUN_BYTES,
             MAX_RUN_BYTES);
     comparator = new RowComparator(keys);

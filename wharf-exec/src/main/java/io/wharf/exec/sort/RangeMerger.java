@@ -86,6 +86,8 @@ final class RangeMerger {
 
   private CompletableFuture<Void> runRound(int firstRange, BatchSink sink) {
     int rangeCount = Math.min(RANGES_PER_ROUND, splitters.size() - firstRange);
+    // A pipeline finishes its sink, but this one must outlive the round.
+    BatchSink unfinishedSink = batch -> sink.accept(batch);
     Batch[][] pagesByRange = new Batch[rangeCount][];
     BatchSource.Reader reader =
         (index, output) -> {
@@ -98,7 +100,8 @@ final class RangeMerger {
         .runForEach(rangeCount, index -> pagesByRange[index] = sortRange(firstRange + index))
         .thenCompose(
             _ ->
-                runtime.runInOrder(new MorselSource(rangeCount, () -> reader), () -> sink::accept));
+                runtime.runInOrder(
+                    new MorselSource(rangeCount, () -> reader), () -> unfinishedSink));
   }
 
   private Batch[] sortRange(int range) {

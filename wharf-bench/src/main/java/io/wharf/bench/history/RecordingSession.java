@@ -48,35 +48,30 @@ final class RecordingSession implements AutoCloseable {
   Call call(String kind, Category category, Body body) {
     long sentNanos = recorder.getElapsedNanos();
     mayHaveCommitted = false;
-    Call call;
+    Outcome outcome = Outcome.SUCCEEDED;
+    String sqlState = "";
+    String message = "";
     try {
       body.run();
-      call =
-          new Call(
-              kind,
-              category,
-              coordinatorIndex,
-              sentNanos,
-              recorder.getElapsedNanos(),
-              Outcome.SUCCEEDED,
-              "",
-              "");
     } catch (SQLException error) {
-      String sqlState = Objects.toString(error.getSQLState(), "");
-      boolean isConnectionError = Call.isConnectionError(sqlState);
-      call =
-          new Call(
-              kind,
-              category,
-              coordinatorIndex,
-              sentNanos,
-              recorder.getElapsedNanos(),
-              isConnectionError && mayHaveCommitted ? Outcome.UNKNOWN : Outcome.FAILED,
-              sqlState,
-              String.valueOf(error.getMessage()).replace('\n', ' '));
-      if (isConnectionError || (isInTransaction && !rollBack())) {
-        close();
-      }
+      sqlState = Objects.toString(error.getSQLState(), "");
+      message = String.valueOf(error.getMessage()).replace('\n', ' ');
+      outcome =
+          Call.isConnectionError(sqlState) && mayHaveCommitted ? Outcome.UNKNOWN : Outcome.FAILED;
+    }
+    Call call =
+        new Call(
+            kind,
+            category,
+            coordinatorIndex,
+            sentNanos,
+            recorder.getElapsedNanos(),
+            outcome,
+            sqlState,
+            message);
+    if (!call.hasSucceeded()
+        && (Call.isConnectionError(sqlState) || (isInTransaction && !rollBack()))) {
+      close();
     }
     isInTransaction = false;
     recorder.calls.add(call);

@@ -44,7 +44,10 @@ record S3Reply(int status, Map<String, String> headers, ByteBuffer body) {
     for (int offset = 0; offset < body.limit(); offset += blockSize) {
       exchange
           .getResponseBody()
-          .write(body.array(), body.arrayOffset() + offset, Math.min(blockSize, body.limit() - offset));
+          .write(
+              body.array(),
+              body.arrayOffset() + offset,
+              Math.min(blockSize, body.limit() - offset));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.wharf.type;
 
-import java.util.UUID;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package io.wharf.sql.function;
 
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.type.TypeKind;

@@ -36,7 +36,9 @@ final class RecordingSession implements AutoCloseable {
     String url = recorder.endpoints.urls().get(coordinatorIndex);
     url +=
         (url.contains("?") ? "&" : "?")
-            + "connectTimeout=2&socketTimeout="
+            + "tcpKeepAlive=true&socketFactory="
+            + KeepAliveSocketFactory.class.getName()
+            + "&connectTimeout=2&socketTimeout="
             + REPLY_TIMEOUT_MILLIS / 1000;
     session = new Session(new Session.Endpoints(List.of(url), settings), 0);
   }

@@ -1,0 +1,81 @@
+# The history checker
+
+The simulation tests the log with fake nodes. Nothing checked what clients of real processes see while machines fail.
+[The checker](../docs/testing.md) does, and was written from the promises, apart from the engine.
+
+## Choices
+
+- **List append instead of counters.** A counter with unknown outcomes needs a search for a serial order. A list of unique
+  ids is its own order, so the check is linear in the reads and exact. The oracle of `mixed` does search, and is kept for
+  its realistic statements.
+- **A digest in every row.** Keeping the list in each of 150,000 rows would be too large. Row 0 has the list and all rows
+  its digest, so four sums expose a stale, lost or doubled row.
+- **Witnesses instead of a fault schedule for P7.** The checker does not know the faults, so any injector works. The price:
+  it trusts `system.nodes`, and demands reads of changing tables only while commits succeed.
+- **TCP proxies instead of network namespaces in CI.** They need no privileges. A hosts file for each JVM gives every pair of
+  nodes its own proxy address.
+
+## Does it catch bugs?
+
+Two bugs were planted in the engine, each for 20 s without any fault:
+
+| Planted bug | Violations |
+|---|---|
+| No freshness proof, and entries not pushed to peers | 196 of P1, 1 of P4, 4 wrong `mixed` answers |
+| Validation finds no phantom | 495 of P4, 1 of P3. `mixed` alone saw nothing |
+
+## Runs
+
+Separate machines were 7 virtual ones with 4 cores each: 2 coordinators, 3 workers, the simulated store and the client.
+The store always added 2 ms, refused 0.2% of requests, lost 0.2% of replies and delayed 0.01% by 2 s.
+
+| Run | Faults | Result |
+|---|---|---|
+| 1. One machine | Partitions | Failed: a coordinator cut off from everything served no `last_known` read. The test was wrong: see below |
+| 2. Separate machines, 260 s | 11 | No safety violation. 4 of P7: explicit-version reads |
+| 3. Separate machines, 40 s, after the fixes | 2 partitions from the store | Passed. Longest gaps: reads 0.3 s, commits 1.1 s |
+| 4. Separate machines, 30 minutes | 75 | No safety violation. 16 reports of P7, all from the checker's half-open connections |
+
+Run 4 had partitions (one-way ones too), pauses of up to 40 s, clock jumps of +2 days and -3 hours, old and empty disks, and
+power loss of single machines, of the store's, and three times of all at once. It checked 28,594 acknowledged appends,
+4,158 unknown outcomes (most from connections that the checker drops on purpose), 72,736 fresh and 46,949 stale reads, and
+found no orphan. No node exited by itself. The longest gaps were 12.1 s in fresh reads and 14.3 s in commits. On
+surviving connections, 28 fresh reads were refused with 57P03 by a coordinator with neither proof, and 142 failed with
+58030, nearly all while the store was down.
+
+**Run 4 is not a pass, and has not been repeated** since the two changes to the checker that it led to.
+
+## Engine faults found
+
+- **Explicit-version reads needed the store.** Any version but the newest was replayed from a checkpoint and the stored
+  entries: up to 3 s with the store, and a 14.6 s gap without it. The last 64 snapshots now stay in memory, and older
+  ones replay from the entries in memory (`CommitLogTest`).
+- **A node cut off from the store waited for 10 s timeouts.** With one worker cut off, every uncached read took 3 s, until
+  speculation. `RelayingObjectStore` now sends calls through the coordinators. It starts when the store has answered
+  *no* call for 1 s. Hedging each slow call was rejected unmeasured: a saturated store would send all traffic of all workers
+  to the coordinators. `HistoryTest` has a store that answers only one node.
+- **A restart read the log one entry at a time,** and took 14 to 16 s. Groups of 64 are now read in parallel; the last
+  restart in run 4 took 5 to 6 s.
+- **A file that VACUUM had removed gave 58P01,** like a lost file (found by reading). It is 72000 now, unless the error comes
+  while rows are being streamed (`MissingObjectTest`).
+
+## Faults of the checker
+
+- Run 1 demanded the impossible: only workers cache data, so a coordinator with no worker and no store has none. The
+  scenario now leaves it its workers.
+- A power loss closes no connection. A probe that was in flight waited 30 s for its timeout, while other connections
+  showed the restarted coordinator at work. That explains all 16 reports in run 4, at two power losses. The clients now send TCP
+  keep-alives every second; the check and its limit are unchanged.
+- The `mixed` oracle replays every ingested row for each read of the last day, and had not finished its first pass over
+  run 4 after 5 minutes. It was patched in place to sample 1 in 20 of the dashboard scans that include that day, and found
+  no wrong answer among those, or among all other reads. The checker now ingests a tenth as often, and samples nothing.
+
+## Still slow
+
+- In run 4, commits on both coordinators stopped for up to 13 s when one was cut off from the store. P7 allows it. A likely cause: a file
+  write that is already in flight is not relayed, and its statement keeps a reservation on the hot keys until it times out.
+- While the whole store is down, reads of files that no worker has cached wait or fail.
+- The short run takes 74 s on a busy 32-core machine and 150 s on two shared cores, much of it in cold JVMs.
+
+The simulated store served 17,000 ranges of 4 KiB a second, or 0.95 GB/s in ranges of 1 MiB, to one `curl` with 32
+connections on a loaded machine. It has not been measured with several shards.

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -69,6 +68,16 @@ final class ClusterOptions {
       paramLabel = "OPTION",
       description = "Added to every node's JVM, as in --jvm-option=-Xlog:gc. May be repeated.")
   List<String> jvmOptions = new ArrayList<>();
+
+  /**
+   * Page faults on a growing heap stall queries for hundreds of milliseconds during a large MERGE.
+   * This is off because it takes the whole heap at once, about a second for each GiB: turn it on
+   * wherever latency matters. See journal/tail-latency.md.
+   */
+  @Option(
+      names = "--pre-touch",
+      description = "Allocates every heap at start-up, which shortens the latency tail.")
+  boolean touchesHeap;
 
   @Mixin NodeOptions nodeOptions = new NodeOptions();
 
@@ -160,7 +169,13 @@ final class ClusterOptions {
   }
 
   private List<String> listJvmOptions(long heapBytes) {
-    return Stream.concat(Stream.of("-Xmx" + (heapBytes >> 20) + "m"), jvmOptions.stream()).toList();
+    String heapSize = (heapBytes >> 20) + "m";
+    List<String> options = new ArrayList<>(List.of("-Xmx" + heapSize));
+    if (touchesHeap) {
+      options.addAll(List.of("-Xms" + heapSize, "-XX:+AlwaysPreTouch"));
+    }
+    options.addAll(jvmOptions);
+    return options;
   }
 
   private List<String> selectArguments(Object mixin) {

@@ -272,8 +272,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <!-- A time zone with unusual transitions exposes code that depends on the default zone. -->
-          <argLine>-Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Duser.timezone=America/Bahia_Banderas</argLine>
+          <!-- A time zone with unusual transitions exposes code that depends on the default zone.
+               The stack size is that of bin/lib/node-jvm.options. -->
+          <argLine>-Xmx3g -Xss8m --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Duser.timezone=America/Bahia_Banderas</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <wharf.root>${maven.multiModuleProjectDirectory}</wharf.root>

@@ -19,7 +19,8 @@ class BenchCommandTest {
   @Test
   void findsNoWrongAnswerInMixedRunOnDuckDb() {
     // The exit code also depends on the write rate, and so on the machine's speed.
-    runBench("mixed", "--duration=2", "--warm-up=0", "--connections=4", "--writers=4");
+    // One writer, because DuckDB does not serialize a MERGE and a DELETE that overlap.
+    runBench("mixed", "--duration=2", "--warm-up=0", "--connections=4", "--writers=1");
 
     assertThat(readResults().get("checked_answers").asInt()).isGreaterThan(400);
     assertThat(readResults().get("wrong_answers").asInt()).isZero();

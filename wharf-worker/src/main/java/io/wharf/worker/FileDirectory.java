@@ -1,93 +1,169 @@
 package io.wharf.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
+import io.wharf.worker.protocol.FileDescriptor;
 import io.wharf.worker.protocol.FileList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The committed file versions that coordinators have sent to this node. Thread-safe. */
+/**
+ * The committed file versions that this node has received from coordinators. Thread-safe.
+ *
+ * <p>Invariant: at most one large fetch from each coordinator is in flight, so concurrent tasks
+ * that lack the same files receive and hold one copy of them.
+ */
 final class FileDirectory {
-  private static final int MAX_FILE_COUNT = 200_000;
+  static final int FILES_PER_FETCH = 1024;
+
   private static final int VERSIONS_PER_FILE = 4;
 
-  private record TaggedVersion(long tag, FileVersion version) {}
+  /** The heap that an entry takes besides its names and statistics. */
+  private static final int ENTRY_OVERHEAD_BYTES = 500;
 
-  /** For each file, the versions with the most deleted rows, in descending order. */
-  private final Cache<Long, List<TaggedVersion>> versionsByFileId =
-      Caffeine.newBuilder().maximumSize(MAX_FILE_COUNT).build();
+  /** The newest version of a file that is known, and a chain of older ones. */
+  private record Entry(long tag, FileVersion version, int byteCount, @Nullable Entry older) {}
 
-  /** Returns the files in the list's order, or null if one is neither in the list nor known. */
-  @Nullable List<FileVersion> resolve(FileList list) {
-    Map<Long, FileVersion> newFiles = HashMap.newHashMap(list.newFiles().size());
-    list.newFiles().forEach(version -> newFiles.put(version.file().id(), version));
-    List<FileVersion> files = new ArrayList<>(list.fileIds().length);
-    for (int i = 0; i < list.fileIds().length; i++) {
-      Long fileId = list.fileIds()[i];
-      long tag = list.versionTags()[i];
-      FileVersion version = newFiles.get(fileId);
-      if (version == null) {
-        version = findVersion(fileId, tag, list.newDeletedSets().get(fileId));
-      } else if (version.committed()) {
-        addVersion(new TaggedVersion(tag, version));
-      }
-      if (version == null) {
-        return null;
-      }
-      files.add(version);
+  private final Cache<Long, Entry> entriesByFileId;
+  private final Map<NodeAddress, ReentrantLock> fetchLocks = new ConcurrentHashMap<>();
+
+  FileDirectory(long maxBytes) {
+    entriesByFileId =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes)
+            .<Long, Entry>weigher((_, entry) -> entry.byteCount())
+            .build();
+  }
+
+  /**
+   * Returns the files in the list's order.
+   *
+   * @param fetcher returns from {@code coordinator} the descriptors at some indexes of {@code list}
+   */
+  List<FileVersion> resolve(
+      FileList list, NodeAddress coordinator, Function<int[], List<FileDescriptor>> fetcher) {
+    FileVersion[] files = new FileVersion[list.fileIds().length];
+    list.newFiles().forEach((index, descriptor) -> files[index] = addFile(descriptor));
+    int[] missing = fillFromCache(list, IntStream.range(0, files.length), files);
+    if (missing.length <= FILES_PER_FETCH) {
+      fetchFiles(missing, fetcher, files);
+      return Arrays.asList(files);
     }
-    return files;
+    ReentrantLock lock = fetchLocks.computeIfAbsent(coordinator, _ -> new ReentrantLock(true));
+    for (int start = 0; start < missing.length; start += FILES_PER_FETCH) {
+      int end = Math.min(missing.length, start + FILES_PER_FETCH);
+      lock.lock();
+      try {
+        fetchFiles(fillFromCache(list, Arrays.stream(missing, start, end), files), fetcher, files);
+      } finally {
+        lock.unlock();
+      }
+    }
+    return Arrays.asList(files);
   }
 
   void retainFiles(LongPredicate isLive) {
-    versionsByFileId.asMap().keySet().removeIf(fileId -> !isLive.test(fileId));
+    entriesByFileId.asMap().keySet().removeIf(fileId -> !isLive.test(fileId));
   }
 
-  private @Nullable FileVersion findVersion(
-      Long fileId, long tag, @Nullable DeletedSet newDeletedSet) {
-    List<TaggedVersion> versions = versionsByFileId.getIfPresent(fileId);
-    if (versions == null) {
-      return null;
-    }
-    for (TaggedVersion known : versions) {
-      if (known.tag() == tag) {
-        return known.version();
+  /**
+   * Sets the cached elements of {@code files} at {@code indexes}, and returns the other indexes.
+   */
+  private int[] fillFromCache(FileList list, IntStream indexes, FileVersion[] files) {
+    IntStream.Builder missing = IntStream.builder();
+    indexes.forEach(
+        index -> {
+          FileVersion version = files[index] != null ? files[index] : findVersion(list, index);
+          if (version == null) {
+            missing.add(index);
+          } else {
+            files[index] = version;
+          }
+        });
+    return missing.build().toArray();
+  }
+
+  private void fetchFiles(
+      int[] indexes, Function<int[], List<FileDescriptor>> fetcher, FileVersion[] files) {
+    if (indexes.length > 0) {
+      List<FileDescriptor> descriptors = fetcher.apply(indexes);
+      for (int i = 0; i < indexes.length; i++) {
+        files[indexes[i]] = addFile(descriptors.get(i));
       }
     }
-    if (newDeletedSet == null) {
+  }
+
+  private @Nullable FileVersion findVersion(FileList list, int index) {
+    Long fileId = list.fileIds()[index];
+    Entry newest = entriesByFileId.getIfPresent(fileId);
+    for (Entry entry = newest; entry != null; entry = entry.older()) {
+      if (entry.tag() == list.versionTags()[index]) {
+        return entry.version();
+      }
+    }
+    DeletedSet deleted = list.newDeletedSets().get(fileId);
+    if (newest == null || deleted == null) {
       return null;
     }
-    FileVersion other = versions.getFirst().version();
+    FileVersion other = newest.version();
     FileVersion version =
-        new FileVersion(
-            other.file(), other.firstRowId(), other.dataSequence(), newDeletedSet, true);
-    addVersion(new TaggedVersion(tag, version));
+        new FileVersion(other.file(), other.firstRowId(), other.dataSequence(), deleted, true);
+    addVersion(version, newest.byteCount());
     return version;
   }
 
-  private void addVersion(TaggedVersion added) {
-    versionsByFileId
-        .asMap()
-        .merge(
-            added.version().file().id(),
-            List.of(added),
-            (known, _) -> {
-              List<TaggedVersion> versions = new ArrayList<>(known);
-              versions.removeIf(version -> version.tag() == added.tag());
-              versions.addFirst(added);
-              versions.sort(
-                  Comparator.comparingInt(version -> -version.version().deleted().cardinality()));
-              if (versions.size() > VERSIONS_PER_FILE) {
-                versions.removeLast();
-              }
-              return versions;
-            });
+  private FileVersion addFile(FileDescriptor descriptor) {
+    FileVersion version = descriptor.toVersion();
+    if (version.committed()) {
+      addVersion(version, ENTRY_OVERHEAD_BYTES + descriptor.encodedFile().length);
+    }
+    return version;
+  }
+
+  private void addVersion(FileVersion version, int byteCount) {
+    Entry added =
+        new Entry(FileList.computeVersionTag(version.deleted()), version, byteCount, null);
+    entriesByFileId.asMap().merge(version.file().id(), added, FileDirectory::mergeVersions);
+  }
+
+  /** Keeps the versions with the most deleted rows, which all share the known file's descriptor. */
+  private static Entry mergeVersions(Entry known, Entry added) {
+    List<Entry> entries = new ArrayList<>(List.of(added));
+    for (Entry entry = known; entry != null; entry = entry.older()) {
+      if (entry.tag() != added.tag()) {
+        entries.add(entry);
+      }
+    }
+    entries.sort(Comparator.comparingInt(entry -> -entry.version().deleted().cardinality()));
+    Entry merged = null;
+    for (Entry entry : entries.subList(0, Math.min(entries.size(), VERSIONS_PER_FILE)).reversed()) {
+      FileVersion version = entry.version();
+      merged =
+          new Entry(
+              entry.tag(),
+              new FileVersion(
+                  known.version().file(),
+                  version.firstRowId(),
+                  version.dataSequence(),
+                  version.deleted(),
+                  true),
+              known.byteCount(),
+              merged);
+    }
+    return requireNonNull(merged);
   }
 }

@@ -17,6 +17,7 @@ import io.wharf.exec.write.FileRewriter;
 import io.wharf.exec.write.WriteContext;
 import io.wharf.memory.MemoryPool;
 import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.PlanNode;
@@ -26,6 +27,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.vector.BatchSource;
 import io.wharf.worker.protocol.AdoptFiles;
 import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.FetchFiles;
 import io.wharf.worker.protocol.FetchPages;
 import io.wharf.worker.protocol.FetchResults;
 import io.wharf.worker.protocol.FileImport;
@@ -49,6 +51,9 @@ import java.util.function.LongPredicate;
 
 /** Serves the requests of {@code io.wharf.worker.protocol} on one node. Thread-safe. */
 public final class TaskService implements AutoCloseable {
+  /** File descriptors may take one in this many bytes of the heap. */
+  private static final int FILE_DIRECTORY_HEAP_RATIO = 12;
+
   private final RpcNode rpc;
   private final ObjectStore store;
   private final ExternalFiles externalFiles;
@@ -58,7 +63,7 @@ public final class TaskService implements AutoCloseable {
   private final ScanService scanService;
   private final MemoryPool operatorMemory;
   private final MemoryPool exchangeMemory;
-  private final FileDirectory fileDirectory = new FileDirectory();
+  private final FileDirectory fileDirectory;
   private final StoredKeySets storedKeySets;
   private final AttemptRegistry attempts;
 
@@ -80,6 +85,8 @@ public final class TaskService implements AutoCloseable {
     this.exchangeMemory = new MemoryPool("exchange output", configuration.queryMemoryBytes() / 4);
     this.operatorMemory =
         new MemoryPool("node", configuration.queryMemoryBytes() - exchangeMemory.getLimitBytes());
+    this.fileDirectory =
+        new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
     this.storedKeySets = new StoredKeySets(store);
     this.attempts = new AttemptRegistry(rpc);
     rpc.register(RunTask.class, task -> runTask(task, LocalInputs.NONE));
@@ -135,13 +142,7 @@ public final class TaskService implements AutoCloseable {
    */
   public TaskReply runTask(RunTask task, LocalInputs localInputs) {
     Map<Integer, List<FileVersion>> files = new HashMap<>();
-    for (Map.Entry<Integer, FileList> entry : task.files().entrySet()) {
-      List<FileVersion> resolved = fileDirectory.resolve(entry.getValue());
-      if (resolved == null) {
-        return new TaskReply.UnknownFiles();
-      }
-      files.put(entry.getKey(), resolved);
-    }
+    task.files().forEach((scanId, list) -> files.put(scanId, resolveFiles(task, scanId, list)));
     List<RejectedRow> rejectedRows = new ArrayList<>();
     Map<Integer, KeySet> keySets = new HashMap<>();
     task.keySets()
@@ -206,6 +207,15 @@ public final class TaskService implements AutoCloseable {
   public void close() {
     attempts.close();
     scheduler.close();
+  }
+
+  private List<FileVersion> resolveFiles(RunTask task, int scanId, FileList list) {
+    NodeAddress coordinator = task.statement().coordinator();
+    return fileDirectory.resolve(
+        list,
+        coordinator,
+        indexes ->
+            rpc.call(coordinator, new FetchFiles(task.getAttemptId(), scanId, indexes)).join());
   }
 
   private Attempt startAttempt(

@@ -9,6 +9,7 @@ import io.wharf.exec.scan.KeySet;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.storage.FileVersion;
 import io.wharf.worker.LocalInputs;
 import io.wharf.worker.protocol.AttemptId;
 import io.wharf.worker.protocol.ReleaseAttempts;
@@ -52,6 +53,7 @@ public final class Execution implements AutoCloseable {
   private final LocalInputs localInputs;
   private final TaskFactory taskFactory;
   private final StatementContext context;
+  private final ScanAdmission.Ticket ticket;
   private final Cancellation cancellation;
   private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
   private int nextAttemptNumber;
@@ -61,12 +63,14 @@ public final class Execution implements AutoCloseable {
       List<Fragment> fragments,
       PlanInputs inputs,
       StatementContext context,
+      ScanAdmission.Ticket ticket,
       Cancellation cancellation) {
     this.scheduler = scheduler;
     this.stages = Stage.createAll(fragments);
     this.localInputs = inputs.localInputs();
     this.taskFactory = new TaskFactory(scheduler, inputs, context);
     this.context = context;
+    this.ticket = ticket;
     this.cancellation = cancellation;
   }
 
@@ -188,7 +192,9 @@ public final class Execution implements AutoCloseable {
       return false;
     }
     if (stage.tasks.isEmpty()) {
-      stage.tasks = taskFactory.createTasks(stage);
+      Map<Integer, List<FileVersion>> files = taskFactory.listFiles(stage);
+      ticket.admitStage(files.values().stream().mapToLong(List::size).sum(), cancellation);
+      stage.tasks = taskFactory.createTasks(stage, files);
     }
     for (Task task : stage.tasks) {
       if (task.result == null && task.runningAttempts.isEmpty()) {
@@ -228,7 +234,7 @@ public final class Execution implements AutoCloseable {
     task.runningAttempts.put(attempt.request().attemptNumber(), attempt);
     var _ =
         scheduler
-            .startAttempt(node, attempt.request(), localInputs)
+            .startAttempt(node, attempt.request(), task.share.files(), localInputs)
             .whenComplete(
                 (reply, failure) -> completions.add(new Completion(attempt, reply, failure)));
   }
@@ -242,7 +248,7 @@ public final class Execution implements AutoCloseable {
     switch (completion.reply()) {
       case null ->
           handleFailure(attempt, WharfException.from(requireNonNull(completion.failure())));
-      case TaskReply.UnknownFiles _ -> task.omitKnownFiles = false;
+
       case TaskReply.InputLost(NodeAddress producer)
           when producer.equals(scheduler.getLocalAddress()) ->
           handleFailure(

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.Priority;
@@ -14,6 +16,9 @@ import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.FileVersion;
 import io.wharf.worker.LocalInputs;
 import io.wharf.worker.Node;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.FetchFiles;
+import io.wharf.worker.protocol.FileDescriptor;
 import io.wharf.worker.protocol.FindEndedStatements;
 import io.wharf.worker.protocol.RunTask;
 import io.wharf.worker.protocol.StatementContext;
@@ -21,6 +26,7 @@ import io.wharf.worker.protocol.TaskReply;
 import io.wharf.worker.protocol.WarmFiles;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,6 +47,14 @@ public final class Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
   private static final int MAX_WORKERS_PER_TASK = 3;
 
+  /**
+   * Running scans may list one file for each this many bytes of heap. A listed file takes about
+   * 100.
+   */
+  private static final int HEAP_BYTES_PER_SCANNED_FILE = 2048;
+
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(30);
+
   /** Errors of a node or its connections, which another node may not have. */
   private static final Set<SqlState> RETRYABLE_STATES =
       EnumSet.of(
@@ -53,6 +67,11 @@ public final class Scheduler {
   private final Membership membership;
   private final Set<UUID> liveStatementIds = ConcurrentHashMap.newKeySet();
   private final Map<NodeAddress, SentFiles> sentFiles = new ConcurrentHashMap<>();
+  private final Map<AttemptId, Map<Integer, List<FileVersion>>> filesByRunningAttempt =
+      new ConcurrentHashMap<>();
+  private final ScanAdmission admission =
+      new ScanAdmission(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCANNED_FILE, ADMISSION_TIMEOUT);
   private volatile Placement placement = new Placement(List.of());
 
   public Scheduler(Node node, Membership membership) {
@@ -65,6 +84,7 @@ public final class Scheduler {
                 request.statementIds().stream()
                     .filter(id -> !liveStatementIds.contains(id))
                     .toList());
+    node.rpc().register(FetchFiles.class, this::describeFiles);
   }
 
   public int getWorkerCount() {
@@ -86,16 +106,33 @@ public final class Scheduler {
 
   /**
    * Runs {@code fragments} until every final one has finished or has rows for the client. The
-   * caller closes the result. Each call needs its own {@code context}.
+   * caller closes the result. Each call needs its own {@code context}. A scan of many files may
+   * first wait for admission.
    */
   public Execution execute(
       List<Fragment> fragments,
       PlanInputs inputs,
       StatementContext context,
       Cancellation cancellation) {
+    return execute(fragments, inputs, context, admission.createTicket(true), cancellation);
+  }
+
+  /** Runs a plan that commits wait for, and that therefore never waits for admission. */
+  public Execution executeImmediately(
+      List<Fragment> fragments, PlanInputs inputs, StatementContext context) {
+    return execute(
+        fragments, inputs, context, admission.createTicket(false), new Cancellation(Duration.ZERO));
+  }
+
+  private Execution execute(
+      List<Fragment> fragments,
+      PlanInputs inputs,
+      StatementContext context,
+      ScanAdmission.Ticket ticket,
+      Cancellation cancellation) {
     liveStatementIds.add(context.statementId());
-    Execution execution = new Execution(this, fragments, inputs, context, cancellation);
-    try {
+    Execution execution = new Execution(this, fragments, inputs, context, ticket, cancellation);
+    try (ticket) {
       execution.run();
       return execution;
     } catch (RuntimeException | Error e) {
@@ -236,7 +273,36 @@ public final class Scheduler {
     return address.equals(getLocalAddress()) || membership.isReachable(address);
   }
 
+  /** Starts {@code task}, whose node may fetch {@code files}, by scan id, until it replies. */
   CompletableFuture<TaskReply> startAttempt(
+      NodeAddress target,
+      RunTask task,
+      Map<Integer, List<FileVersion>> files,
+      LocalInputs localInputs) {
+    AttemptId attemptId = task.getAttemptId();
+    filesByRunningAttempt.put(attemptId, files);
+    try {
+      return sendTask(target, task, localInputs)
+          .whenComplete((_, _) -> filesByRunningAttempt.remove(attemptId));
+    } catch (RuntimeException | Error e) {
+      filesByRunningAttempt.remove(attemptId);
+      throw e;
+    }
+  }
+
+  private List<FileDescriptor> describeFiles(FetchFiles request) {
+    Map<Integer, List<FileVersion>> files = filesByRunningAttempt.get(request.attempt());
+    if (files == null) {
+      throw WharfException.format(
+          SqlState.QUERY_CANCELED, "attempt %s has ended", request.attempt());
+    }
+    return Arrays.stream(request.indexes())
+        .mapToObj(requireNonNull(files.get(request.scanId()))::get)
+        .map(FileDescriptor::of)
+        .toList();
+  }
+
+  private CompletableFuture<TaskReply> sendTask(
       NodeAddress target, RunTask task, LocalInputs localInputs) {
     if (target.equals(getLocalAddress())) {
       return CompletableFuture.supplyAsync(

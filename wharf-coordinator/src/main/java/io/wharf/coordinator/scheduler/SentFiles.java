@@ -2,18 +2,25 @@ package io.wharf.coordinator.scheduler;
 
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
+import io.wharf.worker.protocol.FileDescriptor;
 import io.wharf.worker.protocol.FileList;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The file versions that one node has acknowledged, so that later tasks only name them. It is a
- * hint: a node that has lost one says so, and gets the descriptors again. Thread-safe.
+ * The file versions that one node has acknowledged, so that a short list carries just what the node
+ * lacks and needs no further round trip. It is a hint: a node fetches whatever else it lacks.
+ * Thread-safe.
  */
 final class SentFiles {
+  /**
+   * A longer list carries no committed descriptors: its lookups would take longer than a fetch, and
+   * concurrent queries would each send a copy.
+   */
+  private static final int MAX_HINTED_LIST_SIZE = 1024;
+
   /**
    * Files leave tables without notice, so the hints are dropped together when they grow past this.
    */
@@ -21,19 +28,21 @@ final class SentFiles {
 
   private final Map<Long, Long> versionTagsByFileId = new ConcurrentHashMap<>();
 
-  FileList encode(List<FileVersion> files, boolean omitKnownFiles) {
+  FileList encode(List<FileVersion> files) {
     long[] fileIds = new long[files.size()];
     long[] versionTags = new long[files.size()];
-    List<FileVersion> newFiles = new ArrayList<>();
+    Map<Integer, FileDescriptor> newFiles = new HashMap<>();
     Map<Long, DeletedSet> newDeletedSets = new HashMap<>();
     for (int i = 0; i < fileIds.length; i++) {
       FileVersion version = files.get(i);
       fileIds[i] = version.file().id();
       versionTags[i] = FileList.computeVersionTag(version.deleted());
-      Long knownTag =
-          omitKnownFiles && version.committed() ? versionTagsByFileId.get(fileIds[i]) : null;
+      if (version.committed() && fileIds.length > MAX_HINTED_LIST_SIZE) {
+        continue;
+      }
+      Long knownTag = version.committed() ? versionTagsByFileId.get(fileIds[i]) : null;
       if (knownTag == null) {
-        newFiles.add(version);
+        newFiles.put(i, FileDescriptor.of(version));
       } else if (knownTag != versionTags[i]) {
         newDeletedSets.put(fileIds[i], version.deleted());
       }
@@ -45,11 +54,13 @@ final class SentFiles {
     if (versionTagsByFileId.size() > MAX_FILE_COUNT) {
       versionTagsByFileId.clear();
     }
-    for (FileVersion version : list.newFiles()) {
-      if (version.committed()) {
-        versionTagsByFileId.put(version.file().id(), FileList.computeVersionTag(version.deleted()));
-      }
-    }
+    list.newFiles()
+        .forEach(
+            (index, descriptor) -> {
+              if (descriptor.committed()) {
+                versionTagsByFileId.put(list.fileIds()[index], list.versionTags()[index]);
+              }
+            });
     // The tag's high bits are the cardinality, so a late reply does not replace a newer hint.
     list.newDeletedSets()
         .forEach(

@@ -62,7 +62,7 @@ final class Task {
   boolean outputLost;
 
   boolean speculated;
-  boolean omitKnownFiles = true;
+
   int attemptCount;
   int inputLossCount;
 

@@ -47,9 +47,14 @@ final class TaskFactory {
     this.bucketCount = Math.max(1, scheduler.getWorkerCount());
   }
 
-  List<Task> createTasks(Stage stage) {
+  /** Returns by scan id the files that {@code stage} reads. */
+  Map<Integer, List<FileVersion>> listFiles(Stage stage) {
     Map<Integer, List<FileVersion>> files = new HashMap<>();
     stage.scans.forEach(scan -> files.put(scan.scanId(), listFiles(stage, scan)));
+    return files;
+  }
+
+  List<Task> createTasks(Stage stage, Map<Integer, List<FileVersion>> files) {
     List<Task.Share> shares =
         switch (stage.fragment.distribution()) {
           case SINGLE -> List.of();
@@ -73,9 +78,7 @@ final class TaskFactory {
     task.share
         .files()
         .forEach(
-            (scanId, versions) ->
-                files.put(
-                    scanId, scheduler.getSentFiles(node).encode(versions, task.omitKnownFiles)));
+            (scanId, versions) -> files.put(scanId, scheduler.getSentFiles(node).encode(versions)));
     Map<Integer, List<PageSet>> pageSets = new HashMap<>();
     stage.exchangeProducers.forEach(
         (exchangeId, producer) ->

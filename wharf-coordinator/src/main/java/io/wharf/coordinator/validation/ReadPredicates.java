@@ -2,7 +2,6 @@ package io.wharf.coordinator.validation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
@@ -29,7 +28,6 @@ import io.wharf.worker.LocalInputs;
 import io.wharf.worker.StoredKeySets;
 import io.wharf.worker.protocol.StatementContext;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -140,7 +138,7 @@ public final class ReadPredicates implements PredicateEvaluator {
     StatementContext context =
         scheduler.createContext(predicate.evaluation(), 0, Priority.INTERACTIVE, false);
     try (Execution execution =
-        scheduler.execute(
+        scheduler.executeImmediately(
             List.of(fragment),
             new PlanInputs(
                 _ -> files,
@@ -148,8 +146,7 @@ public final class ReadPredicates implements PredicateEvaluator {
                 null,
                 predicate.inlineKeySets(),
                 predicate.keySetObjectNames()),
-            context,
-            new Cancellation(Duration.ZERO))) {
+            context)) {
       return execution.openCursor().nextBatch() != null;
     } catch (WharfException e) {
       // A row on which the predicate fails would have changed the statement's outcome, so it was

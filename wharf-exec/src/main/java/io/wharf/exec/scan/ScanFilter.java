@@ -12,6 +12,7 @@ import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.index.KeyIndex;
+import io.wharf.table.format.PackedStatistics;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import io.wharf.type.Ordering;
@@ -154,10 +155,9 @@ final class ScanFilter {
   boolean mayMatch(DataFile file) {
     for (Restriction restriction : restrictions) {
       int fieldId = fields.get(restriction.columnIndex()).id();
-      for (ColumnStatistics statistics : file.statistics()) {
-        if (statistics.fieldId() == fieldId && !restriction.mayMatch(statistics, file.rowCount())) {
-          return false;
-        }
+      ColumnStatistics statistics = PackedStatistics.find(file.statistics(), fieldId);
+      if (statistics != null && !restriction.mayMatch(statistics, file.rowCount())) {
+        return false;
       }
     }
     return true;
@@ -177,12 +177,8 @@ final class ScanFilter {
 
   private boolean isProven(DomainConjunct conjunct, DataFile file) {
     int fieldId = fields.get(conjunct.columnIndexes()[0]).id();
-    for (ColumnStatistics statistics : file.statistics()) {
-      if (statistics.fieldId() == fieldId) {
-        return covers(conjunct.domain(), statistics, file.rowCount());
-      }
-    }
-    return false;
+    ColumnStatistics statistics = PackedStatistics.find(file.statistics(), fieldId);
+    return statistics != null && covers(conjunct.domain(), statistics, file.rowCount());
   }
 
   /** Returns null if scanning {@code file} is cheaper than any probe of its key index. */

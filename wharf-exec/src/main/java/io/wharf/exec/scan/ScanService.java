@@ -46,8 +46,7 @@ public final class ScanService {
   }
 
   /**
-   * Returns the rows of {@code files} that {@code scan} selects. The call does no I/O. Scans use
-   * the statistics of {@code files} only to prune them, so a caller may omit those.
+   * Returns the rows of {@code files} that {@code scan} selects. The call does no I/O.
    *
    * @param keySets by filter id; a key filter without an entry is not applied
    */

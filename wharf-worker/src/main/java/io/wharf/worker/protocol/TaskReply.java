@@ -16,9 +16,6 @@ public sealed interface TaskReply {
       List<RejectedRow> rejectedRows)
       implements TaskReply {}
 
-  /** The node lacks descriptors that a {@link FileList} omitted. */
-  record UnknownFiles() implements TaskReply {}
-
   /** Pages that {@code node} should hold could not be read. */
   record InputLost(NodeAddress node) implements TaskReply {}
 }

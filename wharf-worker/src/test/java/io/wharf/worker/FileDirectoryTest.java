@@ -1,0 +1,89 @@
+package io.wharf.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.rpc.NodeAddress;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Value;
+import io.wharf.worker.protocol.FileDescriptor;
+import io.wharf.worker.protocol.FileList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+class FileDirectoryTest {
+  private static final NodeAddress COORDINATOR = new NodeAddress("localhost", 1);
+
+  private final AtomicInteger fetchedCount = new AtomicInteger();
+
+  private static List<FileVersion> createFiles(int fileCount, DeletedSet deleted) {
+    List<ColumnStatistics> statistics =
+        List.of(ColumnStatistics.ofConstant(1, new Value.LongValue(7), 10));
+    return IntStream.rangeClosed(1, fileCount)
+        .mapToObj(id -> new DataFile(id, "file-" + id, 10, 100, List.of(), statistics, List.of()))
+        .map(file -> new FileVersion(file, 10 * file.id(), 1, deleted, true))
+        .toList();
+  }
+
+  private List<FileVersion> resolveFiles(FileDirectory directory, List<FileVersion> files) {
+    FileList list =
+        new FileList(
+            files.stream().mapToLong(version -> version.file().id()).toArray(),
+            files.stream()
+                .mapToLong(version -> FileList.computeVersionTag(version.deleted()))
+                .toArray(),
+            Map.of(),
+            Map.of());
+    return directory.resolve(
+        list,
+        COORDINATOR,
+        indexes -> {
+          assertThat(indexes.length).isBetween(1, FileDirectory.FILES_PER_FETCH);
+          fetchedCount.addAndGet(indexes.length);
+          return Arrays.stream(indexes).mapToObj(files::get).map(FileDescriptor::of).toList();
+        });
+  }
+
+  @Test
+  void concurrentTasksShareLargeFetches() {
+    FileDirectory directory = new FileDirectory(1L << 30);
+    List<FileVersion> files = createFiles(5 * FileDirectory.FILES_PER_FETCH, DeletedSet.EMPTY);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Stream.generate(
+              () -> CompletableFuture.supplyAsync(() -> resolveFiles(directory, files), threads))
+          .limit(8)
+          .toList()
+          .forEach(task -> assertThat(task.join()).isEqualTo(files));
+    }
+    // A task that starts when only the last fetch is missing takes no lock.
+    assertThat(fetchedCount.get()).isLessThanOrEqualTo(12 * FileDirectory.FILES_PER_FETCH);
+  }
+
+  @Test
+  void resolvesMoreFilesThanItCaches() {
+    List<FileVersion> files = createFiles(3000, DeletedSet.EMPTY);
+    assertThat(resolveFiles(new FileDirectory(10_000), files)).isEqualTo(files);
+  }
+
+  @Test
+  void distinguishesTheVersionsOfAFile() {
+    FileDirectory directory = new FileDirectory(1L << 30);
+    List<FileVersion> older = createFiles(3, DeletedSet.EMPTY);
+    List<FileVersion> newer = createFiles(3, DeletedSet.of(RoaringBitmap.bitmapOf(4)));
+    for (List<FileVersion> files : List.of(newer, older, newer, older)) {
+      assertThat(resolveFiles(directory, files)).isEqualTo(files);
+    }
+    assertThat(fetchedCount).hasValue(6);
+  }
+}

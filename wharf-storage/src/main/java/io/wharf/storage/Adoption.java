@@ -1,5 +1,6 @@
 package io.wharf.storage;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.wharf.type.Value;
 import java.util.List;
 import java.util.Map;
@@ -11,4 +12,11 @@ import java.util.Map;
  *     NameMapping#NO_FIELD}
  * @param constants by field id, the non-null value of each partition column that the file lacks
  */
-public record Adoption(List<Integer> fieldIds, Map<Integer, Value> constants) {}
+public record Adoption(List<Integer> fieldIds, Map<Integer, Value> constants) {
+  private static final Interner<Adoption> INSTANCES = Interner.newWeakInterner();
+
+  /** Returns an equal instance that the files of a table share. */
+  public Adoption intern() {
+    return INSTANCES.intern(this);
+  }
+}

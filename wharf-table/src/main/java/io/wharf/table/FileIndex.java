@@ -35,6 +35,7 @@ final class FileIndex {
   /** Modified only by the editor that copied it, before that editor builds its index. */
   private static final class Chunk {
     long occupiedMask;
+    long liveRowCount;
     FileVersion[] files = new FileVersion[0];
     long[] firstDeleteMillis = new long[0];
     @Nullable ColumnBounds[] boundsByFieldId = new ColumnBounds[0];
@@ -88,26 +89,56 @@ final class FileIndex {
   }
 
   List<FileVersion> prune(Map<Integer, Domain> domains) {
-    List<KeyRanges> filters = new ArrayList<>(domains.size());
-    domains.forEach((fieldId, domain) -> filters.add(KeyRanges.of(fieldId, domain)));
+    List<KeyRanges> filters = createFilters(domains);
     List<FileVersion> matches = new ArrayList<>(filters.isEmpty() ? getFileCount() : 16);
     for (Chunk chunk : chunks) {
-      long mask = chunk.occupiedMask;
-      for (int i = 0; i < filters.size() && mask != 0; i++) {
-        KeyRanges filter = filters.get(i);
-        ColumnBounds bounds =
-            filter.fieldId() < chunk.boundsByFieldId.length
-                ? chunk.boundsByFieldId[filter.fieldId()]
-                : null;
-        if (bounds != null) {
-          mask = bounds.filter(mask, filter, chunk.files);
-        }
-      }
-      for (; mask != 0; mask &= mask - 1) {
+      for (long mask = filterChunk(chunk, filters); mask != 0; mask &= mask - 1) {
         matches.add(chunk.files[Long.numberOfTrailingZeros(mask)]);
       }
     }
     return matches;
+  }
+
+  /**
+   * Returns the live rows of the files that {@link #prune} returns. It reads no file of a chunk
+   * that matches whole.
+   */
+  long countLiveRows(Map<Integer, Domain> domains) {
+    List<KeyRanges> filters = createFilters(domains);
+    long rowCount = 0;
+    for (Chunk chunk : chunks) {
+      long mask = filterChunk(chunk, filters);
+      if (mask == chunk.occupiedMask) {
+        rowCount += chunk.liveRowCount;
+        continue;
+      }
+      for (; mask != 0; mask &= mask - 1) {
+        rowCount += chunk.files[Long.numberOfTrailingZeros(mask)].getLiveRowCount();
+      }
+    }
+    return rowCount;
+  }
+
+  private static List<KeyRanges> createFilters(Map<Integer, Domain> domains) {
+    List<KeyRanges> filters = new ArrayList<>(domains.size());
+    domains.forEach((fieldId, domain) -> filters.add(KeyRanges.of(fieldId, domain)));
+    return filters;
+  }
+
+  /** Returns the slots of {@code chunk} whose files may match all {@code filters}. */
+  private static long filterChunk(Chunk chunk, List<KeyRanges> filters) {
+    long mask = chunk.occupiedMask;
+    for (int i = 0; i < filters.size() && mask != 0; i++) {
+      KeyRanges filter = filters.get(i);
+      ColumnBounds bounds =
+          filter.fieldId() < chunk.boundsByFieldId.length
+              ? chunk.boundsByFieldId[filter.fieldId()]
+              : null;
+      if (bounds != null) {
+        mask = bounds.filter(mask, filter, chunk.files);
+      }
+    }
+    return mask;
   }
 
   /** Builds the next version of an index. It must not be used after {@link #build}. */
@@ -180,6 +211,7 @@ final class FileIndex {
       chunk.firstDeleteMillis[slot] = firstDeleteMillis;
       slotsByFileId = slotsByFileId.plus(version.file().id(), firstOpenChunk * CHUNK_SLOTS + slot);
       liveRowCount += version.getLiveRowCount();
+      chunk.liveRowCount += version.getLiveRowCount();
       if (version.file().adoption() != null) {
         addAdoptedLocation(digestLocation(version.file().objectName()));
       }
@@ -203,7 +235,9 @@ final class FileIndex {
       int slot = globalSlot % CHUNK_SLOTS;
       FileVersion previous = chunk.files[slot];
       FileVersion next = update.apply(previous);
-      liveRowCount += next.getLiveRowCount() - previous.getLiveRowCount();
+      int addedRowCount = next.getLiveRowCount() - previous.getLiveRowCount();
+      liveRowCount += addedRowCount;
+      chunk.liveRowCount += addedRowCount;
       chunk.files[slot] = next;
       if (next.getLiveRowCount() == 0) {
         chunk.files[slot] = VACANT;
@@ -240,6 +274,7 @@ final class FileIndex {
           || (index < sharedChunks.length && chunk == sharedChunks[index])) {
         Chunk copy = new Chunk();
         copy.occupiedMask = chunk.occupiedMask;
+        copy.liveRowCount = chunk.liveRowCount;
         copy.files = Arrays.copyOf(chunk.files, CHUNK_SLOTS);
         copy.firstDeleteMillis = chunk.firstDeleteMillis;
         copy.boundsByFieldId = chunk.boundsByFieldId;

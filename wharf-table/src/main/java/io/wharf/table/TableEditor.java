@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
+import io.wharf.storage.Adoption;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
@@ -113,6 +114,7 @@ final class TableEditor {
     }
     DataFile file = version.file();
     List<ColumnStatistics> statistics = file.statistics().stream().toList();
+    Adoption adoption = file.adoption();
     DataFile packedFile =
         new DataFile(
             file.id(),
@@ -124,7 +126,7 @@ final class TableEditor {
             file.indexedFieldIds().equals(definition.indexFieldIds())
                 ? definition.indexFieldIds()
                 : file.indexedFieldIds(),
-            file.adoption());
+            adoption == null ? null : adoption.intern());
     files.add(
         new FileVersion(
             packedFile,

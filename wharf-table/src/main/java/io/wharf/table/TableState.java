@@ -75,14 +75,7 @@ public final class TableState {
 
   /** Returns the live rows of the files that {@link #prune} keeps. */
   public long countLiveRows(Map<Integer, Domain> domains) {
-    if (domains.isEmpty()) {
-      return getLiveRowCount();
-    }
-    long rowCount = 0;
-    for (FileVersion file : prune(domains)) {
-      rowCount += file.getLiveRowCount();
-    }
-    return rowCount;
+    return domains.isEmpty() ? getLiveRowCount() : files.countLiveRows(domains);
   }
 
   /** Returns null if the file is not live. */

@@ -77,6 +77,8 @@ class FileIndexTest {
                   .collect(Collectors.toSet());
           assertThat(version.findTable(1).getLiveRowCount())
               .isEqualTo((long) ROW_COUNT * files.size());
+          assertThat(version.findTable(1).countLiveRows(Map.of(1, domain)))
+              .isEqualTo((long) ROW_COUNT * kept.size());
           for (DataFile file : files) {
             boolean mayOverlap =
                 file.statistics().isEmpty()

@@ -18,16 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The footer of a data file and its division into segments. Immutable.
  *
- * @param content the whole file if it is small; else null
  * @param adoption null if the footer has the field ids
  */
 public record CachedFile(
-    ParquetFooter footer,
-    List<Segment> segments,
-    @Nullable RangeReader content,
-    @Nullable Adoption adoption) {
+    ParquetFooter footer, List<Segment> segments, @Nullable Adoption adoption) {
+
   /** The most rows in a segment, the unit of caching and of parallel work. */
   public static final int MAX_SEGMENT_ROWS = 1 << 17;
+
+  private static final int SEGMENT_BYTES = 128;
 
   /**
    * Consecutive rows of one row group.
@@ -54,11 +53,7 @@ public record CachedFile(
         segments.add(new Segment(group, (int) group.getFirstRow() + row, row, rowCount));
       }
     }
-    return new CachedFile(
-        footer,
-        List.copyOf(segments),
-        input instanceof RangeReader.LoadedObject ? input : null,
-        file.adoption());
+    return new CachedFile(footer, List.copyOf(segments), file.adoption());
   }
 
   int getFieldId(int columnIndex) {
@@ -98,6 +93,6 @@ public record CachedFile(
   }
 
   long getRetainedBytes() {
-    return footer.getRetainedBytes() + (content == null ? 0 : content.getSize());
+    return footer.getRetainedBytes() + (long) SEGMENT_BYTES * segments.size();
   }
 }

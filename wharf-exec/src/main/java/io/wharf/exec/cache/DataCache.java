@@ -109,22 +109,33 @@ public final class DataCache {
     }
   }
 
-  private record IndexKey(long fileId) implements ByteBoundedCache.Key<RangeReader> {
+  /** Identifies a whole object of a file. */
+  private interface ObjectKey extends ByteBoundedCache.Key<RangeReader> {
+    long fileId();
+
     @Override
-    public boolean belongsToFile(LongPredicate isLive) {
-      return isLive.test(fileId);
+    default boolean belongsToFile(LongPredicate isLive) {
+      return isLive.test(fileId());
     }
 
     @Override
-    public Class<RangeReader> getValueClass() {
+    default Class<RangeReader> getValueClass() {
       return RangeReader.class;
     }
 
     @Override
-    public long computeRetainedBytes(RangeReader index) {
-      return index.getSize();
+    default long computeRetainedBytes(RangeReader object) {
+      return object.getSize();
     }
   }
+
+  private record IndexKey(long fileId) implements ObjectKey {}
+
+  /**
+   * A small file has an entry apart from its footer's, so that it is evicted once its used columns
+   * are cached.
+   */
+  private record ContentKey(long fileId) implements ObjectKey {}
 
   private record VectorKey(String objectName, long offset)
       implements ByteBoundedCache.Key<RoaringBitmap> {
@@ -161,13 +172,7 @@ public final class DataCache {
 
   public CachedFile getFile(DataFile file, LongAdder storeBytes) {
     return cache.get(
-        new FileKey(file.id()),
-        () ->
-            CachedFile.read(
-                file,
-                file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
-                    ? loadObject(file.objectName(), file.byteSize(), storeBytes)
-                    : store.open(file.objectName(), file.byteSize(), storeBytes)));
+        new FileKey(file.id()), () -> CachedFile.read(file, openFile(file, storeBytes)));
   }
 
   /** Returns the rows of a file that {@link TinyFile#isTiny} accepts. */
@@ -181,9 +186,12 @@ public final class DataCache {
   }
 
   /** Returns a reader of the pages of {@code file}. */
-  public RangeReader openFile(DataFile file, CachedFile cachedFile, LongAdder storeBytes) {
-    RangeReader content = cachedFile.content();
-    return content != null ? content : store.open(file.objectName(), file.byteSize(), storeBytes);
+  public RangeReader openFile(DataFile file, LongAdder storeBytes) {
+    return file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
+        ? cache.get(
+            new ContentKey(file.id()),
+            () -> loadObject(file.objectName(), file.byteSize(), storeBytes))
+        : store.open(file.objectName(), file.byteSize(), storeBytes);
   }
 
   /** Returns null if the column is not cached. */

@@ -19,6 +19,9 @@ public final class PackedIntegers {
   /** With more ranges than this, one lookup per row is faster than one pass per range. */
   public static final int MAX_RANGE_COUNT = 6;
 
+  /** The headers and fields of all objects, which are a quarter of the column of a small file. */
+  private static final int OBJECT_BYTES = 200;
+
   private static final int BLOCK_WORDS = 32;
   private static final int BLOCK_ROWS = BLOCK_WORDS * Long.SIZE;
 
@@ -57,7 +60,8 @@ public final class PackedIntegers {
   }
 
   long getRetainedBytes() {
-    return array.getRetainedBytes()
+    return OBJECT_BYTES
+        + array.getRetainedBytes()
         + 8L * blockBounds.length
         + (nullWords == null ? 0 : 8L * nullWords.length);
   }

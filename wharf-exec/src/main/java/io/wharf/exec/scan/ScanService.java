@@ -143,7 +143,7 @@ public final class ScanService {
       RangeReader _ = cache.loadIndex(file, storeBytes);
     }
     CachedFile cachedFile = cache.getFile(file, storeBytes);
-    RangeReader input = cache.openFile(file, cachedFile, storeBytes);
+    RangeReader input = cache.openFile(file, storeBytes);
     ScanWorkspace workspace = ScanWorkspace.acquire();
     for (CachedFile.Segment segment : cachedFile.segments()) {
       for (Field field : fields) {

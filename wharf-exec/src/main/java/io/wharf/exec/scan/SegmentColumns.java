@@ -36,7 +36,7 @@ final class SegmentColumns implements ScanColumns {
   }
 
   RangeReader openInput() {
-    return scan.cache.openFile(version.file(), file, scan.storeBytes);
+    return scan.cache.openFile(version.file(), scan.storeBytes);
   }
 
   /** Returns false only if the row group's statistics exclude all of its rows. */

@@ -9,6 +9,7 @@ import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import java.util.Objects;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,22 @@ public final class ParquetColumn {
 
   public boolean isNullable() {
     return nullable;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ParquetColumn column
+        && name.equals(column.name)
+        && fieldId == column.fieldId
+        && index == column.index
+        && nullable == column.nullable
+        && hasOrderedBounds == column.hasOrderedBounds
+        && Objects.equals(format, column.format);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * name.hashCode() + fieldId;
   }
 
   int getIndex() {

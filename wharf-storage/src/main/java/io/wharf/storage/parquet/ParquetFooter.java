@@ -3,6 +3,7 @@ package io.wharf.storage.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.RangeReader;
@@ -30,7 +31,9 @@ public final class ParquetFooter {
   private static final int TRAILER_BYTES = 8;
 
   private static final int FIRST_READ_BYTES = 16 * 1024;
-  private static final int COLUMN_BYTES = 128;
+
+  /** The files of a table have few distinct schemas, so their footers share them. */
+  private static final Interner<List<ParquetColumn>> SCHEMAS = Interner.newWeakInterner();
 
   private final List<ParquetColumn> columns;
   private final List<RowGroup> rowGroups;
@@ -56,7 +59,7 @@ public final class ParquetFooter {
       }
       leafIndexes[index + 1] = leafIndex;
     }
-    columns = List.copyOf(topLevelColumns);
+    columns = SCHEMAS.intern(List.copyOf(topLevelColumns));
 
     List<RowGroup> groups = new ArrayList<>();
     long firstRow = 0;
@@ -220,9 +223,12 @@ public final class ParquetFooter {
     return rowGroups;
   }
 
-  /** Returns an estimate that includes the page indexes, which chunks load on demand. */
+  /**
+   * Returns an estimate that includes the page indexes, which chunks load on demand, but not the
+   * shared schema.
+   */
   public long getRetainedBytes() {
-    long bytes = (long) COLUMN_BYTES * columns.size();
+    long bytes = 0;
     for (RowGroup group : rowGroups) {
       bytes += group.getRetainedBytes();
     }

@@ -56,7 +56,7 @@ public final class FileCodec {
     stored
         .getConstantsMap()
         .forEach((fieldId, value) -> constants.put(fieldId, ValueCodec.decodeValue(value)));
-    return new Adoption(List.copyOf(stored.getFieldIdsList()), Map.copyOf(constants));
+    return new Adoption(List.copyOf(stored.getFieldIdsList()), Map.copyOf(constants)).intern();
   }
 
   public static Stored.Positions encodePositions(long fileId, DeletedSet positions) {

@@ -141,8 +141,8 @@ final class RecordingSession implements AutoCloseable {
   public void close() {
     try {
       session.close();
-    } catch (SQLException error) {
-      throw new IllegalStateException("could not close a connection", error);
+    } catch (SQLException _) {
+      // The peer has reset the connection, which is closed all the same.
     }
   }
 

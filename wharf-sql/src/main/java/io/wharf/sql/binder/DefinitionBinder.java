@@ -147,8 +147,9 @@ final class DefinitionBinder {
     ModificationBuilder builder =
         new ModificationBuilder(
             table, query.plan(), RowOperation.INSERT, NamedValue.getValues(query.columns()), state);
+    // The tombstone table is created with the table, so it cannot be scanned and has no rows.
     return new BoundStatement.CreateTableAs(
-        builder.build(null, List.of()), state.getParameters().getTypes());
+        builder.build(null, List.of()).withoutEraseGuard(), state.getParameters().getTypes());
   }
 
   private BoundQuery bindDefiningQuery(

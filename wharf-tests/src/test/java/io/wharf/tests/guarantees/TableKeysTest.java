@@ -113,6 +113,15 @@ class TableKeysTest extends InProcessClusterTest {
   }
 
   @Test
+  void createTableAsSetsEraseKey() {
+    first.execute(
+        "CREATE TABLE t WITH (unique_key = 'id', erase_key = 'id') AS SELECT generate_series(1, 3) id",
+        "ERASE FROM t WHERE id = 2",
+        "INSERT INTO t VALUES (2), (4)");
+    assertDurableResult("SELECT id FROM t ORDER BY id", "1, 3, 4");
+  }
+
+  @Test
   void eraseIsAtomicAndRedacted() {
     createKeyedTable();
     first.execute(

@@ -2,6 +2,7 @@ package io.wharf.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.rpc.NodeAddress;
 import io.wharf.server.cli.WharfCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +32,8 @@ import java.util.stream.Stream;
 public final class TestCluster implements AutoCloseable {
   private static final int PEER_PORT_OFFSET = 1100;
   private static final int HTTP_PORT_OFFSET = 50;
+  private static final int PORT_RANGE_SIZE = 10;
+  private static final List<ServerSocket> RESERVED_PORTS = new CopyOnWriteArrayList<>();
 
   private final Path directory;
   private final int port;
@@ -77,6 +81,11 @@ public final class TestCluster implements AutoCloseable {
 
   public int getPort(int coordinatorIndex) {
     return port + coordinatorIndex;
+  }
+
+  /** Returns the index of the coordinator that its peers and the log know as {@code address}. */
+  public int getCoordinatorIndex(String address) {
+    return NodeAddress.parse(address).port() - PEER_PORT_OFFSET - port;
   }
 
   public String getHttpUrl(int coordinatorIndex) {
@@ -161,11 +170,17 @@ public final class TestCluster implements AutoCloseable {
 
   /**
    * Returns a {@code --port} below the ephemeral range, where outgoing connections cannot take a
-   * stopped node's port.
+   * stopped node's port. The candidates' client, HTTP and peer ranges are disjoint, and the last
+   * client port stays bound, so that other test JVMs skip a range whose nodes are not yet
+   * listening.
    */
   public static int findFreePorts(int nodeCount) {
+    assertThat(nodeCount).isLessThan(PORT_RANGE_SIZE);
     return ThreadLocalRandom.current()
-        .ints(1000, 10_000, 30_000)
+        .ints(100_000, 1100, 3000)
+        .map(index -> index * PORT_RANGE_SIZE)
+        .filter(port -> port / HTTP_PORT_OFFSET % 2 == 0 && port / PEER_PORT_OFFSET % 2 == 0)
+        .filter(port -> tryReservePort(port + PORT_RANGE_SIZE - 1))
         .filter(
             port ->
                 IntStream.range(port, port + nodeCount)
@@ -176,6 +191,16 @@ public final class TestCluster implements AutoCloseable {
                                 && isPortFree(next + PEER_PORT_OFFSET)))
         .findFirst()
         .orElseThrow();
+  }
+
+  private static boolean tryReservePort(int port) {
+    try {
+      return RESERVED_PORTS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+    } catch (BindException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean isPortFree(int port) {

@@ -17,6 +17,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.tests.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -296,21 +298,44 @@ class ClusterUnderLoadTest {
     }
   }
 
+  private enum NodeRole {
+    WORKER,
+    COMMITTER,
+    FOLLOWER
+  }
+
   /**
    * The benchmark checks its answers. A probe on a surviving connection must see no error at all.
+   *
+   * <p>The driver never resends a write whose connection was lost, so its write rate is required
+   * only if all its connections survive. Each coordinator is therefore killed twice: with half of
+   * the benchmark's connections, and with none.
    */
   @ParameterizedTest
-  @ValueSource(strings = {"worker-0", "coordinator-0", "coordinator-1"})
+  @CsvSource({
+    "WORKER, false",
+    "COMMITTER, true",
+    "COMMITTER, false",
+    "FOLLOWER, true",
+    "FOLLOWER, false"
+  })
   @EnabledIfSystemProperty(named = "wharf.seconds", matches = ".+")
-  void killedNodeUnderMixedLoadFailsNoQueryAndCommitsResume(String nodeName)
+  void killedNodeUnderMixedLoadFailsNoQueryAndCommitsResume(NodeRole role, boolean losesConnections)
       throws IOException, SQLException {
-    int survivorIndex = nodeName.equals("coordinator-0") ? 1 : 0;
+    try (SqlClient client = connect(0)) {
+      client.execute(
+          "DROP TABLE IF EXISTS probe, shipments", "CREATE TABLE probe AS SELECT 0 AS v");
+      loadShipments(client);
+    }
+    int committerIndex = readCommitterIndex();
+    int survivorIndex = role == NodeRole.COMMITTER ? 1 - committerIndex : committerIndex;
+    String nodeName = role == NodeRole.WORKER ? "worker-0" : "coordinator-" + (1 - survivorIndex);
+    int secondUrlIndex =
+        losesConnections || role == NodeRole.WORKER ? 1 - survivorIndex : survivorIndex;
     try (SqlClient writer = connect(survivorIndex);
         SqlClient reader = connect(survivorIndex)) {
-      writer.execute(
-          "DROP TABLE IF EXISTS probe, shipments", "CREATE TABLE probe AS SELECT 0 AS v");
-      loadShipments(writer);
-      Path reportFile = directory.resolve(nodeName + ".json");
+      Path reportFile = directory.resolve(role + "-" + losesConnections + ".json");
+      Files.deleteIfExists(reportFile);
       CompletableFuture<Integer> benchmark =
           CompletableFuture.supplyAsync(
               () ->
@@ -321,8 +346,8 @@ class ClusterUnderLoadTest {
                       "--rows=" + DATASET.rowCount(),
                       "--warm-up=5",
                       "--duration=" + PHASE_DURATION.toSeconds(),
-                      "--url=" + cluster.getUrl(0),
-                      "--url=" + cluster.getUrl(1)),
+                      "--url=" + cluster.getUrl(survivorIndex),
+                      "--url=" + cluster.getUrl(secondUrlIndex)),
               Thread::startVirtualThread);
       Latencies latencies = new Latencies();
       CompletableFuture<Void> probes =
@@ -344,6 +369,8 @@ class ClusterUnderLoadTest {
                         LockSupport.parkNanos(PROBE_INTERVAL_NANOS);
                       }));
       LockSupport.parkNanos(PHASE_DURATION.dividedBy(2).plusSeconds(5).toNanos());
+      assertThat(readCommitterIndex()).as("the committer at the kill").isEqualTo(committerIndex);
+      assertThat(benchmark).isNotDone();
       cluster.killNode(nodeName);
       try {
         probes.join();
@@ -351,17 +378,19 @@ class ClusterUnderLoadTest {
         cluster.restartNodes();
       }
       report(
-          "%s killed: slowest commit %.0f ms, slowest query %.0f ms",
-          nodeName,
+          "%s killed (connections lost: %b): slowest commit %.0f ms, slowest query %.0f ms",
+          role,
+          losesConnections,
           latencies.getPercentileMillis("commit", 100),
           latencies.getPercentileMillis("query", 100));
       assertThat(reportFile)
           .content()
           .containsPattern("wrong_answers\\W+0\\b")
-          .containsPattern("failed_statements\\W+0\\b");
-      // The driver never resends a write whose connection was lost, so it then misses its rate.
-      if (nodeName.startsWith("worker")) {
+          .containsPattern("failed_statements\\W+0\\b")
+          .doesNotContain("behind their arrivals");
+      if (!losesConnections) {
         assertThat(benchmark.join()).isZero();
+        assertThat(reportFile).content().containsPattern("connection_errors\\W+0\\b");
       }
       assertThat(reader.queryLong("SELECT v FROM probe")).isEqualTo(latencies.getCount("commit"));
       assertThat(latencies.getPercentileMillis("commit", 100)).isLessThan(3000);
@@ -370,6 +399,12 @@ class ClusterUnderLoadTest {
 
   private SqlClient connect(int coordinatorIndex) {
     return new SqlClient(cluster.getUrl(coordinatorIndex));
+  }
+
+  private int readCommitterIndex() throws IOException {
+    try (ObjectStore store = new DirectoryObjectStore(directory.resolve("store"))) {
+      return cluster.getCoordinatorIndex(StoreAudit.openLog(store).readToTail().getCommitter());
+    }
   }
 
   private void loadShipments(SqlClient client) throws IOException, SQLException {

@@ -22,10 +22,7 @@ final class StoreAudit {
   /** Expires all history, and asserts that exactly the reachable table objects remain. */
   static void assertCollectionLeavesReachableSet(SqlClient client, ObjectStore store)
       throws IOException {
-    CommitLog log =
-        CommitLog.open(
-            new Environment(store, new Random(1), System::currentTimeMillis, Runnable::run),
-            CommitLog.DEFAULT_HISTORY_BYTES);
+    CommitLog log = openLog(store);
     // A reservation holds back the fence, and is released in the background.
     Concurrency.waitUntil(
         "no reservation is live", () -> readToTail(log).getReservations().isEmpty());
@@ -39,6 +36,12 @@ final class StoreAudit {
     // The visitor names an index for every data file, though not all have one.
     reachableNames.removeIf(name -> name.endsWith(".index") && !storedNames.contains(name));
     assertThat(storedNames).containsExactlyElementsOf(reachableNames);
+  }
+
+  static CommitLog openLog(ObjectStore store) throws IOException {
+    return CommitLog.open(
+        new Environment(store, new Random(1), System::currentTimeMillis, Runnable::run),
+        CommitLog.DEFAULT_HISTORY_BYTES);
   }
 
   private static Snapshot readToTail(CommitLog log) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -22,6 +23,7 @@ public final class Membership implements AutoCloseable {
   private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final int PROBE_WAIT_STEP_COUNT = 10;
   private static final Duration FORGET_TIMEOUT = Duration.ofMinutes(10);
 
   /** A worker's process. {@code incarnation} changes when it restarts. */
@@ -98,11 +100,7 @@ public final class Membership implements AutoCloseable {
     try {
       while (System.nanoTime() - lastReplyNanos < FORGET_TIMEOUT.toNanos()) {
         try {
-          updateStatus(
-              new MemberStatus(
-                  rpc.call(address, new Probe())
-                      .get(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS),
-                  true));
+          updateStatus(new MemberStatus(awaitProbeReply(rpc.call(address, new Probe())), true));
           lastReplyNanos = System.nanoTime();
         } catch (ExecutionException | TimeoutException e) {
           markUnreachable(address);
@@ -114,6 +112,23 @@ public final class Membership implements AutoCloseable {
     } finally {
       statuses.remove(address);
       probeThreads.remove(address);
+    }
+  }
+
+  /**
+   * Waits in steps, so that a stall of this node uses up one step and not the whole timeout.
+   * Otherwise a stalled coordinator would exclude all workers, and run their tasks itself.
+   */
+  private static <R> R awaitProbeReply(Future<R> reply)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    for (int step = 1; ; step++) {
+      try {
+        return reply.get(PROBE_TIMEOUT.toMillis() / PROBE_WAIT_STEP_COUNT, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        if (step == PROBE_WAIT_STEP_COUNT) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
 import io.wharf.table.TableState;
+import io.wharf.table.format.FileCodec;
 import io.wharf.worker.protocol.AdoptFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -142,16 +143,28 @@ public final class AdoptionService {
                 parallelism,
                 batch -> {
                   cancellation.throwIfRequested();
-                  return scheduler.callOwner(
-                      DataFile.createId(),
-                      scheduler.createContext(
-                          new EvaluationContext(ZoneOffset.UTC, 0),
-                          startSequence,
-                          Priority.BACKGROUND,
-                          false),
-                      new AdoptFiles(startSequence, table, batch),
-                      cancellation);
+                  AdoptionResult result =
+                      scheduler.callOwner(
+                          DataFile.createId(),
+                          scheduler.createContext(
+                              new EvaluationContext(ZoneOffset.UTC, 0),
+                              startSequence,
+                              Priority.BACKGROUND,
+                              false),
+                          new AdoptFiles(startSequence, table, batch),
+                          cancellation);
+                  return packFiles(result);
                 }))
         .toList();
+  }
+
+  /**
+   * Decoded statistics take several times the memory of stored ones, and the log caches the change.
+   */
+  private static AdoptionResult packFiles(AdoptionResult result) {
+    return new AdoptionResult(
+        result.files().stream().map(FileCodec::encodeFile).map(FileCodec::decodeFile).toList(),
+        result.markers(),
+        result.addedNames());
   }
 }

@@ -28,6 +28,12 @@ public final class MaintenanceLoop {
   /** An unchanged table is examined this rarely, for its purge deadline. */
   private static final int IDLE_ROUND_COUNT = 60;
 
+  /**
+   * Examining a table reads its whole file index, so a busy table waits one more round for each
+   * this many files.
+   */
+  private static final int FILES_PER_ROUND = 50_000;
+
   private static final int REWRITES_PER_WORKER = 2;
 
   /** What a round does to one table. See {@link CompactionPolicy} for {@code quietSequence}. */
@@ -39,6 +45,7 @@ public final class MaintenanceLoop {
   private final TableAction action;
   private final Deque<Long> recentSequences = new ArrayDeque<>();
   private int unchangedRoundCount;
+  private long roundCount;
 
   private MaintenanceLoop(CommitService commits, TableAction action) {
     this.commits = commits;
@@ -86,7 +93,13 @@ public final class MaintenanceLoop {
     if (unchangedRoundCount % IDLE_ROUND_COUNT > QUIET_ROUND_COUNT) {
       return;
     }
-    snapshot.getTables().forEach(table -> action.apply(snapshot, table, quietSequence));
+    roundCount++;
+    for (TableState table : snapshot.getTables()) {
+      if (unchangedRoundCount > 0
+          || roundCount % (1 + table.getFileCount() / FILES_PER_ROUND) == 0) {
+        action.apply(snapshot, table, quietSequence);
+      }
+    }
   }
 
   private static void compactTable(Compactor compactor, TableState table, long quietSequence) {

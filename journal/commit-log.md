@@ -4,9 +4,9 @@
 400,000 files, with the object store as the only durable state.
 
 All figures come from a throwaway harness on a 32-core machine with a load average of 20 to 35 from
-other work. Scheduling delay dominates the latencies.
+other processes. Scheduling delay dominates the latencies.
 
-## Departures from DESIGN.md
+## Departures from the first design
 
 **Statement ids are not in checkpoints.** At 1,000 commits/s and a one-day fence there would be 86
 million. A copy of a statement can only be logged after its snapshot, and validation reads those

@@ -1,6 +1,6 @@
 # Failure handling
 
-The scheduler, sessions and maintenance had no tests of their own. They were reviewed against P1 to P8, and then tested
+The scheduler, SQL sessions and maintenance had no tests of their own. They were reviewed against P1 to P8, and then tested
 through the PostgreSQL protocol. All figures are from one 32-core machine with a directory store, 2 coordinators and
 3 workers of 4 threads. Other jobs kept its load average between 45 and 95, so the times are upper bounds and the
 comparisons are rough.

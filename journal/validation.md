@@ -9,7 +9,7 @@ call. A loop that retries until nothing is new never ends, and refusing is a fal
 Only the last was built; the others were rejected on paper.
 
 1. Evaluate inside the committer, one statement after another: at most 1,000 commits/s.
-2. Fix each statement's place in the order on arrival, and evaluate on its own thread. It ends, but
+2. Fix each statement's position in the order on arrival, and evaluate on its own thread. It ends, but
    one slow evaluation holds back every later statement.
 3. Build a tentative entry, evaluate the checks of all its statements in parallel, and drop those that
    match. Dropping statements only removes checks, so one round is enough.

@@ -1,6 +1,6 @@
 package io.wharf.table;
 
-import io.wharf.error.WharfException;
+import io.wharf.error.Completions;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -50,11 +49,7 @@ public record Environment(
                 },
                 executor));
       }
-      try {
-        calls.forEach(CompletableFuture::join);
-      } catch (CompletionException e) {
-        throw WharfException.from(e);
-      }
+      calls.forEach(Completions::join);
     }
   }
 }

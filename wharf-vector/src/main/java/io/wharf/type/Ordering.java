@@ -30,31 +30,30 @@ public final class Ordering {
   /** Compares two non-null rows of columns that have one representation. */
   public static int compareRows(
       TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
-    return switch (left) {
-      case LongColumn longs ->
-          Long.compare(longs.values()[leftRow], ((LongColumn) right).values()[rightRow]);
-      case DoubleColumn doubles ->
-          compareDoubles(doubles.values()[leftRow], ((DoubleColumn) right).values()[rightRow]);
-      case Int128Column words -> {
-        Int128Column other = (Int128Column) right;
-        yield compareInt128(
-            kind,
-            words.high()[leftRow],
-            words.low()[leftRow],
-            other.high()[rightRow],
-            other.low()[rightRow]);
-      }
-      case BytesColumn bytes -> {
-        BytesColumn other = (BytesColumn) right;
-        yield Arrays.compareUnsigned(
-            bytes.data(),
-            bytes.getStart(leftRow),
-            bytes.getEnd(leftRow),
-            other.data(),
-            other.getStart(rightRow),
-            other.getEnd(rightRow));
-      }
-    };
+    if (left instanceof LongColumn longs) {
+      return Long.compare(longs.values()[leftRow], ((LongColumn) right).values()[rightRow]);
+    }
+    if (left instanceof BytesColumn bytes) {
+      BytesColumn other = (BytesColumn) right;
+      return Arrays.compareUnsigned(
+          bytes.data(),
+          bytes.getStart(leftRow),
+          bytes.getEnd(leftRow),
+          other.data(),
+          other.getStart(rightRow),
+          other.getEnd(rightRow));
+    }
+    if (left instanceof DoubleColumn doubles) {
+      return compareDoubles(doubles.values()[leftRow], ((DoubleColumn) right).values()[rightRow]);
+    }
+    Int128Column words = (Int128Column) left;
+    Int128Column other = (Int128Column) right;
+    return compareInt128(
+        kind,
+        words.high()[leftRow],
+        words.low()[leftRow],
+        other.high()[rightRow],
+        other.low()[rightRow]);
   }
 
   /** NaN equals itself and is greater than every other value. The two zeros are equal. */

@@ -1,9 +1,8 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.error.WharfException;
+import io.wharf.error.Completions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -39,10 +38,6 @@ final class Futures {
   }
 
   static void awaitAnySuccess(List<CompletableFuture<Void>> futures) {
-    try {
-      anySuccess(futures).join();
-    } catch (CompletionException e) {
-      throw WharfException.from(e);
-    }
+    Completions.join(anySuccess(futures));
   }
 }

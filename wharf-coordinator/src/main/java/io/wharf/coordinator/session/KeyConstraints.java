@@ -9,6 +9,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.binder.KeyLookups;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.KeyLookup;
@@ -89,7 +90,7 @@ final class KeyConstraints {
                         .collect(Collectors.joining(", "))));
     // Without a key filter, a concurrently added row need not be a duplicate.
     boolean isKeyed = PlanNodes.containsMatch(lookup.root(), PlanNode.Join.class::isInstance);
-    return isKeyed ? PlanNodes.mapAll(reads, read -> read.withUniqueViolation(message)) : reads;
+    return isKeyed ? Lists.mapAll(reads, read -> read.withUniqueViolation(message)) : reads;
   }
 
   /** Returns the tombstones that a statement with {@code guard} may read, without running it. */

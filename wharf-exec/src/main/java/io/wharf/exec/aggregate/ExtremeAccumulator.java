@@ -1,7 +1,7 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.exec.sort.RowComparator;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
@@ -85,7 +85,7 @@ final class ExtremeAccumulator implements Accumulator {
 
   private boolean isImprovement(ColumnVector values, int row, ColumnVector best, int bestRow) {
     return direction != 0
-        && Integer.signum(RowComparator.compareValues(type.kind(), values, row, best, bestRow))
+        && Integer.signum(Ordering.compareRows(type.kind(), values, row, best, bestRow))
             == direction;
   }
 

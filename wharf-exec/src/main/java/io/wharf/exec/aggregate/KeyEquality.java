@@ -1,6 +1,6 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.exec.sort.RowComparator;
+import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
@@ -91,6 +91,6 @@ public final class KeyEquality {
     boolean rightNull = right.isNull(rightRow);
     return (leftNull || rightNull)
         ? leftNull == rightNull
-        : RowComparator.compareValues(kind, left, leftRow, right, rightRow) == 0;
+        : Ordering.compareRows(kind, left, leftRow, right, rightRow) == 0;
   }
 }

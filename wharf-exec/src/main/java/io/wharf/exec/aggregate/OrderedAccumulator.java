@@ -3,10 +3,10 @@ package io.wharf.exec.aggregate;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
@@ -83,7 +83,7 @@ final class OrderedAccumulator extends RowListAccumulator {
     int bestLength = 0;
     int start = 0;
     for (int row = 0; row < sorted.rowCount(); row++) {
-      if (RowComparator.compareValues(kind, values, start, values, row) != 0) {
+      if (Ordering.compareRows(kind, values, start, values, row) != 0) {
         start = row;
       }
       if (row - start + 1 > bestLength) {

@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Helpers for accumulators' arrays and for states that are fixed sequences of 64-bit words. */
+/** Grows accumulators' arrays, and encodes states that are fixed sequences of 64-bit words. */
 final class States {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

@@ -166,10 +166,6 @@ public final class DataCache {
     cache.retainFiles(isLive);
   }
 
-  public long getRetainedBytes() {
-    return cache.getRetainedBytes() + results.getRetainedBytes();
-  }
-
   public CachedFile getFile(DataFile file, LongAdder storeBytes) {
     return cache.get(
         new FileKey(file.id()), () -> CachedFile.read(file, openFile(file, storeBytes)));

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,12 +19,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: a file's checksum covers the warehouse id, the object name and the range as well as
  * the bytes, so a corrupt, truncated or foreign file is only a miss. So is a failure of the disk.
  */
-public final class DiskCachingObjectStore implements ObjectStore {
+public final class DiskCachingObjectStore extends ForwardingObjectStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCachingObjectStore.class);
   private static final String SUFFIX = ".range";
   private static final int FILE_OVERHEAD_BYTES = 4096;
@@ -44,7 +43,6 @@ public final class DiskCachingObjectStore implements ObjectStore {
 
   private record Entry(long size, Instant writeTime) {}
 
-  private final ObjectStore delegate;
   private final Path directory;
   private final String warehouseId;
   private final Cache<Path, Entry> entries;
@@ -52,7 +50,7 @@ public final class DiskCachingObjectStore implements ObjectStore {
   /** Opens the cache in {@code directory}, which it creates if necessary and then owns. */
   public DiskCachingObjectStore(
       ObjectStore delegate, Path directory, String warehouseId, long maxBytes) throws IOException {
-    this.delegate = delegate;
+    super(delegate);
     this.directory = Files.createDirectories(directory);
     this.warehouseId = warehouseId;
     this.entries =
@@ -96,13 +94,6 @@ public final class DiskCachingObjectStore implements ObjectStore {
   }
 
   @Override
-  public byte[] getRange(String name, long offset, int length) throws IOException {
-    byte[] content = new byte[length];
-    readRange(name, offset, length, content);
-    return content;
-  }
-
-  @Override
   public void readRange(String name, long offset, int length, byte[] target) throws IOException {
     byte[] key = (warehouseId + "\n" + name + "\n" + offset + "\n" + length).getBytes(UTF_8);
     Path file =
@@ -114,7 +105,7 @@ public final class DiskCachingObjectStore implements ObjectStore {
     if (entries.getIfPresent(file) != null && tryReadFile(file, key, length, target)) {
       return;
     }
-    delegate.readRange(name, offset, length, target);
+    super.readRange(name, offset, length, target);
     try (OutputStream output = Files.newOutputStream(file)) {
       output.write(computeChecksum(key, target, length));
       output.write(target, 0, length);
@@ -122,36 +113,6 @@ public final class DiskCachingObjectStore implements ObjectStore {
       LOGGER.warn("could not cache a range of object {} in {}: {}", name, file, e.toString());
     }
     entries.put(file, new Entry(length, Instant.now()));
-  }
-
-  @Override
-  public void put(String name, List<ByteBuffer> parts) throws IOException {
-    delegate.put(name, parts);
-  }
-
-  @Override
-  public boolean putIfAbsent(String name, byte[] content) throws IOException {
-    return delegate.putIfAbsent(name, content);
-  }
-
-  @Override
-  public byte @Nullable [] get(String name) throws IOException {
-    return delegate.get(name);
-  }
-
-  @Override
-  public List<ObjectInfo> list(String prefix) throws IOException {
-    return delegate.list(prefix);
-  }
-
-  @Override
-  public void delete(String name) throws IOException {
-    delegate.delete(name);
-  }
-
-  @Override
-  public void close() {
-    delegate.close();
   }
 
   private static boolean tryReadFile(Path file, byte[] key, int length, byte[] target) {

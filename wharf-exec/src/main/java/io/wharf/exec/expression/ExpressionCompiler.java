@@ -2,6 +2,7 @@ package io.wharf.exec.expression;
 
 import io.wharf.error.WharfException;
 import io.wharf.exec.function.RowKernel;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.ConstantEvaluator;
 import io.wharf.sql.expression.EvaluationContext;
@@ -193,7 +194,7 @@ public final class ExpressionCompiler {
         new ExpressionCompiler(extendedInputs, context, mayMemoize)
             .compile(
                 new Or(
-                    Expressions.mapAll(
+                    Lists.mapAll(
                         in.elements(),
                         element -> new Comparison(ComparisonOperator.EQUAL, value, element))));
     return batch -> {

@@ -1,11 +1,11 @@
 package io.wharf.exec.scan;
 
-import io.wharf.exec.sort.RowComparator;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.type.Domain;
+import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
@@ -67,11 +67,9 @@ public final class KeySetBuilder implements AutoCloseable {
     for (int i = 1; i < count; i++) {
       int row = rows[i];
       leastRow =
-          RowComparator.compareValues(type.kind(), column, row, column, leastRow) < 0
-              ? row
-              : leastRow;
+          Ordering.compareRows(type.kind(), column, row, column, leastRow) < 0 ? row : leastRow;
       greatestRow =
-          RowComparator.compareValues(type.kind(), column, row, column, greatestRow) > 0
+          Ordering.compareRows(type.kind(), column, row, column, greatestRow) > 0
               ? row
               : greatestRow;
     }

@@ -127,10 +127,6 @@ public final class ScanService {
     cache.retainFiles(isLive);
   }
 
-  public long getCachedBytes() {
-    return cache.getRetainedBytes();
-  }
-
   private void warmFile(FileVersion version, List<Field> fields) {
     DataFile file = version.file();
     LongAdder storeBytes = new LongAdder();

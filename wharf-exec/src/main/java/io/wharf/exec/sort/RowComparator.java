@@ -3,12 +3,9 @@ package io.wharf.exec.sort;
 import io.wharf.type.Ordering;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
-import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
-import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
-import java.util.Arrays;
 import java.util.List;
 
 /** Compares rows of two batches in the order of {@link RowSorter}. Immutable. */
@@ -39,38 +36,8 @@ public final class RowComparator {
     if (leftNull || rightNull) {
       return leftNull == rightNull ? 0 : leftNull == key.nullsFirst() ? -1 : 1;
     }
-    int order = compareValues(key.type().kind(), left, leftRow, right, rightRow);
+    int order = Ordering.compareRows(key.type().kind(), left, leftRow, right, rightRow);
     return key.descending() ? -order : order;
-  }
-
-  /** Compares two non-null values in ascending order. */
-  public static int compareValues(
-      TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
-    if (left instanceof LongColumn longs) {
-      return Long.compare(longs.values()[leftRow], ((LongColumn) right).values()[rightRow]);
-    }
-    if (left instanceof BytesColumn bytes) {
-      BytesColumn other = (BytesColumn) right;
-      return Arrays.compareUnsigned(
-          bytes.data(),
-          bytes.getStart(leftRow),
-          bytes.getEnd(leftRow),
-          other.data(),
-          other.getStart(rightRow),
-          other.getEnd(rightRow));
-    }
-    if (left instanceof DoubleColumn doubles) {
-      return Ordering.compareDoubles(
-          doubles.values()[leftRow], ((DoubleColumn) right).values()[rightRow]);
-    }
-    Int128Column wide = (Int128Column) left;
-    Int128Column other = (Int128Column) right;
-    return Ordering.compareInt128(
-        kind,
-        wide.high()[leftRow],
-        wide.low()[leftRow],
-        other.high()[rightRow],
-        other.low()[rightRow]);
   }
 
   /**

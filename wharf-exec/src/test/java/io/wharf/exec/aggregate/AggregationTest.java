@@ -13,6 +13,7 @@ import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.OperatorTestBase;
 import io.wharf.exec.pipeline.PlanFixture;
 import io.wharf.exec.pipeline.RandomRows;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
@@ -213,8 +214,7 @@ class AggregationTest extends OperatorTestBase {
 
   private void checkRandomAggregation(
       int keyCount, int rowCount, int cardinality, long memoryBytes) {
-    List<Type> types =
-        RandomRows.concatenate(RandomRows.pickKeyTypes(keyCount, random), VALUE_TYPES);
+    List<Type> types = Lists.concatenate(RandomRows.pickKeyTypes(keyCount, random), VALUE_TYPES);
     List<List<Value>> rows = RandomRows.generate(types, rowCount, cardinality, random);
     PlanNode input = fixture.createInput(types, rows, random);
     List<AggregateCall> calls = createCalls(input.outputs().subList(keyCount, types.size()));
@@ -242,7 +242,7 @@ class AggregationTest extends OperatorTestBase {
     groups.forEach(
         (key, members) ->
             expected.add(
-                RandomRows.concatenate(
+                Lists.concatenate(
                     key,
                     node.calls().stream()
                         .map(

@@ -8,13 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.task.SingleTaskContext;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.sql.binder.ResultColumn;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.S3Options;
 import io.wharf.type.Type;
@@ -49,41 +47,6 @@ class CopyTest {
   private static final MemoryPool POOL = new MemoryPool("test", 1L << 30);
   private static final List<List<Value>> EXPECTED =
       List.of(List.of(Value.of(1), Value.of("Zoë")), List.of(Value.of(2), Value.of("b")));
-
-  private static final class Context implements TaskContext {
-    @Override
-    public EvaluationContext getEvaluationContext() {
-      return new EvaluationContext(ZoneOffset.UTC, 0);
-    }
-
-    @Override
-    public BatchSource openSource(PlanNode leaf) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public int getTaskIndex() {
-      return 0;
-    }
-
-    @Override
-    public int getTaskCount() {
-      return 1;
-    }
-
-    @Override
-    public MemoryPool getMemoryPool() {
-      return POOL;
-    }
-
-    @Override
-    public Path getSpillDirectory() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void checkCanceled() {}
-  }
 
   @ParameterizedTest
   @ValueSource(
@@ -193,7 +156,7 @@ class CopyTest {
                         FIELDS,
                         parseOptions("format=csv"),
                         new ArrayList<>(),
-                        new Context())))
+                        new SingleTaskContext(POOL))))
         .isInstanceOfSatisfying(
             WharfException.class,
             e -> assertThat(e.getSqlState()).isEqualTo(SqlState.QUERY_CANCELED));
@@ -266,7 +229,7 @@ class CopyTest {
               FIELDS,
               parseOptions("format=csv"),
               new ArrayList<>(),
-              new Context());
+              new SingleTaskContext(POOL));
       assertThat(source.getMorselCount()).isGreaterThan(1);
       long[] ids =
           IntStream.range(0, source.getMorselCount())
@@ -305,7 +268,7 @@ class CopyTest {
             fields,
             parseOptions(options),
             new ArrayList<>(),
-            new Context()));
+            new SingleTaskContext(POOL)));
   }
 
   private static List<List<Value>> readAll(BatchSource source) {

@@ -1,9 +1,9 @@
 package io.wharf.exec.expression;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
@@ -56,7 +56,7 @@ final class ReferenceInterpreter {
       case Expression.IsNull isNull -> toBoolean(evaluate(isNull.operand()) == null);
       case Expression.InList in ->
           combine(
-              Expressions.mapAll(
+              Lists.mapAll(
                   in.elements(),
                   element ->
                       new Expression.Comparison(ComparisonOperator.EQUAL, in.operand(), element)),

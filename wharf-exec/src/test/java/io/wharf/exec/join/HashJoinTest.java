@@ -6,6 +6,7 @@ import io.wharf.error.SqlState;
 import io.wharf.exec.pipeline.OperatorTestBase;
 import io.wharf.exec.pipeline.PlanFixture;
 import io.wharf.exec.pipeline.RandomRows;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
@@ -99,7 +100,7 @@ class HashJoinTest extends OperatorTestBase {
             null,
             kind == JoinKind.SEMI || kind == JoinKind.ANTI
                 ? left.outputs()
-                : RandomRows.concatenate(left.outputs(), right.outputs()));
+                : Lists.concatenate(left.outputs(), right.outputs()));
     PlanFixture.assertSameRows(
         fixture.execute(join, 256 << 10), computeReference(join, probeRows, buildRows));
     assertThat(fixture.getSpillFileCount()).isPositive();
@@ -144,7 +145,7 @@ class HashJoinTest extends OperatorTestBase {
             joinOnFirstColumn(left, right).keys(),
             Expression.TRUE,
             null,
-            RandomRows.concatenate(left.outputs(), right.outputs()));
+            Lists.concatenate(left.outputs(), right.outputs()));
     PlanFixture.assertSameRows(fixture.execute(join), computeReference(join, probeRows, buildRows));
   }
 
@@ -169,8 +170,7 @@ class HashJoinTest extends OperatorTestBase {
 
   private void checkRandomJoin(
       JoinKind kind, int keyCount, int probeRowCount, int buildRowCount, long memoryBytes) {
-    List<Type> types =
-        RandomRows.concatenate(RandomRows.pickKeyTypes(keyCount, random), PAYLOAD_TYPES);
+    List<Type> types = Lists.concatenate(RandomRows.pickKeyTypes(keyCount, random), PAYLOAD_TYPES);
     boolean spills = memoryBytes < PlanFixture.AMPLE_BYTES;
     int cardinality = keyCount == 2 ? 60 : 5 + buildRowCount / (1 + random.nextInt(4));
     List<List<Value>> probeRows = RandomRows.generate(types, probeRowCount, cardinality, random);
@@ -199,9 +199,9 @@ class HashJoinTest extends OperatorTestBase {
     List<Variable> outputs =
         switch (kind) {
           case SEMI, ANTI -> left.outputs();
-          case MARK -> RandomRows.concatenate(left.outputs(), List.of(mark));
+          case MARK -> Lists.concatenate(left.outputs(), List.of(mark));
           case RIGHT_SEMI, RIGHT_ANTI -> right.outputs();
-          default -> RandomRows.concatenate(left.outputs(), right.outputs());
+          default -> Lists.concatenate(left.outputs(), right.outputs());
         };
     PlanNode.Join join = new PlanNode.Join(kind, left, right, keys, condition, mark, outputs);
     List<List<Value>> expected = computeReference(join, probeRows, buildRows);
@@ -239,13 +239,12 @@ class HashJoinTest extends OperatorTestBase {
             result.add(probe);
           }
         }
-        case MARK ->
-            result.add(RandomRows.concatenate(probe, List.of(Value.of(!matches.isEmpty()))));
+        case MARK -> result.add(Lists.concatenate(probe, List.of(Value.of(!matches.isEmpty()))));
         case RIGHT_SEMI, RIGHT_ANTI -> {}
         default -> {
-          matches.forEach(build -> result.add(RandomRows.concatenate(probe, build)));
+          matches.forEach(build -> result.add(Lists.concatenate(probe, build)));
           if (matches.isEmpty() && kind != JoinKind.INNER && kind != JoinKind.RIGHT) {
-            result.add(RandomRows.concatenate(probe, nulls));
+            result.add(Lists.concatenate(probe, nulls));
           }
         }
       }
@@ -255,7 +254,7 @@ class HashJoinTest extends OperatorTestBase {
       if (kind == (matched ? JoinKind.RIGHT_SEMI : JoinKind.RIGHT_ANTI)) {
         result.add(build);
       } else if (!matched && (kind == JoinKind.RIGHT || kind == JoinKind.FULL)) {
-        result.add(RandomRows.concatenate(nulls, build));
+        result.add(Lists.concatenate(nulls, build));
       }
     }
     return result;

@@ -3,6 +3,7 @@ package io.wharf.exec.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.task.TaskContext;
@@ -25,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -126,9 +126,8 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
           };
         };
     try {
-      new PlanExecutor(scheduler).execute(root, this, outputs, Priority.INTERACTIVE).join();
-    } catch (CompletionException e) {
-      throw WharfException.from(e);
+      Completions.join(
+          new PlanExecutor(scheduler).execute(root, this, outputs, Priority.INTERACTIVE));
     } finally {
       assertThat(pool.getReservedBytes()).isZero();
       assertThat(spillDirectory).isEmptyDirectory();

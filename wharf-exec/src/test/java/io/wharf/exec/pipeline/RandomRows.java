@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
 
 /** Random rows with edge values, their encodings as batches, and a reference ordering. */
 public final class RandomRows {
@@ -56,10 +55,6 @@ public final class RandomRows {
 
   public static List<Type> pickKeyTypes(int count, Random random) {
     return random.ints(count, 0, KEY_TYPES.size()).mapToObj(KEY_TYPES::get).toList();
-  }
-
-  public static <T> List<T> concatenate(List<T> first, List<T> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   /** Maps values that SQL holds equal to one representative. */

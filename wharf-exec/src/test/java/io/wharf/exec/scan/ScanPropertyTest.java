@@ -3,6 +3,7 @@ package io.wharf.exec.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.pipeline.RandomRows;
 import io.wharf.schema.Field;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
@@ -235,13 +236,7 @@ final class ScanPropertyTest {
   }
 
   private static List<Value> normalizeKey(List<Value> row, int[] keyIndexes) {
-    return selectElements(row, keyIndexes).stream()
-        .map(
-            value ->
-                value instanceof Value.DoubleValue(double number)
-                    ? new Value.DoubleValue(number + 0.0)
-                    : value)
-        .toList();
+    return RandomRows.normalize(selectElements(row, keyIndexes));
   }
 
   private List<Value> pickRow() {

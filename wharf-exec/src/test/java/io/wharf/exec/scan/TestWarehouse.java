@@ -2,7 +2,7 @@ package io.wharf.exec.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.task.SingleTaskContext;
 import io.wharf.exec.write.DataFileWriter;
 import io.wharf.exec.write.WriteContext;
 import io.wharf.memory.MemoryPool;
@@ -10,7 +10,6 @@ import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
-import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
@@ -28,8 +27,6 @@ import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.LongColumn;
-import java.nio.file.Path;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,19 +34,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** An in-memory store with helpers that write and scan files of one table. */
-public final class TestWarehouse implements TaskContext {
+/** An in-memory store that writes and scans the files of one table. */
+public final class TestWarehouse extends SingleTaskContext {
   public static final long START_SEQUENCE = 7;
 
   public final MemoryObjectStore store = new MemoryObjectStore();
   public final TableDefinition table;
   public final List<Variable> variables;
-  private final MemoryPool memoryPool;
 
   public TestWarehouse(TableDefinition table, long memoryBytes) {
+    super(new MemoryPool("test", memoryBytes));
     this.table = table;
     this.variables = table.fields().stream().map(TestWarehouse::toVariable).toList();
-    this.memoryPool = new MemoryPool("test", memoryBytes);
   }
 
   /** Creates nullable fields with the ids 1, 2 and so on. */
@@ -191,37 +187,4 @@ public final class TestWarehouse implements TaskContext {
                 Map.of(),
                 this));
   }
-
-  @Override
-  public EvaluationContext getEvaluationContext() {
-    return new EvaluationContext(ZoneOffset.UTC, 0);
-  }
-
-  @Override
-  public BatchSource openSource(PlanNode leaf) {
-    throw new AssertionError("scans and writers open no source");
-  }
-
-  @Override
-  public int getTaskIndex() {
-    return 0;
-  }
-
-  @Override
-  public int getTaskCount() {
-    return 1;
-  }
-
-  @Override
-  public MemoryPool getMemoryPool() {
-    return memoryPool;
-  }
-
-  @Override
-  public Path getSpillDirectory() {
-    throw new AssertionError("scans and writers do not spill");
-  }
-
-  @Override
-  public void checkCanceled() {}
 }

@@ -3,12 +3,12 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ResolvedSignature;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.List;
 
 /**
@@ -56,7 +56,7 @@ final class AggregateBinder {
         SortExpression.bindAll(call.orderBy(), key -> state.resolveUnknown(scope.bind(key)));
     if (call.withinGroup()) {
       checkDirectArguments(arguments, scope);
-      arguments.addAll(0, PlanNodes.mapAll(ordering, SortExpression::expression));
+      arguments.addAll(0, Lists.mapAll(ordering, SortExpression::expression));
     }
     ResolvedSignature signature = function.resolve(Expressions.getTypes(arguments));
     List<Expression> coerced = CallBinder.coerceArguments(arguments, signature, state);

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Subquery;
@@ -78,12 +79,12 @@ final class Aggregation {
     Projection projection = new Projection(input, state);
     List<Variable> keySources = projection.defineAll(keys);
     List<Variable> inputSources = projection.defineAll(inputs);
-    List<Variable> columns = state.copyVariables(Plans.concatenate(keySources, inputSources));
+    List<Variable> columns = state.copyVariables(Lists.concatenate(keySources, inputSources));
     columns.add(state.allocateVariable("grouping_set", Type.INTEGER));
     List<List<Expression>> projections = new ArrayList<>();
     List<List<Expression>> nullRows = new ArrayList<>();
     for (List<Expression> set : groupingSets) {
-      List<Expression> row = PlanNodes.mapAll(columns, column -> Plans.createNull(column.type()));
+      List<Expression> row = Lists.mapAll(columns, column -> Plans.createNull(column.type()));
       row.set(row.size() - 1, Plans.createInteger(projections.size()));
       if (set.isEmpty()) {
         nullRows.add(List.copyOf(row));

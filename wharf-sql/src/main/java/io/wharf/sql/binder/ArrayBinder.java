@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
@@ -13,7 +14,6 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.type.Type;
 import java.util.List;
@@ -95,7 +95,7 @@ final class ArrayBinder {
           SqlState.FEATURE_NOT_SUPPORTED, "ARRAY does not support this LIMIT or FETCH clause");
     }
     List<SortExpression> ordering =
-        PlanNodes.mapAll(
+        Lists.mapAll(
             ordered instanceof PlanNode.Sort sort ? sort.keys() : List.<SortKey>of(),
             key -> new SortExpression(key.variable(), key.descending(), key.nullsFirst()));
     Expression element = state.resolveUnknown(rows.columns().getFirst().value());

@@ -2,8 +2,8 @@ package io.wharf.sql.binder;
 
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.TypeName;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.function.Coercions;
 import io.wharf.text.ArrayText;
 import io.wharf.type.Type;
@@ -39,7 +39,7 @@ final class ArrayOperands {
         scope.state().addDepth(-1);
         yield elements == null
             ? null
-            : Expressions.mapAll(elements, element -> TypeResolver.castTo(element, elementType));
+            : Lists.mapAll(elements, element -> TypeResolver.castTo(element, elementType));
       }
       default -> null;
     };

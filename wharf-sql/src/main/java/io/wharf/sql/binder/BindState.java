@@ -2,12 +2,12 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.VariableAllocator;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.List;
@@ -56,8 +56,7 @@ final class BindState {
 
   /** Returns a new variable with the name and type of each of {@code originals}. */
   List<Variable> copyVariables(List<Variable> originals) {
-    return PlanNodes.mapAll(
-        originals, original -> allocateVariable(original.name(), original.type()));
+    return Lists.mapAll(originals, original -> allocateVariable(original.name(), original.type()));
   }
 
   int getNextVariableId() {

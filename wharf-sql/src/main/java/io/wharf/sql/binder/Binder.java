@@ -10,8 +10,8 @@ import io.wharf.sql.ast.SelectItem;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.ast.TypeName;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.LogicalStatement;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class Binder {
   public static List<ResultColumn> describeView(ViewDefinition view, BindContext context) {
     BoundQuery query =
         RelationBinder.bindView(view, 0, new BindState(context, new ParameterTypes(List.of())));
-    return PlanNodes.mapAll(
+    return Lists.mapAll(
         query.columns(), column -> new ResultColumn(column.name(), column.value().type()));
   }
 

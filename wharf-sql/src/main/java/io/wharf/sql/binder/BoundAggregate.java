@@ -1,11 +1,11 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.type.Type;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ record BoundAggregate(
   BoundAggregate mapInputs(UnaryOperator<Expression> mapper) {
     return new BoundAggregate(
         function,
-        Expressions.mapAll(arguments, mapper),
+        Lists.mapAll(arguments, mapper),
         distinct,
         filter == null ? null : mapper.apply(filter),
         SortExpression.mapAll(ordering, mapper),
@@ -54,11 +54,11 @@ record BoundAggregate(
     return new AggregateCall(
         output,
         function,
-        PlanNodes.mapAll(arguments, definer),
+        Lists.mapAll(arguments, definer),
         Expressions.getTypes(arguments),
         distinct,
         filter == null ? null : definer.apply(filter),
-        PlanNodes.mapAll(
+        Lists.mapAll(
             ordering,
             key ->
                 new SortKey(definer.apply(key.expression()), key.descending(), key.nullsFirst())));

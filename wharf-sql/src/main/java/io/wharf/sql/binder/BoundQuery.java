@@ -1,7 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.List;
 
 /**
@@ -15,7 +15,7 @@ record BoundQuery(PlanNode plan, List<NamedValue> columns) {
   BoundQuery project(BindState state) {
     Projection projection = new Projection(plan, state);
     List<NamedValue> outputs =
-        PlanNodes.mapAll(
+        Lists.mapAll(
             columns,
             column ->
                 new NamedValue(column.name(), projection.append(column.name(), column.value())));

@@ -2,11 +2,11 @@ package io.wharf.sql.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.sql.plan.WindowCall.BoundKind;
@@ -68,7 +68,7 @@ record BoundWindowCall(
       List<SortKey> ordering =
           projection.defineOrdering(SortExpression.mapAll(group.getKey().ordering, rewriter));
       List<WindowCall> planCalls =
-          PlanNodes.mapAll(
+          Lists.mapAll(
               group.getValue(), call -> call.createCall(requireNonNull(calls.get(call)), definer));
       plan = new PlanNode.Window(projection.build(), keys, ordering, planCalls);
     }
@@ -80,7 +80,7 @@ record BoundWindowCall(
         new WindowCall.Frame(unit, start.createBound(definer), end.createBound(definer), exclusion);
     return switch (target) {
       case Builtin(WindowFunction function, List<Expression> arguments) ->
-          new WindowCall.Builtin(output, function, PlanNodes.mapAll(arguments, definer), frame);
+          new WindowCall.Builtin(output, function, Lists.mapAll(arguments, definer), frame);
       case Aggregated(BoundAggregate aggregate) ->
           new WindowCall.Aggregated(aggregate.createCall(output, definer), frame);
     };

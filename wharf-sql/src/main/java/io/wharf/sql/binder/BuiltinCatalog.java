@@ -7,8 +7,8 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Statement;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.Parser;
-import io.wharf.sql.plan.PlanNodes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -68,7 +68,7 @@ public final class BuiltinCatalog {
         relations.put(
             table.header().name().name(),
             new Catalog.Empty(
-                PlanNodes.mapAll(
+                Lists.mapAll(
                     table.columns(),
                     column ->
                         new ResultColumn(column.name(), TypeResolver.resolveType(column.type())))));

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.AggregateFunction;
@@ -11,7 +12,6 @@ import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.function.WindowFunction;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
@@ -96,7 +96,7 @@ final class CallBinder {
     }
     return bindScalar(
         call.name(),
-        PlanNodes.mapAll(call.arguments(), argument -> CatalogCalls.bindDisplayed(argument, scope)),
+        Lists.mapAll(call.arguments(), argument -> CatalogCalls.bindDisplayed(argument, scope)),
         scope);
   }
 

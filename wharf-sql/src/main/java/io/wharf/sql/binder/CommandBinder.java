@@ -7,12 +7,12 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.type.Intervals;
 import io.wharf.type.Type;
@@ -82,7 +82,7 @@ final class CommandBinder {
     PlanNode input =
         RelationBinder.createExternalInput(
             BoundStatement.CopyFrom.SOURCE_NAME,
-            PlanNodes.mapAll(fields, field -> new ResultColumn(field.name(), field.type())),
+            Lists.mapAll(fields, field -> new ResultColumn(field.name(), field.type())),
             distributed,
             distributed ? ESTIMATED_COPY_ROW_COUNT : ESTIMATED_STDIN_ROW_COUNT,
             state);
@@ -95,7 +95,7 @@ final class CommandBinder {
 
   private BoundStatement bindPrepare(Command.Prepare prepare) {
     List<Type> declaredTypes =
-        PlanNodes.mapAll(prepare.parameterTypes(), TypeResolver::resolveParameterType);
+        Lists.mapAll(prepare.parameterTypes(), TypeResolver::resolveParameterType);
     List<Type> types = Binder.bind(prepare.statement(), declaredTypes, context).parameterTypes();
     if (context.findPreparedStatement(prepare.name()) != null) {
       throw WharfException.format(

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Not;
@@ -12,7 +13,6 @@ import io.wharf.sql.function.ArrayCalls;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,8 +81,7 @@ final class ComparisonBinder {
     }
     List<Expression> operand = shareFields(bindFields(in.operand()), in.elements().size());
     return combineDisjuncts(
-        PlanNodes.mapAll(
-            in.elements(), element -> applyOperator("=", operand, bindFields(element))));
+        Lists.mapAll(in.elements(), element -> applyOperator("=", operand, bindFields(element))));
   }
 
   /** ALL is the negation of ANY with the negated test, also in three-valued logic. */
@@ -126,7 +125,7 @@ final class ComparisonBinder {
     }
     Expression shared = sharedOperands.share(operand, elements.size());
     List<Expression> tests =
-        PlanNodes.mapAll(
+        Lists.mapAll(
             elements,
             element ->
                 requireBoolean(
@@ -154,7 +153,7 @@ final class ComparisonBinder {
   }
 
   private List<Expression> shareFields(List<Expression> fields, int useCount) {
-    return Expressions.mapAll(fields, field -> sharedOperands.share(field, useCount));
+    return Lists.mapAll(fields, field -> sharedOperands.share(field, useCount));
   }
 
   private Expression testRange(
@@ -169,7 +168,7 @@ final class ComparisonBinder {
           ComparisonOperator.EQUAL, operand, elements.getFirst());
     }
     List<Expression> operands =
-        Coercions.coerceComparisonOperands("=", Plans.concatenate(List.of(operand), elements));
+        Coercions.coerceComparisonOperands("=", Lists.concatenate(List.of(operand), elements));
     return new Expression.InList(
         operands.getFirst(), List.copyOf(operands.subList(1, operands.size())));
   }

@@ -7,13 +7,13 @@ import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.binder.BoundStatement.ModifyKind;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.type.Type;
 import java.util.HashSet;
@@ -77,12 +77,12 @@ final class DataChangeBinder {
     List<Field> fields = columns.resolveInsertFields(columnNames, rows.getFirst().size());
     Scope scope = outer.createChild(Namespace.EMPTY, Clause.VALUES);
     List<List<Expression>> values =
-        PlanNodes.mapAll(rows, row -> columns.bindValues(row, fields, scope));
+        Lists.mapAll(rows, row -> columns.bindValues(row, fields, scope));
     List<Variable> outputs =
-        PlanNodes.mapAll(fields, field -> state.allocateVariable(field.name(), field.type()));
+        Lists.mapAll(fields, field -> state.allocateVariable(field.name(), field.type()));
     return new BoundQuery(
         QueryBinder.createValues(values, outputs, state),
-        NamedValue.zip(PlanNodes.mapAll(fields, Field::name), outputs));
+        NamedValue.zip(Lists.mapAll(fields, Field::name), outputs));
   }
 
   /** A target row that joins several rows of {@code from} is changed once, with any one of them. */

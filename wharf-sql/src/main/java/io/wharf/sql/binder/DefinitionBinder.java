@@ -9,9 +9,9 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -307,10 +307,10 @@ final class DefinitionBinder {
           "the partitioning of table \"%s\" cannot be changed",
           previous.name());
     }
-    List<Integer> uniqueKey = PlanNodes.mapAll(TableKeys.getUniqueKey(table), Field::id);
+    List<Integer> uniqueKey = Lists.mapAll(TableKeys.getUniqueKey(table), Field::id);
     boolean addsKey =
         !uniqueKey.isEmpty()
-            && !uniqueKey.equals(PlanNodes.mapAll(TableKeys.getUniqueKey(previous), Field::id));
+            && !uniqueKey.equals(Lists.mapAll(TableKeys.getUniqueKey(previous), Field::id));
     return new BoundStatement.AlterTable(
         previous,
         table,

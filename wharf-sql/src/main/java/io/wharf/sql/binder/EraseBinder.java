@@ -10,12 +10,12 @@ import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -40,7 +40,7 @@ public final class EraseBinder {
             target.scan(),
             new Expression.InList(
                 KeyLookups.getColumn(target.scan(), field),
-                PlanNodes.mapAll(keys, key -> new Expression.Constant(field.type(), key))));
+                Lists.mapAll(keys, key -> new Expression.Constant(field.type(), key))));
     Modification deletion =
         new ModificationBuilder(table, rows, RowOperation.DELETE, target.row(), state)
             .build(target, List.of());
@@ -57,7 +57,7 @@ public final class EraseBinder {
     Variable key = state.allocateVariable(field.name(), field.type());
     PlanNode rows =
         new PlanNode.Values(
-            PlanNodes.mapAll(keys, value -> List.of(new Expression.Constant(field.type(), value))),
+            Lists.mapAll(keys, value -> List.of(new Expression.Constant(field.type(), value))),
             List.of(key));
     Modification insertion =
         new ModificationBuilder(
@@ -150,7 +150,7 @@ public final class EraseBinder {
   private static BoundQuery listKeys(List<Expression> keys, Field field, BindState state) {
     Variable key = state.allocateVariable(field.name(), field.type());
     List<List<Expression>> rows =
-        PlanNodes.mapAll(keys, value -> List.of(convertKey(value, field, state)));
+        Lists.mapAll(keys, value -> List.of(convertKey(value, field, state)));
     return new BoundQuery(
         QueryBinder.createValues(rows, List.of(key), state),
         List.of(new NamedValue(field.name(), key)));

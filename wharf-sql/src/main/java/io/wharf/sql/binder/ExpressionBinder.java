@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
@@ -15,7 +16,6 @@ import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
@@ -172,7 +172,7 @@ final class ExpressionBinder {
   private static Expression bindLogical(Expr.Logical logical, Scope scope) {
     String keyword = logical.conjunction() ? "AND" : "OR";
     List<Expression> operands =
-        PlanNodes.mapAll(logical.operands(), operand -> scope.bindCondition(operand, keyword));
+        Lists.mapAll(logical.operands(), operand -> scope.bindCondition(operand, keyword));
     return logical.conjunction() ? new Expression.And(operands) : new Expression.Or(operands);
   }
 

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
@@ -13,7 +14,6 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,8 +110,7 @@ final class FromBinder {
   private Source listKeywords(FromItem.FunctionTable function) {
     Variable word = state.allocateVariable("word", Type.TEXT);
     List<List<Expression>> rows =
-        PlanNodes.mapAll(
-            Keywords.listReservedWords(), keyword -> List.of(Plans.createText(keyword)));
+        Lists.mapAll(Keywords.listReservedWords(), keyword -> List.of(Plans.createText(keyword)));
     return new Source(
         new PlanNode.Values(rows, List.of(word)),
         Namespace.of(

@@ -11,13 +11,13 @@ import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
@@ -114,7 +114,7 @@ final class HistoryBinder {
     List<Variable> outputs = state.copyVariables(added.outputs());
     return new BoundQuery(
         new PlanNode.UnionAll(List.of(removed, added), outputs),
-        PlanNodes.mapAll(outputs, output -> new NamedValue(output.name(), output)));
+        Lists.mapAll(outputs, output -> new NamedValue(output.name(), output)));
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
@@ -17,7 +18,6 @@ import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.LogicalStatement.KeyLookup;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -57,14 +57,14 @@ public final class KeyLookups {
     PlanNode.Scan all =
         RelationBinder.createScan(table, PlanNode.Scan.CURRENT_VERSION, List.of(), state);
     List<Field> key = TableKeys.getUniqueKey(table);
-    List<Variable> columns = PlanNodes.mapAll(key, field -> getColumn(all, field));
+    List<Variable> columns = Lists.mapAll(key, field -> getColumn(all, field));
     PlanNode rows;
     if (checkedRows instanceof ScanVersion.Current) {
       rows =
           new PlanNode.Filter(
               all,
               Expressions.combineConjuncts(
-                  PlanNodes.mapAll(
+                  Lists.mapAll(
                       columns, column -> new Expression.Not(new Expression.IsNull(column)))));
     } else {
       PlanNode.Scan checked =
@@ -78,7 +78,7 @@ public final class KeyLookups {
                       checked, new Expression.IsNull(getColumn(checked, Field.ROW_ID)))
                   : checked,
               Expressions.combineConjuncts(
-                  PlanNodes.mapAll(
+                  Lists.mapAll(
                       key, field -> equate(getColumn(all, field), getColumn(checked, field)))));
     }
     Variable rowCount = state.allocateVariable("count", Type.BIGINT);

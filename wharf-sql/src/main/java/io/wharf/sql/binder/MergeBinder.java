@@ -8,6 +8,7 @@ import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.DataChange.MatchKind;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.When;
@@ -17,7 +18,6 @@ import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -76,7 +76,7 @@ final class MergeBinder {
   LogicalStatement.Modification bind() {
     Scope joinScope = outer.createChild(getVisibleNames(MatchKind.MATCHED), Clause.JOIN);
     Expression condition = joinScope.bindCondition(merge.condition(), "JOIN/ON");
-    List<BoundClause> clauses = PlanNodes.mapAll(merge.clauses(), this::bindClause);
+    List<BoundClause> clauses = Lists.mapAll(merge.clauses(), this::bindClause);
     boolean keepsTarget = hasAction(clauses, MatchKind.NOT_MATCHED_BY_SOURCE);
     boolean keepsSource = hasAction(clauses, MatchKind.NOT_MATCHED_BY_TARGET);
 
@@ -112,7 +112,7 @@ final class MergeBinder {
     if (!unmatchedCases.isEmpty()) {
       Expression matched =
           Expressions.combineConjuncts(
-              PlanNodes.mapAll(unmatchedCases, absent -> new Expression.Not(absent.condition())));
+              Lists.mapAll(unmatchedCases, absent -> new Expression.Not(absent.condition())));
       Expression hasClause =
           Plans.compareWith(clauseIndex, ComparisonOperator.NOT_EQUAL, NO_CLAUSE);
       plan = new PlanNode.Filter(plan, new Expression.Or(List.of(matched, hasClause)));
@@ -217,7 +217,7 @@ final class MergeBinder {
         setters.stream().map(clause -> clause.row.get(index)).distinct().toList();
     if (keys.size() == 1 && isSafeOnEverySourceRow(keys.getFirst())) {
       List<Expression> conditions =
-          PlanNodes.mapAll(
+          Lists.mapAll(
               setters,
               clause ->
                   isSafeOnEverySourceRow(clause.condition) ? clause.condition : Expression.TRUE);

@@ -5,6 +5,7 @@ import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
@@ -16,7 +17,6 @@ import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.LogicalStatement.RowColumns;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
@@ -85,7 +85,7 @@ final class ModificationBuilder {
   /** Returns the namespace in which the target table of a statement has the values {@code row}. */
   static Namespace createNamespace(
       TableDefinition table, FromItem.Named target, List<? extends Expression> row) {
-    List<NamedValue> columns = NamedValue.zip(PlanNodes.mapAll(table.fields(), Field::name), row);
+    List<NamedValue> columns = NamedValue.zip(Lists.mapAll(table.fields(), Field::name), row);
     return Namespace.of(table.schemaName(), table.name(), columns, target.alias());
   }
 
@@ -135,8 +135,8 @@ final class ModificationBuilder {
     if (updates || operations.contains(RowOperation.INSERT)) {
       newRows =
           new RowColumns(
-              PlanNodes.mapAll(row, value -> projection.append(value.name(), value)),
-              PlanNodes.mapAll(
+              Lists.mapAll(row, value -> projection.append(value.name(), value)),
+              Lists.mapAll(
                   table.partitioning(),
                   field -> projection.append("partition", applyTransform(field))),
               target != null && (updates || operations.equals(RESTORE_OPERATIONS))
@@ -144,7 +144,7 @@ final class ModificationBuilder {
                   : null);
     }
     List<Variable> returned =
-        PlanNodes.mapAll(
+        Lists.mapAll(
             returning,
             column -> projection.append(column.name(), skipUnchangedRows(column.value())));
     boolean inserts = operations.contains(RowOperation.INSERT);

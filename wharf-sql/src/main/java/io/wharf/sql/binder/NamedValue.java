@@ -2,8 +2,8 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +19,11 @@ record NamedValue(String name, Expression value) {
   }
 
   static List<String> getNames(List<NamedValue> columns) {
-    return PlanNodes.mapAll(columns, NamedValue::name);
+    return Lists.mapAll(columns, NamedValue::name);
   }
 
   static List<Expression> getValues(List<NamedValue> columns) {
-    return PlanNodes.mapAll(columns, NamedValue::value);
+    return Lists.mapAll(columns, NamedValue::value);
   }
 
   /** Gives the first columns of the relation {@code relationName} the names {@code aliases}. */

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import java.util.List;
@@ -61,7 +62,7 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
       }
     }
     return new Namespace(
-        Plans.concatenate(tables, other.tables), Plans.concatenate(columns, other.columns));
+        Lists.concatenate(tables, other.tables), Lists.concatenate(columns, other.columns));
   }
 
   /** Returns null if {@code qualifiers}, as in {@code [[database.]schema.]table}, name no entry. */

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.ComparisonOperator;
@@ -12,7 +14,6 @@ import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Builds the plan fragments and constants that several binders need. */
@@ -44,13 +45,6 @@ final class Plans {
     return branches.isEmpty()
         ? otherwise
         : new Expression.Case(branches, otherwise, otherwise.type());
-  }
-
-  static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
-    List<T> elements = new ArrayList<>(first.size() + second.size());
-    elements.addAll(first);
-    elements.addAll(second);
-    return elements;
   }
 
   static PlanNode createFilter(PlanNode input, Expression predicate, BindState state) {

@@ -1,10 +1,10 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,11 +49,11 @@ final class Projection {
   }
 
   List<Variable> defineAll(List<? extends Expression> expressions) {
-    return PlanNodes.mapAll(expressions, this::define);
+    return Lists.mapAll(expressions, this::define);
   }
 
   List<SortKey> defineOrdering(List<SortExpression> ordering) {
-    return PlanNodes.mapAll(
+    return Lists.mapAll(
         ordering, key -> new SortKey(define(key.expression()), key.descending(), key.nullsFirst()));
   }
 
@@ -73,7 +73,7 @@ final class Projection {
 
   /** Returns the node, or the input if the projection would not change it. */
   PlanNode build() {
-    if (PlanNodes.mapAll(assignments, Assignment::variable).equals(inputs)) {
+    if (Lists.mapAll(assignments, Assignment::variable).equals(inputs)) {
       return input;
     }
     PlanNode plan = input;

@@ -3,12 +3,12 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.type.Type;
 import java.util.ArrayList;
@@ -74,7 +74,7 @@ final class QueryBinder {
   private static BoundQuery bindValues(Query.ValuesList values, Scope outer) {
     BindState state = outer.state();
     Scope scope = outer.createChild(Namespace.EMPTY, Clause.VALUES);
-    List<List<Expression>> rows = PlanNodes.mapAll(values.rows(), scope::bindAll);
+    List<List<Expression>> rows = Lists.mapAll(values.rows(), scope::bindAll);
     SelectBinder.checkColumnCount(rows.getFirst().size());
     List<Variable> outputs = new ArrayList<>();
     for (int index = 0; index < rows.getFirst().size(); index++) {
@@ -83,13 +83,13 @@ final class QueryBinder {
     }
     return new BoundQuery(
         createValues(rows, outputs, state),
-        NamedValue.zip(PlanNodes.mapAll(outputs, Variable::name), outputs));
+        NamedValue.zip(Lists.mapAll(outputs, Variable::name), outputs));
   }
 
   /** Converts column {@code index} of all {@code rows} to its common type, which it returns. */
   static Type unifyColumn(
       String construct, List<List<Expression>> rows, int index, BindState state) {
-    Type type = Coercions.getCommonType(construct, PlanNodes.mapAll(rows, row -> row.get(index)));
+    Type type = Coercions.getCommonType(construct, Lists.mapAll(rows, row -> row.get(index)));
     for (List<Expression> row : rows) {
       row.set(
           index, LiteralConversions.fold(state.coerce(row.get(index), type, CastContext.IMPLICIT)));
@@ -104,9 +104,9 @@ final class QueryBinder {
       return new PlanNode.Values(rows, outputs);
     }
     state.addRelations(rows.size());
-    List<String> names = PlanNodes.mapAll(outputs, Variable::name);
+    List<String> names = Lists.mapAll(outputs, Variable::name);
     return new PlanNode.UnionAll(
-        PlanNodes.mapAll(
+        Lists.mapAll(
             rows,
             row -> new BoundQuery(Plans.ONE_ROW, NamedValue.zip(names, row)).project(state).plan()),
         outputs);

@@ -8,11 +8,11 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.binder.FromBinder.Source;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -58,7 +58,7 @@ final class RelationBinder {
               exposeOutputs(
                   new PlanNode.Values(
                       List.of(),
-                      PlanNodes.mapAll(
+                      Lists.mapAll(
                           columns,
                           column -> state.allocateVariable(column.name(), column.type()))));
           case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
@@ -71,8 +71,8 @@ final class RelationBinder {
   static PlanNode.Scan createScan(
       TableDefinition table, ScanVersion version, List<Field> systemFields, BindState state) {
     List<PlanNode.ScanColumn> columns =
-        PlanNodes.mapAll(
-            Plans.concatenate(table.fields(), systemFields),
+        Lists.mapAll(
+            Lists.concatenate(table.fields(), systemFields),
             field ->
                 new PlanNode.ScanColumn(state.allocateVariable(field.name(), field.type()), field));
     return new PlanNode.Scan(
@@ -84,7 +84,7 @@ final class RelationBinder {
         Expression.TRUE,
         List.of(),
         false,
-        PlanNodes.mapAll(columns, PlanNode.ScanColumn::variable));
+        Lists.mapAll(columns, PlanNode.ScanColumn::variable));
   }
 
   static PlanNode createExternalInput(
@@ -98,12 +98,12 @@ final class RelationBinder {
         IntStream.range(0, columns.size()).boxed().toList(),
         distributed,
         estimatedRowCount,
-        PlanNodes.mapAll(columns, column -> state.allocateVariable(column.name(), column.type())));
+        Lists.mapAll(columns, column -> state.allocateVariable(column.name(), column.type())));
   }
 
   private static BoundQuery exposeOutputs(PlanNode plan) {
     return new BoundQuery(
-        plan, PlanNodes.mapAll(plan.outputs(), output -> new NamedValue(output.name(), output)));
+        plan, Lists.mapAll(plan.outputs(), output -> new NamedValue(output.name(), output)));
   }
 
   private static Source createSource(

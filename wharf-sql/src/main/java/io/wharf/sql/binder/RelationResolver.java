@@ -4,7 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.QualifiedName;
-import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.collection.Lists;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -153,7 +153,7 @@ final class RelationResolver {
   }
 
   private List<String> getSearchPath() {
-    return PlanNodes.mapAll(
+    return Lists.mapAll(
         context.getSearchPath(),
         entry -> entry.equals("$user") ? context.getUserName() : expandSchemaName(entry));
   }

@@ -3,12 +3,12 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import java.util.HashSet;
 import java.util.List;
@@ -76,7 +76,7 @@ record Scope(
   }
 
   List<Expression> bindAll(List<Expr> expressions) {
-    return PlanNodes.mapAll(expressions, this::bind);
+    return Lists.mapAll(expressions, this::bind);
   }
 
   /** Binds the argument of {@code construct}, such as WHERE, which must convert to {@code type}. */

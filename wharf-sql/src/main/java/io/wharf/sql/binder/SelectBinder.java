@@ -5,12 +5,11 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.SelectItem;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
@@ -84,7 +83,7 @@ final class SelectBinder {
             query.orderBy(), key -> OutputReferences.bindSortKey(key, outputs, scope, "ORDER BY"));
     List<List<Expression>> groupingSets = bindGroupingSets(outputs);
     List<Expression> distinctOn =
-        PlanNodes.mapAll(
+        Lists.mapAll(
             select.distinctOn(),
             key -> OutputReferences.bindSortKey(key, outputs, scope, "DISTINCT ON"));
     checkDistinctOrdering(NamedValue.getValues(outputs), distinctOn, ordering);
@@ -103,13 +102,13 @@ final class SelectBinder {
     for (Map.Entry<SeriesCall, Variable> series : calls.getSeries().entrySet()) {
       plan = series.getKey().mapArguments(rewriter).createPlan(plan, series.getValue(), state);
     }
-    List<Expression> values = Expressions.mapAll(NamedValue.getValues(outputs), rewriter);
+    List<Expression> values = Lists.mapAll(NamedValue.getValues(outputs), rewriter);
     BoundQuery result = new BoundQuery(plan, NamedValue.zip(NamedValue.getNames(outputs), values));
     if (select.distinct() || !distinctOn.isEmpty() || !ordering.isEmpty()) {
       result =
           deduplicateAndSort(
               result,
-              Expressions.mapAll(distinctOn, rewriter),
+              Lists.mapAll(distinctOn, rewriter),
               SortExpression.mapAll(ordering, rewriter));
     }
     return new BoundQuery(LimitBinder.bind(result.plan(), query, scope), result.columns());
@@ -133,14 +132,14 @@ final class SelectBinder {
           outputs.set(index, new NamedValue(outputs.get(index).name(), value));
           return value;
         };
-    return PlanNodes.mapAll(
+    return Lists.mapAll(
         select.groupBy(),
-        set -> PlanNodes.mapAll(set, key -> boundKeys.computeIfAbsent(key, keyBinder)));
+        set -> Lists.mapAll(set, key -> boundKeys.computeIfAbsent(key, keyBinder)));
   }
 
   private void checkDistinctOrdering(
       List<Expression> outputs, List<Expression> distinctOn, List<SortExpression> ordering) {
-    List<Expression> sortKeys = PlanNodes.mapAll(ordering, SortExpression::expression);
+    List<Expression> sortKeys = Lists.mapAll(ordering, SortExpression::expression);
     if (select.distinct() && !outputs.containsAll(sortKeys)) {
       throw new WharfException(
           SqlState.INVALID_COLUMN_REFERENCE,

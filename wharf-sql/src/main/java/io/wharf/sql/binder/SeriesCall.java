@@ -3,13 +3,13 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -30,8 +30,7 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
               "function %s(%s) does not exist",
               FUNCTION_NAME,
               String.join(
-                  ", ",
-                  PlanNodes.mapAll(arguments, argument -> argument.type().kind().getSqlName())))
+                  ", ", Lists.mapAll(arguments, argument -> argument.type().kind().getSqlName())))
           .withPosition(call.position());
     }
     BindState state = scope.state();

@@ -2,12 +2,12 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.function.ArrayCalls;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
@@ -43,11 +43,11 @@ final class SessionFunctions {
     if (arguments.equals(List.of(Expression.TRUE))) {
       List<String> implicitSchemas =
           List.of(state.getContext().getTemporarySchemaName(), RelationResolver.CATALOG_SCHEMA);
-      schemas = Plans.concatenate(implicitSchemas, schemas);
+      schemas = Lists.concatenate(implicitSchemas, schemas);
     } else if (!arguments.equals(List.of(Expression.FALSE))) {
       throw createNonConstantError("current_schemas");
     }
-    return PlanNodes.mapAll(schemas, Plans::createText);
+    return Lists.mapAll(schemas, Plans::createText);
   }
 
   private static @Nullable Expression findSessionProperty(String name, BindState state) {

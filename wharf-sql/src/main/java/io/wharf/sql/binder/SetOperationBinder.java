@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.Query.SetOperator;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
@@ -11,7 +12,6 @@ import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -25,10 +25,10 @@ final class SetOperationBinder {
     BindState state = scope.state();
     String keyword = operation.operator().name();
     List<BoundQuery> operands =
-        PlanNodes.mapAll(operation.operands(), operand -> QueryBinder.bind(operand, scope));
+        Lists.mapAll(operation.operands(), operand -> QueryBinder.bind(operand, scope));
     List<String> names = NamedValue.getNames(operands.getFirst().columns());
     List<List<Expression>> rows =
-        PlanNodes.mapAll(operands, operand -> NamedValue.getValues(operand.columns()));
+        Lists.mapAll(operands, operand -> NamedValue.getValues(operand.columns()));
     if (rows.stream().anyMatch(row -> row.size() != names.size())) {
       throw WharfException.format(
           SqlState.SYNTAX_ERROR, "each %s query must have the same number of columns", keyword);
@@ -44,8 +44,8 @@ final class SetOperationBinder {
               names.get(index), QueryBinder.unifyColumn(keyword, rows, index, state)));
     }
     List<Variable> tags = appendOperandTags(operation.operator(), rows, state);
-    List<Variable> outputs = Plans.concatenate(columns, tags);
-    List<String> outputNames = PlanNodes.mapAll(outputs, Variable::name);
+    List<Variable> outputs = Lists.concatenate(columns, tags);
+    List<String> outputNames = Lists.mapAll(outputs, Variable::name);
     List<PlanNode> inputs = new ArrayList<>();
     for (int index = 0; index < operands.size(); index++) {
       inputs.add(
@@ -94,7 +94,7 @@ final class SetOperationBinder {
       List<Variable> tags,
       BindState state) {
     List<AggregateCall> calls =
-        PlanNodes.mapAll(
+        Lists.mapAll(
             tags,
             tag ->
                 new AggregateCall(
@@ -105,7 +105,7 @@ final class SetOperationBinder {
                     false,
                     tag,
                     List.of()));
-    List<Expression> counts = PlanNodes.mapAll(calls, AggregateCall::output);
+    List<Expression> counts = Lists.mapAll(calls, AggregateCall::output);
     PlanNode plan = new PlanNode.Aggregate(input, columns, calls, PlanNode.Step.SINGLE);
     boolean intersect = operation.operator() == SetOperator.INTERSECT;
     Expression repetitions =

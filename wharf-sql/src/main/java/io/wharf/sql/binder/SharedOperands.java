@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expression.SubqueryKind;
@@ -11,7 +12,6 @@ import io.wharf.sql.expression.VariableAllocator;
 import io.wharf.sql.optimizer.PlanVariables;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +117,7 @@ final class SharedOperands {
       } else {
         plan = defineUsed(plan, definition);
         List<Assignment> assignments =
-            PlanNodes.mapAll(plan.outputs(), output -> new Assignment(output, output));
+            Lists.mapAll(plan.outputs(), output -> new Assignment(output, output));
         assignments.add(new Assignment(variable, definition));
         plan = new PlanNode.Project(plan, assignments);
       }

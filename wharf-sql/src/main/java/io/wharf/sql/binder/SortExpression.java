@@ -2,9 +2,9 @@ package io.wharf.sql.binder;
 
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.OrderItem;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.ArrayCalls;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -12,7 +12,7 @@ import java.util.function.UnaryOperator;
 /** A bound ORDER BY item, before it is projected to a column. */
 record SortExpression(Expression expression, boolean descending, boolean nullsFirst) {
   static List<SortExpression> bindAll(List<OrderItem> items, Function<Expr, Expression> binder) {
-    return PlanNodes.mapAll(
+    return Lists.mapAll(
         items,
         item ->
             new SortExpression(
@@ -22,7 +22,7 @@ record SortExpression(Expression expression, boolean descending, boolean nullsFi
   }
 
   static List<SortExpression> mapAll(List<SortExpression> keys, UnaryOperator<Expression> mapper) {
-    return PlanNodes.mapAll(keys, key -> key.withExpression(mapper.apply(key.expression)));
+    return Lists.mapAll(keys, key -> key.withExpression(mapper.apply(key.expression)));
   }
 
   SortExpression withExpression(Expression newExpression) {

@@ -9,8 +9,8 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableProperty;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.Parser;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
@@ -211,7 +211,7 @@ final class TableDefinitionBuilder {
   private static <T> List<T> parseEntries(String option, String value, Function<Expr, T> resolver) {
     try {
       List<T> entries =
-          value.isBlank() ? List.of() : PlanNodes.mapAll(Parser.parseExpressions(value), resolver);
+          value.isBlank() ? List.of() : Lists.mapAll(Parser.parseExpressions(value), resolver);
       if (Set.copyOf(entries).size() < entries.size()) {
         throw new WharfException(SqlState.DUPLICATE_COLUMN, "an entry is repeated");
       }

@@ -6,12 +6,12 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,7 +56,7 @@ final class TargetColumns {
 
   /** Returns the fields of a column list, which stands for all fields if it is empty. */
   List<Field> resolveFields(List<String> columnNames) {
-    List<Field> fields = PlanNodes.mapAll(columnNames, name -> resolveField(table, name));
+    List<Field> fields = Lists.mapAll(columnNames, name -> resolveField(table, name));
     DefinitionBinder.checkDistinctNames(columnNames);
     return fields.isEmpty() ? table.fields() : fields;
   }
@@ -94,7 +94,7 @@ final class TargetColumns {
 
   /** Returns the row with {@code values} in {@code fields}, and defaults in the other fields. */
   List<Expression> completeRow(List<Field> fields, List<? extends Expression> values) {
-    return PlanNodes.mapAll(
+    return Lists.mapAll(
         table.fields(),
         field -> {
           int index = fields.indexOf(field);
@@ -108,8 +108,7 @@ final class TargetColumns {
     List<Expression> row = new ArrayList<>(oldRow);
     Set<Field> assigned = new HashSet<>();
     for (DataChange.SetClause clause : clauses) {
-      List<Field> fields =
-          PlanNodes.mapAll(clause.columnNames(), name -> resolveField(table, name));
+      List<Field> fields = Lists.mapAll(clause.columnNames(), name -> resolveField(table, name));
       List<Expression> values = bindAssignedValues(clause, fields, scope);
       for (int index = 0; index < fields.size(); index++) {
         Field field = fields.get(index);

@@ -8,6 +8,7 @@ import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.ast.WindowSpecification.FrameBound;
 import io.wharf.sql.ast.WindowSpecification.FrameClause;
 import io.wharf.sql.binder.BoundWindowCall.Edge;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
@@ -114,7 +115,7 @@ final class WindowBinder {
       BoundWindowCall.Target target, WindowSpecification over, String name, Type type) {
     WindowSpecification window = inheritClauses(over, calls.getNamedWindows());
     List<Expression> keys =
-        Expressions.mapAll(scope.bindAll(window.partitionBy()), state::resolveUnknown);
+        Lists.mapAll(scope.bindAll(window.partitionBy()), state::resolveUnknown);
     List<SortExpression> ordering =
         SortExpression.bindAll(window.orderBy(), key -> state.resolveUnknown(scope.bind(key)));
     FrameClause frame = window.frame() == null ? DEFAULT_FRAME : window.frame();

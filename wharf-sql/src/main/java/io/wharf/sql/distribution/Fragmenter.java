@@ -1,6 +1,6 @@
 package io.wharf.sql.distribution;
 
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
@@ -122,15 +122,7 @@ final class Fragmenter {
           context.allocate(
               call.output().name() + "_state",
               call.function().getStateType(call.argumentTypes(), call.distinct()));
-      partialCalls.add(
-          new AggregateCall(
-              state,
-              call.function(),
-              call.arguments(),
-              call.argumentTypes(),
-              call.distinct(),
-              call.filter(),
-              call.ordering()));
+      partialCalls.add(call.withOutput(state));
       finalCalls.add(
           new AggregateCall(
               call.output(),

@@ -1,9 +1,9 @@
 package io.wharf.sql.distribution;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
-import static io.wharf.sql.optimizer.Plans.concatenate;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;

@@ -1,7 +1,7 @@
 package io.wharf.sql.distribution;
 
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.And;

@@ -1,5 +1,6 @@
 package io.wharf.sql.explain;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Call;
@@ -17,7 +18,6 @@ import io.wharf.sql.expression.Expression.Parameter;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.ScalarFunction;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import java.time.ZoneOffset;
@@ -34,7 +34,7 @@ final class ExpressionPrinter {
   private final Map<String, Variable> firstVariablesByName = new HashMap<>();
 
   String printAll(List<? extends Expression> expressions) {
-    return String.join(", ", PlanNodes.mapAll(expressions, this::print));
+    return String.join(", ", Lists.mapAll(expressions, this::print));
   }
 
   String print(Expression expression) {
@@ -91,7 +91,7 @@ final class ExpressionPrinter {
   private String printConnective(String separator, List<Expression> operands) {
     return String.join(
         separator,
-        PlanNodes.mapAll(
+        Lists.mapAll(
             operands,
             operand ->
                 operand instanceof And || operand instanceof Or

@@ -1,7 +1,7 @@
 package io.wharf.sql.explain;
 
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.explain.ExpressionPrinter.toLowerCase;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;

@@ -1,5 +1,7 @@
 package io.wharf.sql.expression;
 
+import static io.wharf.sql.collection.Lists.mapAll;
+
 import io.wharf.sql.expression.Expression.And;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Case;
@@ -69,15 +71,6 @@ public final class Expressions {
               : new Subquery(
                   subquery.kind(), subquery.plan(), mapper.apply(subquery.test()), subquery.type());
     };
-  }
-
-  public static List<Expression> mapAll(
-      List<Expression> expressions, UnaryOperator<Expression> mapper) {
-    List<Expression> mapped = new ArrayList<>(expressions.size());
-    for (Expression expression : expressions) {
-      mapped.add(mapper.apply(expression));
-    }
-    return mapped;
   }
 
   /** Returns whether {@code expression} or any of its descendants satisfies {@code predicate}. */

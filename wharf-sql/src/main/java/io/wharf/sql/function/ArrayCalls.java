@@ -2,6 +2,7 @@ package io.wharf.sql.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Call;
@@ -81,7 +82,7 @@ public final class ArrayCalls {
     List<Expression> arrays =
         Coercions.coerceToCommonType(
             "||",
-            Expressions.mapAll(
+            Lists.mapAll(
                 operands,
                 operand ->
                     operand.type().isArray() || operand.type().kind() == TypeKind.UNKNOWN

@@ -2,11 +2,11 @@ package io.wharf.sql.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Cast;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.Parameter;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
@@ -199,7 +199,7 @@ public final class Coercions {
   public static List<Expression> coerceToCommonType(
       String construct, List<Expression> expressions) {
     Type common = getCommonType(construct, expressions);
-    return Expressions.mapAll(
+    return Lists.mapAll(
         expressions, expression -> coerce(expression, common, CastContext.IMPLICIT));
   }
 
@@ -262,7 +262,7 @@ public final class Coercions {
           case UNKNOWN, VARCHAR -> Type.TEXT;
           default -> common;
         };
-    return Expressions.mapAll(
+    return Lists.mapAll(
         operands,
         operand ->
             hasRepresentation(operand.type(), target)

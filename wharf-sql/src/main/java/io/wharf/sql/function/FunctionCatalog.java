@@ -2,11 +2,11 @@ package io.wharf.sql.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
@@ -79,7 +79,7 @@ public final class FunctionCatalog {
         kinds.contains(TypeKind.TEXT)
             || kinds.contains(TypeKind.VARCHAR)
             || (kinds.contains(TypeKind.UNKNOWN) && !kinds.contains(TypeKind.BYTEA));
-    return hasString ? Expressions.mapAll(operands, FunctionCatalog::convertToString) : operands;
+    return hasString ? Lists.mapAll(operands, FunctionCatalog::convertToString) : operands;
   }
 
   private static Expression convertToString(Expression operand) {

@@ -1,7 +1,7 @@
 package io.wharf.sql.optimizer;
 
-import static io.wharf.sql.optimizer.Plans.concatenate;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Call;

@@ -32,11 +32,13 @@ final class CastUnwrapper {
   private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
   private static final long MAX_TIMESTAMP_DAYS = 100_000_000;
 
-  private final UnaryOperator<Expression> folder;
+  private final UnaryOperator<Expression> constantEvaluator;
 
-  /** {@code folder} evaluates an expression without variables to a Constant or a Fail. */
-  CastUnwrapper(UnaryOperator<Expression> folder) {
-    this.folder = folder;
+  /**
+   * {@code constantEvaluator} evaluates an expression without variables to a Constant or a Fail.
+   */
+  CastUnwrapper(UnaryOperator<Expression> constantEvaluator) {
+    this.constantEvaluator = constantEvaluator;
   }
 
   /** Returns whether {@code cast} is strictly increasing and cannot fail. */
@@ -149,9 +151,10 @@ final class CastUnwrapper {
   private @Nullable Neighbor findNeighbor(Cast cast, Constant constant) {
     // The constant has the representation of the cast's type, but may have a wider type.
     if ((isWidening(cast) || hasFixedOffsetNear(cast, constant))
-        && folder.apply(new Cast(constant, cast.operand().type(), true))
+        && constantEvaluator.apply(new Cast(constant, cast.operand().type(), true))
             instanceof Constant narrowed
-        && folder.apply(new Cast(narrowed, cast.type(), true)) instanceof Constant restored) {
+        && constantEvaluator.apply(new Cast(narrowed, cast.type(), true))
+            instanceof Constant restored) {
       return new Neighbor(
           narrowed, Ordering.compare(cast.type(), restored.value(), constant.value()));
     }
@@ -170,7 +173,7 @@ final class CastUnwrapper {
     Set<Long> offsets = new HashSet<>();
     for (int days = -2; days <= 2; days += 2) {
       long instant = ((LongValue) constant.value()).value() + days * Intervals.MICROSECONDS_PER_DAY;
-      if (!(folder.apply(
+      if (!(constantEvaluator.apply(
               new Cast(new Constant(Type.TIMESTAMPTZ, Value.of(instant)), Type.TIMESTAMP, true))
           instanceof Constant(var _, LongValue(long local)))) {
         return false;

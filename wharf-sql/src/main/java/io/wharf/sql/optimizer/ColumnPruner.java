@@ -1,8 +1,8 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
@@ -101,17 +101,7 @@ final class ColumnPruner {
               Set.of());
       case Join join when join.mark() != null && !required.contains(join.mark()) ->
           pruneNode(join.left(), required);
-      case Join join ->
-          pruneChildren(
-              new Join(
-                  join.kind(),
-                  join.left(),
-                  join.right(),
-                  join.keys(),
-                  join.condition(),
-                  join.mark(),
-                  retain(join.outputs(), required)),
-              required);
+      case Join join -> pruneChildren(join.withOutputs(retain(join.outputs(), required)), required);
       case Window(var input, var partitionKeys, var ordering, var calls) -> {
         List<WindowCall> usedCalls =
             calls.stream().filter(call -> required.contains(call.output())).toList();

@@ -1,12 +1,12 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
-import static io.wharf.sql.optimizer.Plans.concatenate;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;

@@ -1,5 +1,7 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 import static io.wharf.sql.expression.Expressions.splitConjuncts;
@@ -8,10 +10,8 @@ import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesAny;
 import static io.wharf.sql.optimizer.Plans.addFilter;
 import static io.wharf.sql.optimizer.Plans.appendColumns;
-import static io.wharf.sql.optimizer.Plans.concatenate;
 import static io.wharf.sql.optimizer.Plans.createJoin;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
@@ -288,15 +288,7 @@ final class DependentJoin {
       switch (call.function()) {
         case COUNT, REGR_COUNT, APPROX_COUNT_DISTINCT -> {
           Variable count = context.duplicate(call.output());
-          calls.add(
-              new AggregateCall(
-                  count,
-                  call.function(),
-                  call.arguments(),
-                  call.argumentTypes(),
-                  call.distinct(),
-                  call.filter(),
-                  call.ordering()));
+          calls.add(call.withOutput(count));
           counts.add(
               new Assignment(
                   call.output(),

@@ -3,6 +3,7 @@ package io.wharf.sql.optimizer;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.And;
@@ -15,7 +16,6 @@ import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.ScanColumn;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Domain;
 import io.wharf.type.Domain.Range;
 import io.wharf.type.Value;
@@ -83,7 +83,7 @@ public final class DomainExtractor {
 
   private static Map<Variable, Domain> uniteAll(List<Expression> operands) {
     List<Map<Variable, Domain>> alternatives =
-        PlanNodes.mapAll(operands, (Expression operand) -> extract(operand));
+        Lists.mapAll(operands, (Expression operand) -> extract(operand));
     Map<Variable, Domain> domains = new LinkedHashMap<>();
     for (Variable column : alternatives.getFirst().keySet()) {
       if (alternatives.stream().allMatch(alternative -> alternative.containsKey(column))) {

@@ -1,13 +1,13 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.Plans.addFilter;
-import static io.wharf.sql.optimizer.Plans.concatenate;
 import static io.wharf.sql.optimizer.Plans.createJoin;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.sql.expression.ComparisonOperator;

@@ -1,6 +1,6 @@
 package io.wharf.sql.optimizer;
 
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;

@@ -1,6 +1,6 @@
 package io.wharf.sql.optimizer;
 
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Subquery;

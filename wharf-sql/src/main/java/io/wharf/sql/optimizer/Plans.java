@@ -1,5 +1,6 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 
 import io.wharf.error.SqlState;
@@ -26,7 +27,6 @@ import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -179,13 +179,5 @@ public final class Plans {
     return ORDER_INDEPENDENT_FUNCTIONS.contains(call.function())
         || ((call.function() == AggregateFunction.SUM || call.function() == AggregateFunction.AVG)
             && call.output().type().getPhysicalType() != PhysicalType.DOUBLE);
-  }
-
-  public static <T> List<T> concatenate(
-      Collection<? extends T> first, Collection<? extends T> second) {
-    List<T> elements = new ArrayList<>(first.size() + second.size());
-    elements.addAll(first);
-    elements.addAll(second);
-    return elements;
   }
 }

@@ -1,5 +1,7 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
@@ -7,10 +9,8 @@ import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
 import static io.wharf.sql.optimizer.Plans.addFilter;
-import static io.wharf.sql.optimizer.Plans.concatenate;
 import static io.wharf.sql.optimizer.Plans.createJoin;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Or;

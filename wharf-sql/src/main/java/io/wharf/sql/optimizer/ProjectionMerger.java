@@ -1,7 +1,7 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
@@ -42,26 +42,10 @@ public final class ProjectionMerger {
       }
       boolean distinct = new HashSet<>(outputs).size() == outputs.size();
       if (distinct && input instanceof Scan scan) {
-        return new Scan(
-            scan.scanId(),
-            scan.tableId(),
-            scan.tableName(),
-            scan.version(),
-            scan.columns(),
-            scan.filter(),
-            scan.keyFilters(),
-            scan.replicated(),
-            outputs);
+        return scan.withOutputs(outputs);
       }
       if (distinct && input instanceof Join join) {
-        return new Join(
-            join.kind(),
-            join.left(),
-            join.right(),
-            join.keys(),
-            join.condition(),
-            join.mark(),
-            outputs);
+        return join.withOutputs(outputs);
       }
     }
     if (input instanceof Project(PlanNode source, var definitions)

@@ -1,5 +1,6 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
@@ -9,7 +10,6 @@ import static io.wharf.sql.optimizer.Plans.addFilter;
 import static io.wharf.sql.optimizer.Plans.appendColumns;
 import static io.wharf.sql.optimizer.Plans.createJoin;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;

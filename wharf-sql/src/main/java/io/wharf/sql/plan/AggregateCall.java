@@ -23,4 +23,9 @@ public record AggregateCall(
     List<Type> argumentTypes,
     boolean distinct,
     @Nullable Variable filter,
-    List<SortKey> ordering) {}
+    List<SortKey> ordering) {
+  public AggregateCall withOutput(Variable newOutput) {
+    return new AggregateCall(
+        newOutput, function, arguments, argumentTypes, distinct, filter, ordering);
+  }
+}

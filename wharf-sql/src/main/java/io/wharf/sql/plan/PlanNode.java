@@ -1,9 +1,10 @@
 package io.wharf.sql.plan;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+
 import io.wharf.schema.Field;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,11 @@ public sealed interface PlanNode {
       List<Variable> outputs)
       implements PlanNode {
     public static final ScanVersion CURRENT_VERSION = new ScanVersion.Current();
+
+    public Scan withOutputs(List<Variable> newOutputs) {
+      return new Scan(
+          scanId, tableId, tableName, version, columns, filter, keyFilters, replicated, newOutputs);
+    }
 
     public Scan withFilter(Expression newFilter) {
       return new Scan(
@@ -164,7 +170,11 @@ public sealed interface PlanNode {
       Expression condition,
       @Nullable Variable mark,
       List<Variable> outputs)
-      implements PlanNode {}
+      implements PlanNode {
+    public Join withOutputs(List<Variable> newOutputs) {
+      return new Join(kind, left, right, keys, condition, mark, newOutputs);
+    }
+  }
 
   /** Orders rows. The order survives Project, Filter and Limit within the fragment. */
   record Sort(PlanNode input, List<SortKey> keys) implements PlanNode {
@@ -210,10 +220,4 @@ public sealed interface PlanNode {
    * index.
    */
   record ExchangeInput(int exchangeId, List<Variable> outputs) implements PlanNode {}
-
-  private static List<Variable> concatenate(List<Variable> first, List<Variable> second) {
-    List<Variable> variables = new ArrayList<>(first);
-    variables.addAll(second);
-    return variables;
-  }
 }

@@ -1,5 +1,7 @@
 package io.wharf.sql.plan;
 
+import static io.wharf.sql.collection.Lists.mapAll;
+
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
@@ -19,7 +21,6 @@ import io.wharf.sql.plan.PlanNode.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -153,15 +154,6 @@ public final class PlanNodes {
       }
     }
     return false;
-  }
-
-  /** Maps a list without the fixed cost of a stream. */
-  public static <T, R> List<R> mapAll(List<? extends T> elements, Function<T, R> mapper) {
-    List<R> mapped = new ArrayList<>(elements.size());
-    for (T element : elements) {
-      mapped.add(mapper.apply(element));
-    }
-    return mapped;
   }
 
   private static List<Expression> flatten(List<List<Expression>> rows) {

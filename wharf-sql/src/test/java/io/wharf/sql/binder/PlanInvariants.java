@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.Field;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
@@ -35,11 +36,11 @@ final class PlanInvariants {
   private static void checkModification(LogicalStatement.Modification modification) {
     checkNode(modification.root(), Set.of());
     List<Variable> used =
-        Plans.concatenate(List.of(modification.operation()), modification.returning());
+        Lists.concatenate(List.of(modification.operation()), modification.returning());
     LogicalStatement.RowColumns rows = modification.newRows();
     if (rows != null) {
       assertThat(Expressions.getTypes(rows.values()))
-          .isEqualTo(PlanNodes.mapAll(modification.table().fields(), Field::type));
+          .isEqualTo(Lists.mapAll(modification.table().fields(), Field::type));
       used.addAll(rows.values());
       used.addAll(rows.partitionValues());
     }
@@ -69,13 +70,13 @@ final class PlanInvariants {
 
   private static List<Variable> getInputColumns(PlanNode node) {
     return switch (node) {
-      case PlanNode.Sort sort -> PlanNodes.mapAll(sort.keys(), SortKey::variable);
+      case PlanNode.Sort sort -> Lists.mapAll(sort.keys(), SortKey::variable);
       case PlanNode.Series series -> List.of(series.start(), series.stop(), series.step());
       case PlanNode.Window window ->
-          Plans.concatenate(
-              window.partitionKeys(), PlanNodes.mapAll(window.ordering(), SortKey::variable));
+          Lists.concatenate(
+              window.partitionKeys(), Lists.mapAll(window.ordering(), SortKey::variable));
       case PlanNode.Aggregate aggregate ->
-          Plans.concatenate(
+          Lists.concatenate(
               aggregate.keys(),
               aggregate.calls().stream().flatMap(call -> call.arguments().stream()).toList());
       default -> List.of();

@@ -1,7 +1,7 @@
 package io.wharf.sql.distribution;
 
-import static io.wharf.sql.optimizer.Plans.concatenate;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.sql.expression.Variable;

@@ -1,9 +1,9 @@
 package io.wharf.sql.distribution;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
-import static io.wharf.sql.optimizer.Plans.concatenate;
-import static io.wharf.sql.plan.PlanNodes.mapAll;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,6 @@
 package io.wharf.sql.distribution;
 
-import static io.wharf.sql.plan.PlanNodes.mapAll;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

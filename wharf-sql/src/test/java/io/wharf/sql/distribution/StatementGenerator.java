@@ -1,6 +1,6 @@
 package io.wharf.sql.distribution;
 
-import static io.wharf.sql.optimizer.Plans.concatenate;
+import static io.wharf.sql.collection.Lists.concatenate;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -61,11 +61,6 @@ final class ByteOutput extends OutputStream {
     Buffers.putInt(data, start, value);
   }
 
-  void writeLong(long value) {
-    int start = extend(Long.BYTES);
-    Buffers.putLong(data, start, value);
-  }
-
   void writeVarLong(long value) {
     long remainder = value;
     for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) {

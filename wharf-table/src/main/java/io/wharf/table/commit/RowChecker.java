@@ -2,7 +2,7 @@ package io.wharf.table.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.error.WharfException;
+import io.wharf.error.Completions;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,11 +72,7 @@ final class RowChecker {
   }
 
   private boolean awaitMatch(List<RowCheck> checks) {
-    try {
-      return matchesAny(checks).join();
-    } catch (CompletionException e) {
-      throw WharfException.from(e);
-    }
+    return Completions.join(matchesAny(checks));
   }
 
   private boolean evaluate(List<RowCheck> checks) {

@@ -1,0 +1,63 @@
+package io.wharf.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call to another store. All range reads go through {@link #readRange}. */
+public abstract class ForwardingObjectStore implements ObjectStore {
+  private final ObjectStore delegate;
+
+  protected ForwardingObjectStore(ObjectStore delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public void put(String name, List<ByteBuffer> parts) throws IOException {
+    delegate.put(name, parts);
+  }
+
+  @Override
+  public boolean putIfAbsent(String name, byte[] content) throws IOException {
+    return delegate.putIfAbsent(name, content);
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) throws IOException {
+    return delegate.get(name);
+  }
+
+  @Override
+  public final byte[] getRange(String name, long offset, int length) throws IOException {
+    byte[] range = new byte[length];
+    readRange(name, offset, length, range);
+    return range;
+  }
+
+  @Override
+  public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+    delegate.readRange(name, offset, length, target);
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) throws IOException {
+    return delegate.list(prefix);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    delegate.delete(name);
+  }
+
+  @Override
+  public void removeAbandonedWrites(Duration minimumAge) throws IOException {
+    delegate.removeAbandonedWrites(minimumAge);
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+}

@@ -80,5 +80,17 @@ The first runs with a killed coordinator were not verified, because the driver t
 In the second, all answers were right and no statement failed, but only 45 of 69 writes were acknowledged: the driver does
 not resend a write that it sent on a dead connection. So the test requires the write rate only when a worker is killed.
 
-The lease holder was not controlled in these runs, so they may not include its death. A killed process resets its
-connections at once; a machine that loses power is noticed only after a timeout.
+A review found that weaker: with a killed coordinator, nothing bounded the write rate or the backlog of reads, and the driver
+retried a connection error on the surviving coordinator unseen. The lease holder was not controlled either. Now the test reads
+the lease holder from the log, and kills each coordinator a second time while the driver uses only the other. Those runs
+require the write rate and no connection error. One run each, on 10 cores that other jobs shared:
+
+| Killed | The driver's connections to it | Slowest commit | Slowest query |
+|---|---|--:|--:|
+| a worker | | 1,133 ms | 1,072 ms |
+| the lease holder | half | 300 ms | 635 ms |
+| the lease holder | none | 381 ms | 444 ms |
+| the other coordinator | half | 332 ms | 93 ms |
+| the other coordinator | none | 172 ms | 97 ms |
+
+A killed process resets its connections at once; a machine that loses power is noticed only after a timeout.

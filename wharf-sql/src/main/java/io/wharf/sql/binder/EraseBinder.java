@@ -148,9 +148,9 @@ public final class EraseBinder {
   }
 
   private static BoundQuery listKeys(List<Expression> keys, Field field, BindState state) {
-    Variable key = state.allocateVariable(field.name(), field.type());
     List<List<Expression>> rows =
         Lists.mapAll(keys, value -> List.of(convertKey(value, field, state)));
+    Variable key = state.allocateVariable(field.name(), getKeyType(field));
     return new BoundQuery(
         QueryBinder.createValues(rows, List.of(key), state),
         List.of(new NamedValue(field.name(), key)));
@@ -167,6 +167,12 @@ public final class EraseBinder {
           field.type(),
           type);
     }
-    return TargetColumns.convertValue(key, field, state);
+    return TargetColumns.convertValue(
+        key, new Field(field.id(), field.name(), getKeyType(field), true, null), state);
+  }
+
+  /** A string key has no length limit, because a conversion to varchar(n) truncates spaces. */
+  private static Type getKeyType(Field field) {
+    return field.type().isString() ? Type.TEXT : field.type();
   }
 }

@@ -122,6 +122,17 @@ class TableKeysTest extends InProcessClusterTest {
   }
 
   @Test
+  void keyLongerThanItsColumnErasesNoOtherKey() {
+    first.execute(
+        "CREATE TABLE t (code varchar(3)) WITH (erase_key = 'code', index_columns = 'code')",
+        "INSERT INTO t VALUES ('abc'), ('def'), ('ghi')",
+        "ERASE FROM t WHERE code IN ('abc ', 'abcd', 'ghi')",
+        "ERASE FROM t WHERE code IN (SELECT 'def  ')",
+        "INSERT INTO t VALUES ('abc'), ('ghi')");
+    assertDurableResult("SELECT code FROM t ORDER BY code", "abc, abc, def");
+  }
+
+  @Test
   void eraseIsAtomicAndRedacted() {
     createKeyedTable();
     first.execute(

@@ -42,10 +42,8 @@ idle priority, so the times are upper bounds.
 | 23 loads in 30 s, during 892 one-row DELETEs and UPDATEs | median 0.33 s, maximum 0.40 s; 74 KiB written for each |
 | After one UPDATE of 164,383 rows in 30 days' files | 1.1 s; 69 objects, 11 MiB |
 
-**`mixed` did not run on this table.** Both 4 GiB workers ran out of heap, and then the coordinator's
-heap filled. Its threads were encoding and caching file descriptors: a query that prunes few files
-appears to send each with all of its statistics, and `SentFiles` remembers only 150,000. Two loads in
-that state took 8 s and 13 s. The last two rows above replace `mixed` with writes that prune.
+The last two rows use writes that prune. [many-files.md](many-files.md) has `mixed` on this table, and
+publication during it.
 
 ## Wrong guesses
 

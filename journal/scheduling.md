@@ -30,4 +30,4 @@ stages downstream.
 
 Workers that follow the log would need no file lists, but each would hold the whole file index (about 400 MB at 400,000
 files) and receive every commit. Instead a coordinator sends each descriptor once and then 16 bytes a file. What it has
-sent is only a hint: a worker fetches the descriptors that it lacks.
+sent is only a hint: a worker fetches the descriptors that it lacks ([many-files.md](many-files.md)).

@@ -92,7 +92,7 @@ final class Stage {
         _ -> {
           List<byte[]> parts =
               tasks.stream().map(task -> requireNonNull(task.keySets.get(filterId))).toList();
-          KeySet keys = KeySet.union(parts.parallelStream().map(KeySet::deserialize).toList());
+          KeySet keys = KeySet.unionSerialized(parts, Runtime.getRuntime().maxMemory() / 2);
           return new MergedKeySet(keys, parts.size() == 1 ? parts.getFirst() : keys.serialize());
         });
   }

@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeySet {
   private static final int FORMAT_VERSION = 1;
+
+  /** The parts, their union, and the serialized forms of both. */
+  private static final int UNION_BYTES_PER_KEY = 24;
+
   private static final int MAX_DOMAIN_RANGES = 1024;
 
   private final List<Type> types;
@@ -218,6 +222,34 @@ public final class KeySet {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  /**
+   * Returns the union of serialized sets, or throws 53200 if computing it may take more than {@code
+   * limitBytes}.
+   */
+  public static KeySet unionSerialized(List<byte[]> parts, long limitBytes) {
+    long keyCount = parts.stream().mapToLong(KeySet::readKeyCount).sum();
+    if (keyCount * UNION_BYTES_PER_KEY > limitBytes) {
+      throw WharfException.format(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the statement's %d join or unique keys need %d bytes on the coordinator, and the limit is %d",
+          keyCount,
+          keyCount * UNION_BYTES_PER_KEY,
+          limitBytes);
+    }
+    return union(parts.parallelStream().map(KeySet::deserialize).toList());
+  }
+
+  private static int readKeyCount(byte[] serialized) {
+    CodedInputStream input = CodedInputStream.newInstance(serialized);
+    try {
+      input.readUInt32(); // The format version.
+      input.readUInt32(); // The column count.
+      return input.readUInt32();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public static KeySet deserialize(byte[] serialized) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class KeySetTest {
@@ -145,5 +147,25 @@ final class KeySetTest {
     assertThat(set.getSize()).isEqualTo(2);
     assertThat(set.getDomain(1).ranges())
         .containsExactly(Domain.Range.between(Value.of("c"), Value.of("m")));
+  }
+
+  @Test
+  void refusesUnionBeyondMemoryLimit() {
+    List<byte[]> parts =
+        LongStream.of(0, 100)
+            .mapToObj(
+                first ->
+                    new KeySet(
+                            List.of(Type.BIGINT),
+                            LongStream.range(first, first + 100).toArray(),
+                            List.of(Domain.Range.between(Value.of(first), Value.of(first + 99))))
+                        .serialize())
+            .toList();
+
+    assertThat(KeySet.unionSerialized(parts, 10_000).getSize()).isEqualTo(200);
+    assertThatThrownBy(() -> KeySet.unionSerialized(parts, 1_000))
+        .isInstanceOfSatisfying(
+            WharfException.class,
+            e -> assertThat(e.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));
   }
 }

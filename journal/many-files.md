@@ -42,6 +42,8 @@ reservation or a slow client.
 - **Whole small files displace footers and columns.** They are most of the cached bytes, so the table above had not
   become warm after four scans. In a trial that gave them a separate twentieth of the cache, the three scans took 23, 11
   and 7 CPU s (18 µs a file). `mixed` at 10 queries/s still fell behind, since its deletes alone then need 14 cores.
+  Its MERGE committed in 79 s, none of 681 checked answers was wrong, and `loadTable` took 0.2 to 2.1 s, and up to 7.7 s
+  at the end.
 - A privacy delete reads `customer_id` of every file, because adopted files have no key index, and a 500-row file would
   not use one. At 2 deletes/s that is 800,000 files/s. An index over many files would remove it.
 - With 13 GiB workers, cache lookups took 38% of the samples: one for the footer and one for each column. A small file

@@ -37,6 +37,7 @@ The store always added 2 ms, refused 0.2% of requests, lost 0.2% of replies and 
 | 4. Separate machines, 30 minutes | 75 | No safety violation. 16 reports of P7, all from the checker's half-open connections |
 | 5. Separate machines, 10 minutes | 19 | No verdict: the checker threw when it closed a connection that had been reset |
 | 6. The same faults, at commit 78ff83d | 19 | Passed. 6,659 acknowledged writes; longest gaps: reads 12.5 s, commits 13.0 s |
+| 7. Separate machines, 10 minutes, at commit 577a4b2 | 30 | Passed. 9,387 acknowledged writes; longest gaps: reads 1.1 s, commits 13.8 s |
 
 Run 4 had partitions (one-way ones too), pauses of up to 40 s, clock jumps of +2 days and -3 hours, old and empty disks, and
 power loss of single machines, of the store's, and three times of all at once. It checked 28,594 acknowledged appends,
@@ -46,7 +47,7 @@ surviving connections, 28 fresh reads were refused with 57P03 by a coordinator w
 58030, nearly all while the store was down.
 
 **Run 4 is not a pass, and has not been repeated at its full length.** Runs 5 and 6 repeat its last third, with one more
-clock jump. They include the workload of unique keys and ERASE, and the `mixed` oracle samples nothing.
+clock jump, and run 7 its first third. They include the workload of unique keys and ERASE, and the `mixed` oracle samples nothing.
 
 ## Engine faults found
 

@@ -44,6 +44,16 @@ minutes to reach C2, and the Vector API kernels allocate on every operation unti
   30 to 75 statements each, so it compiles the inner loops and little else. Its gain by itself is not measured.
 - A node's first MERGE is still cold: a quarter of a worker's samples during it are in the compiler.
 
+## Against the baseline
+
+Three alternating runs of 90 s on an idle machine, with one driver. Only `e95d0ae` had `--pre-touch`, so this is the gain
+of all changes together, the result cache included.
+
+| commit | dashboard p99, ms | p50, ms | MERGE, s |
+|---|--:|--:|--:|
+| `baseline` | 1,653, 173, 237 | 11.1, 9.9, 12.1 | 7.8, 7.0, 7.5 |
+| `e95d0ae` | 35, 44, 42 | 6.8, 7.4, 6.8 | 4.4, 5.2, 4.3 |
+
 ## What remains
 
 - A point lookup takes 7 ms at 40 queries/s, against 50 µs for its scan. Kernel thread switches are the top entries of the

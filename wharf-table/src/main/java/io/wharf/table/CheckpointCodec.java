@@ -11,6 +11,7 @@ import io.wharf.table.format.DefinitionCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.ErasureCodec;
 import io.wharf.table.format.FileCodec;
+import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.SpanningIndexCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
@@ -45,14 +46,7 @@ public final class CheckpointCodec {
     snapshot.tableFences.forEach(
         (tableId, fence) ->
             checkpoint.addFences(ChangeCodec.encodeFence(new Change.RaiseFence(tableId, fence))));
-    snapshot.results.forEach(
-        (key, result) ->
-            checkpoint.addResults(
-                Stored.Checkpoint.Result.newBuilder()
-                    .setIdempotencyKey(key)
-                    .setSequence(result.sequence())
-                    .setCommandTag(result.commandTag())
-                    .setRowCount(result.rowCount())));
+    checkpoint.addAllResults(IdempotencyCodec.encodeKeys(snapshot.idempotencyKeys));
     snapshot.erasures.forEach(
         (tableId, batches) -> checkpoint.addErasures(ErasureCodec.encodeBatches(tableId, batches)));
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
@@ -92,13 +86,8 @@ public final class CheckpointCodec {
         editor.warehouseFence = fence;
       }
     }
-    for (Stored.Checkpoint.Result result : checkpoint.getResultsList()) {
-      editor.results =
-          editor.results.plus(
-              result.getIdempotencyKey(),
-              new CommitOutcome.Committed(
-                  result.getSequence(), result.getCommandTag(), result.getRowCount()));
-    }
+    editor.idempotencyKeys =
+        IdempotencyCodec.decodeKeys(checkpoint.getResultsList(), checkpoint.getTimestampMillis());
     return editor.build();
   }
 

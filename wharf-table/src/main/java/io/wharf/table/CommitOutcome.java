@@ -9,8 +9,11 @@ public sealed interface CommitOutcome {
   /**
    * The statement is durable. If its idempotency key was used before, the values are those of the
    * first use, and nothing was applied again.
+   *
+   * @param position the index of the statement in the log entry {@code sequence}
    */
-  record Committed(long sequence, String commandTag, long rowCount) implements CommitOutcome {}
+  record Committed(long sequence, int position, String commandTag, long rowCount)
+      implements CommitOutcome {}
 
   /** The statement changed nothing, and never will. A conflict has SQLSTATE 40001. */
   record Refused(SqlState sqlState, String message) implements CommitOutcome {

@@ -32,7 +32,7 @@ public final class Snapshot {
   final PMap<Long, Fence> tableFences;
   final Coordinators coordinators;
   final PMap<Long, List<ErasureBatch>> erasures;
-  final PMap<String, CommitOutcome.Committed> results;
+  final IdempotencyKeys idempotencyKeys;
 
   /** Returns the state before entry 0. */
   public static Snapshot createEmpty(UUID warehouseId) {
@@ -52,7 +52,7 @@ public final class Snapshot {
     tableFences = TreePMap.empty();
     coordinators = Coordinators.NONE;
     erasures = TreePMap.empty();
-    results = TreePMap.empty();
+    idempotencyKeys = IdempotencyKeys.EMPTY;
   }
 
   Snapshot(SnapshotEditor editor) {
@@ -68,7 +68,7 @@ public final class Snapshot {
     tableFences = editor.tableFences;
     coordinators = editor.coordinators;
     erasures = editor.erasures;
-    results = editor.results;
+    idempotencyKeys = editor.idempotencyKeys;
   }
 
   public UUID getWarehouseId() {
@@ -126,9 +126,8 @@ public final class Snapshot {
     return namespace.views().get(new Namespace.RelationName(schemaName, name));
   }
 
-  /** Returns null if no retained commit had {@code idempotencyKey}. */
-  public CommitOutcome.@Nullable Committed findResult(String idempotencyKey) {
-    return results.get(idempotencyKey);
+  public IdempotencyKeys getIdempotencyKeys() {
+    return idempotencyKeys;
   }
 
   /** Returns the live reservations, oldest first. */

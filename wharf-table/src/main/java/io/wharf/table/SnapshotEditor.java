@@ -33,7 +33,7 @@ public final class SnapshotEditor {
   PMap<Long, Fence> tableFences;
   Coordinators coordinators;
   PMap<Long, List<ErasureBatch>> erasures;
-  PMap<String, CommitOutcome.Committed> results;
+  IdempotencyKeys idempotencyKeys;
 
   /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
   public SnapshotEditor(Snapshot base) {
@@ -49,7 +49,7 @@ public final class SnapshotEditor {
     tableFences = base.tableFences;
     coordinators = base.coordinators;
     erasures = base.erasures;
-    results = base.results;
+    idempotencyKeys = base.idempotencyKeys;
   }
 
   /** Starts the entry after that of {@code previous}. */
@@ -65,8 +65,11 @@ public final class SnapshotEditor {
     return new Snapshot(this);
   }
 
-  /** Applies a committed statement, which also ends its reservation. */
-  public CommitRecord applyStatement(StatementSummary summary, List<Change> changes) {
+  /**
+   * Applies the committed statement at {@code position} of the entry, which also ends its
+   * reservation.
+   */
+  public CommitRecord applyStatement(int position, StatementSummary summary, List<Change> changes) {
     Map<Long, DataFile> markedFiles = new HashMap<>();
     for (Change change : changes) {
       applyChange(change, sequence, markedFiles);
@@ -74,13 +77,17 @@ public final class SnapshotEditor {
     }
     release(summary.id());
     if (summary.idempotencyKey() != null) {
-      results =
-          results.plus(
-              summary.idempotencyKey(),
-              new CommitOutcome.Committed(sequence, summary.commandTag(), summary.rowCount()));
+      CommitOutcome.Committed result =
+          new CommitOutcome.Committed(sequence, position, summary.commandTag(), summary.rowCount());
+      idempotencyKeys =
+          idempotencyKeys
+              .addEntry(
+                  new IdempotencyKeys.Entry(summary.idempotencyKey(), result, timestampMillis))
+              .removeExpired(timestampMillis);
     }
     return new CommitRecord(
         sequence,
+        position,
         timestampMillis,
         summary,
         changes.stream().map(SnapshotEditor::packMarkers).toList(),
@@ -100,9 +107,11 @@ public final class SnapshotEditor {
   }
 
   /** Records a refusal that no other submission of the statement may overturn. */
-  public CommitRecord applyRefusal(StatementSummary summary, CommitOutcome.Refused refusal) {
+  public CommitRecord applyRefusal(
+      int position, StatementSummary summary, CommitOutcome.Refused refusal) {
     return new CommitRecord(
         sequence,
+        position,
         timestampMillis,
         summary,
         List.of(),
@@ -321,10 +330,6 @@ public final class SnapshotEditor {
         tableFences = tableFences.minus(entry.getKey());
       }
     }
-    for (Map.Entry<String, CommitOutcome.Committed> entry : results.entrySet()) {
-      if (entry.getValue().sequence() < warehouseFence.snapshotSequence()) {
-        results = results.minus(entry.getKey());
-      }
-    }
+    idempotencyKeys = idempotencyKeys.removeExpired(timestampMillis);
   }
 }

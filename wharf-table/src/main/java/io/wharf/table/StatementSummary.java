@@ -10,4 +10,4 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey the client's key, or null if it set none
  */
 public record StatementSummary(
-    UUID id, String commandTag, long rowCount, @Nullable String idempotencyKey) {}
+    UUID id, String commandTag, long rowCount, @Nullable IdempotencyKey idempotencyKey) {}

@@ -184,7 +184,7 @@ public final class CommitService implements AutoCloseable {
     StatementSummary summary = request.summary();
     if (request.changes().isEmpty() && summary.idempotencyKey() == null) {
       return new CommitOutcome.Committed(
-          request.snapshotSequence(), summary.commandTag(), summary.rowCount());
+          request.snapshotSequence(), 0, summary.commandTag(), summary.rowCount());
     }
     if (!isListed()) {
       throw WharfException.format(

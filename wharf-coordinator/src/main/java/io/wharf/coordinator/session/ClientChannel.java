@@ -21,6 +21,11 @@ public interface ClientChannel {
   /** Sends a NoticeResponse. */
   void sendNotice(String message);
 
+  /** Sends a NoticeResponse that may wait for the next flush, so that it costs no packet. */
+  default void bufferNotice(String message) {
+    sendNotice(message);
+  }
+
   /** Starts COPY FROM STDIN and returns its bytes. Reading throws if the client aborts the copy. */
   InputStream beginCopyIn(int columnCount);
 

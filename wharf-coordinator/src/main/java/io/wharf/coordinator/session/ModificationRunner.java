@@ -14,6 +14,7 @@ import io.wharf.storage.DataFile;
 import io.wharf.storage.FileVersion;
 import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
+import io.wharf.table.IdempotencyKeys;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -59,11 +60,12 @@ final class ModificationRunner {
     SessionState state = session.state;
     state.requireWritable(kind.commandName());
     String idempotencyKey = state.getStoredIdempotencyKey();
-    CommitOutcome.Committed firstResult =
+    IdempotencyKeys.Entry earlier =
         idempotencyKey.isEmpty() || state.isExplicit() || kind.readsClientRows()
             ? null
-            : scope.catalog().getSnapshot().findResult(idempotencyKey);
-    if (firstResult != null) {
+            : scope.catalog().getSnapshot().getIdempotencyKeys().findEntry(idempotencyKey);
+    if (earlier != null && earlier.isRepeatedBy("", kind.commandName())) {
+      CommitOutcome.Committed firstResult = earlier.result();
       state.recordWrite(List.of(), List.of(), firstResult.commandTag(), firstResult.rowCount());
       return Results.ofTag(firstResult.commandTag());
     }

@@ -156,9 +156,9 @@ public final class Session implements ClientSession {
       try {
         ScopedStatement bound =
             slot.hasWaited() ? bindForExecution(statement, parameters, expectedColumns) : first;
-        return new StatementRunner(bound.scope())
-            .run(bound.statement())
-            .onClose(slot.releaseAction());
+        Results results = new StatementRunner(bound.scope()).run(bound.statement());
+        state.reportSnapshot();
+        return results.onClose(slot.releaseAction());
       } catch (RuntimeException | Error e) {
         slot.releaseAction().run();
         throw e;

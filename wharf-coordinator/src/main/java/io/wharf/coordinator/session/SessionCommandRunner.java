@@ -8,6 +8,7 @@ import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
+import io.wharf.table.CommitOutcome;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
@@ -18,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs transaction control, SET, SHOW and the other commands that need no snapshot. */
 final class SessionCommandRunner {
+  private static final List<ResultColumn> RESOLUTION_COLUMNS =
+      List.of(
+          new ResultColumn("committed", Type.BOOLEAN),
+          new ResultColumn("sequence", Type.BIGINT),
+          new ResultColumn("position", Type.BIGINT),
+          new ResultColumn("command", Type.TEXT),
+          new ResultColumn("row_count", Type.BIGINT));
+
   private final SessionState state;
   private final ClientChannel channel;
   private final Map<String, BoundStatement.Prepare> preparedStatements;
@@ -39,6 +48,9 @@ final class SessionCommandRunner {
 
   /** Returns null if {@code command} returns no rows. */
   static @Nullable List<ResultColumn> describe(SessionCommand command) {
+    if (command instanceof SessionCommand.ResolveIdempotencyKey) {
+      return RESOLUTION_COLUMNS;
+    }
     if (!(command instanceof SessionCommand.ShowVariable show)) {
       return null;
     }
@@ -61,7 +73,24 @@ final class SessionCommandRunner {
               : List.of(List.of(Value.of(settings.get(Setting.get(show.name())))));
       return Results.ofRows(requireNonNull(describe(command)), rows, "SHOW");
     }
+    if (command instanceof SessionCommand.ResolveIdempotencyKey(String key)) {
+      return resolveIdempotencyKey(key);
+    }
     return Results.ofTag(apply(command));
+  }
+
+  private Results resolveIdempotencyKey(String key) {
+    CommitOutcome.Committed result = state.resolveIdempotencyKey(key);
+    List<Value> row =
+        result == null
+            ? List.of(Value.of(false), Value.NULL, Value.NULL, Value.NULL, Value.NULL)
+            : List.of(
+                Value.of(true),
+                Value.of(result.sequence()),
+                Value.of(result.position()),
+                Value.of(result.commandTag()),
+                Value.of(result.rowCount()));
+    return Results.ofRows(RESOLUTION_COLUMNS, List.of(row), "RESOLVE");
   }
 
   private String apply(SessionCommand command) {
@@ -120,7 +149,8 @@ final class SessionCommandRunner {
         deallocate(deallocate.name());
         return deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
       }
-      case SessionCommand.ShowVariable _ -> throw new IllegalArgumentException("SHOW returns rows");
+      case SessionCommand.ShowVariable _, SessionCommand.ResolveIdempotencyKey _ ->
+          throw new IllegalArgumentException(command + " returns rows");
     }
   }
 

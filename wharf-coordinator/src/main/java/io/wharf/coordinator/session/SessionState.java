@@ -7,10 +7,13 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.IdempotencyKey;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -231,6 +234,20 @@ final class SessionState {
     getBlock().rowCount = rowCount;
   }
 
+  void reportSnapshot() {
+    if (settings.isOn(Setting.REPORT_VERSIONS)) {
+      channel.bufferNotice("snapshot " + getTransaction().getSnapshotSequence());
+    }
+  }
+
+  /** Returns the commit that has {@code key}, or null after logging that none ever will. */
+  CommitOutcome.@Nullable Committed resolveIdempotencyKey(String key) {
+    IdempotencyKey aborted = new IdempotencyKey(user.qualifyIdempotencyKey(key), "", true);
+    CommitOutcome.Committed result =
+        commits.commit(commits.begin(false).toRequest("RESOLVE", 0, aborted), Duration.ZERO);
+    return result.commandTag().equals("RESOLVE") ? null : result;
+  }
+
   long getLastRowCount() {
     return getBlock().rowCount;
   }
@@ -317,10 +334,19 @@ final class SessionState {
       return;
     }
     current.leases.forEach(lease -> lease.setIdle(false));
-    boolean wasKeyUsed = !key.isEmpty() && commits.getLastKnownSnapshot().findResult(key) != null;
+    boolean wasKeyUsed =
+        !key.isEmpty()
+            && commits.getLastKnownSnapshot().getIdempotencyKeys().findEntry(key) != null;
     CommitRequest request =
-        transaction.toRequest(current.commandTag, current.rowCount, key.isEmpty() ? null : key);
-    trackConflict(() -> commits.commit(request, settings.lockTimeout, cancellationCheck));
+        transaction.toRequest(
+            current.commandTag,
+            current.rowCount,
+            key.isEmpty() ? null : new IdempotencyKey(key, "", false));
+    CommitOutcome.Committed committed =
+        trackConflict(() -> commits.commit(request, settings.lockTimeout, cancellationCheck));
+    if (settings.isOn(Setting.REPORT_VERSIONS)) {
+      channel.bufferNotice("commit " + committed.sequence() + " position " + committed.position());
+    }
     consumeIdempotencyKey(wasKeyUsed);
   }
 

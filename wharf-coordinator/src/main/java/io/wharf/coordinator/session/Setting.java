@@ -57,6 +57,8 @@ record Setting(
       new Setting("wharf.read_mode", "fresh", false, choose("fresh", "last_known"));
   static final Setting IDEMPOTENCY_KEY =
       new Setting("wharf.idempotency_key", "", false, text -> text);
+  static final Setting REPORT_VERSIONS =
+      new Setting("wharf.report_versions", "off", false, Setting::normalizeBoolean);
   static final Setting RESULT_CACHE =
       new Setting("wharf.result_cache", "on", false, Setting::normalizeBoolean);
 
@@ -77,6 +79,7 @@ record Setting(
           READ_ONLY,
           READ_MODE,
           IDEMPOTENCY_KEY,
+          REPORT_VERSIONS,
           RESULT_CACHE,
           PROGRESS_INTERVAL,
           new Setting("application_name", "", true, text -> text),

@@ -78,7 +78,12 @@ public final class SystemTables {
             Column.ofText("statement_id", commit -> commit.summary().id()),
             Column.ofText("command", commit -> commit.summary().commandTag()),
             Column.ofBigint("row_count", commit -> commit.summary().rowCount()),
-            Column.ofText("idempotency_key", commit -> commit.summary().idempotencyKey())));
+            Column.ofText(
+                "idempotency_key",
+                commit ->
+                    commit.summary().idempotencyKey() == null
+                        ? null
+                        : commit.summary().idempotencyKey().name())));
   }
 
   private static SystemTable<RejectedRow> createRejectedRows() {

@@ -54,7 +54,7 @@ class IndexingPolicyTest {
 
   private void commit(Change change) {
     SnapshotEditor editor = SnapshotEditor.beginEntry(snapshot, 0, "");
-    editor.applyStatement(new StatementSummary(new UUID(0, 0), "", 0, null), List.of(change));
+    editor.applyStatement(0, new StatementSummary(new UUID(0, 0), "", 0, null), List.of(change));
     snapshot = editor.build();
   }
 

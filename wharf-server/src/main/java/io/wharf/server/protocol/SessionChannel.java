@@ -43,6 +43,11 @@ final class SessionChannel implements ClientChannel {
   }
 
   @Override
+  public void bufferNotice(String message) {
+    writer.writeNotice(message);
+  }
+
+  @Override
   public InputStream beginCopyIn(int columnCount) {
     CopyInStream stream = new CopyInStream(queue);
     copyIn = stream;

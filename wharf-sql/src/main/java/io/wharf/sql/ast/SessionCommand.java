@@ -59,6 +59,9 @@ public sealed interface SessionCommand extends Statement {
    */
   record ShowVariable(@Nullable String name) implements SessionCommand {}
 
+  /** RESOLVE IDEMPOTENCY KEY. */
+  record ResolveIdempotencyKey(String key) implements SessionCommand {}
+
   /** DISCARD ALL. */
   record DiscardAll() implements SessionCommand {}
 

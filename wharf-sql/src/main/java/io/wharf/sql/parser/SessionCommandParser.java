@@ -12,7 +12,7 @@ import java.util.StringJoiner;
 final class SessionCommandParser {
   static final Set<String> KEYWORDS =
       Keywords.splitWords(
-          "begin start commit end rollback abort savepoint release set reset show discard deallocate");
+          "begin start commit end rollback abort savepoint release set reset show discard deallocate resolve");
 
   private final TokenStream tokens;
 
@@ -44,6 +44,10 @@ final class SessionCommandParser {
       case "savepoint" -> new SessionCommand.Savepoint(tokens.expectIdentifier());
       case "release" -> new SessionCommand.ReleaseSavepoint(parseSavepointName());
       case "set" -> parseSet();
+      case "resolve" -> {
+        tokens.expect("idempotency", "key");
+        yield new SessionCommand.ResolveIdempotencyKey(tokens.expectString());
+      }
       case "reset" ->
           new SessionCommand.ResetVariable(tokens.accept("all") ? null : parseSettingName());
       case "show" ->

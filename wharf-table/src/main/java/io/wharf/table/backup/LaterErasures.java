@@ -87,7 +87,7 @@ final class LaterErasures {
             saved, saved.getWarehouseId(), Math.max(saved.getSequence(), newer.getSequence()));
     SnapshotEditor editor = SnapshotEditor.beginEntry(base, newer.getTimestampMillis(), "");
     editor.applyStatement(
-        new StatementSummary(UUID.randomUUID(), "ERASE", 0, null), erasures.changes);
+        0, new StatementSummary(UUID.randomUUID(), "ERASE", 0, null), erasures.changes);
     return editor.build();
   }
 

@@ -112,6 +112,7 @@ public final class Committer {
     Rebase rebase = new Rebase(submission.rebase);
     entry.getCommits().forEach(commit -> rebase.passCommit(commit, loader));
     submission.requireAboveFence(entry.getSnapshot());
+    submission.requireKeyCapacity(entry.getSnapshot());
     List<RowCheck> checks = rebase.getOpenChecks();
     checks.addAll(submission.collectReservationChecks(rebase.getChanges(), entry.getSnapshot()));
     if (RowCheck.estimateCost(checks) > Validator.MAX_LAST_STEP_COST) {

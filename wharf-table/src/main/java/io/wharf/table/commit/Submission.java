@@ -6,6 +6,8 @@ import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
+import io.wharf.table.IdempotencyKey;
+import io.wharf.table.IdempotencyKeys;
 import io.wharf.table.ObjectReferences;
 import io.wharf.table.Reservation;
 import io.wharf.table.ScanRead;
@@ -108,9 +110,26 @@ public final class Submission {
         });
   }
 
-  /** Returns the earlier result for the request's idempotency key, or null if there is none. */
-  CommitOutcome.@Nullable Committed findEarlierResult(Snapshot snapshot) {
-    return summary.idempotencyKey() == null ? null : snapshot.findResult(summary.idempotencyKey());
+  /** Returns the outcome that the request's idempotency key already decides, or null if none. */
+  @Nullable CommitOutcome findEarlierResult(Snapshot snapshot) {
+    IdempotencyKey key = summary.idempotencyKey();
+    IdempotencyKeys.Entry earlier =
+        key == null ? null : snapshot.getIdempotencyKeys().findEntry(key.name());
+    if (key == null || earlier == null) {
+      return null;
+    }
+    return key.aborted() || earlier.isRepeatedBy(key.digest(), summary.commandTag())
+        ? earlier.result()
+        : CommitOutcome.Refused.from(earlier.createReuseError());
+  }
+
+  /** Throws 53400 if {@code snapshot} cannot retain the request's idempotency key. */
+  void requireKeyCapacity(Snapshot snapshot) {
+    if (summary.idempotencyKey() != null) {
+      snapshot
+          .getIdempotencyKeys()
+          .requireCapacity(summary.idempotencyKey(), snapshot.getTimestampMillis());
+    }
   }
 
   /** Returns the checks of {@code changes} against the reservations that are older than its own. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.WharfException;
 import io.wharf.table.Change;
 import io.wharf.table.CommitRecord;
+import io.wharf.table.IdempotencyKey;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.StatementSummary;
@@ -65,6 +66,11 @@ public final class Transaction {
         .filter(
             change -> !(change instanceof Change.WriteRows || change instanceof Change.Truncate))
         .toList();
+  }
+
+  /** Returns the sequence of the snapshot that the latest statement read. */
+  public long getSnapshotSequence() {
+    return (base != null ? base : validator.log.getLatest()).getSequence();
   }
 
   public boolean hasChanges() {
@@ -146,10 +152,10 @@ public final class Transaction {
    * @param idempotencyKey null if the client set none
    */
   public CommitRequest toRequest(
-      String commandTag, long rowCount, @Nullable String idempotencyKey) {
+      String commandTag, long rowCount, @Nullable IdempotencyKey idempotencyKey) {
     return new CommitRequest(
         new StatementSummary(id, commandTag, rowCount, idempotencyKey),
-        (base != null ? base : validator.log.getLatest()).getSequence(),
+        getSnapshotSequence(),
         List.copyOf(reads),
         List.copyOf(changes));
   }

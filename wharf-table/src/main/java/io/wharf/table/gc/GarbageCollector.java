@@ -77,7 +77,7 @@ public final class GarbageCollector {
           List.of(new Change.RaiseFence(tableId.isPresent() ? tableId.getAsLong() : null, target));
       if (dryRun) {
         SnapshotEditor editor = SnapshotEditor.beginEntry(before, 0, "");
-        editor.applyStatement(summary, changes);
+        editor.applyStatement(0, summary, changes);
         fenced = editor.build();
       } else {
         committer.accept(new CommitRequest(summary, before.getSequence(), List.of(), changes));

@@ -8,6 +8,7 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.StatementSummary;
 import io.wharf.table.format.Envelope;
+import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ public final class EntryBuilder {
   public void addStatement(
       StatementSummary summary, List<Change> changes, Function<Change, Stored.Change> encoder) {
     SnapshotEditor editor = new SnapshotEditor(snapshot);
-    CommitRecord commit = editor.applyStatement(summary, changes);
+    CommitRecord commit = editor.applyStatement(commits.size(), summary, changes);
     List<Stored.Change> storedChanges = changes.stream().map(encoder).toList();
     for (Stored.Change stored : storedChanges) {
       if (stored.hasManifestName()) {
@@ -66,7 +67,7 @@ public final class EntryBuilder {
                 Stored.Statement.Refusal.newBuilder()
                     .setSqlState(refusal.sqlState().name())
                     .setMessage(refusal.message())));
-    commits.add(new SnapshotEditor(snapshot).applyRefusal(summary, refusal));
+    commits.add(new SnapshotEditor(snapshot).applyRefusal(commits.size(), summary, refusal));
   }
 
   public AppliedEntry build() {
@@ -81,7 +82,7 @@ public final class EntryBuilder {
             .setCommandTag(summary.commandTag())
             .setRowCount(summary.rowCount());
     if (summary.idempotencyKey() != null) {
-      statement.setIdempotencyKey(summary.idempotencyKey());
+      IdempotencyCodec.encodeKey(summary.idempotencyKey(), statement);
     }
     return statement;
   }

@@ -17,6 +17,7 @@ import io.wharf.table.SnapshotEditor;
 import io.wharf.table.StatementSummary;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
+import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import java.io.IOException;
@@ -137,7 +138,7 @@ public final class LogStore {
               ValueCodec.decodeUuid(statement.getId()),
               statement.getCommandTag(),
               statement.getRowCount(),
-              statement.hasIdempotencyKey() ? statement.getIdempotencyKey() : null);
+              IdempotencyCodec.decodeKey(statement));
       List<Change> changes = new ArrayList<>();
       for (Stored.Change change : statement.getChangesList()) {
         if (change.hasManifestName()) {
@@ -150,11 +151,12 @@ public final class LogStore {
       commits.add(
           statement.hasRefusal()
               ? editor.applyRefusal(
+                  commits.size(),
                   summary,
                   new CommitOutcome.Refused(
                       SqlState.valueOf(statement.getRefusal().getSqlState()),
                       statement.getRefusal().getMessage()))
-              : editor.applyStatement(summary, changes));
+              : editor.applyStatement(commits.size(), summary, changes));
     }
     return new AppliedEntry(editor.build(), commits, manifestNames, bytes);
   }

@@ -13,6 +13,7 @@ import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.CommitOutcome.Blocked;
 import io.wharf.table.CommitOutcome.Committed;
+import io.wharf.table.IdempotencyKey;
 import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.StatementSummary;
@@ -46,7 +47,11 @@ class ValidationTest {
                 .mapToObj(id -> node.prepareDelete(Filter.ofId(id)))
                 .toArray(CommitRequest[]::new));
 
-    assertThat(outcomes).containsOnly(new Committed(4, "TEST", 1));
+    assertThat(outcomes)
+        .isEqualTo(
+            IntStream.range(0, outcomes.size())
+                .mapToObj(position -> new Committed(4, position, "TEST", 1))
+                .toList());
     assertThat(node.evaluationCount).isZero();
     node.assertRows(createRows(41, 100));
   }
@@ -171,7 +176,7 @@ class ValidationTest {
   void returnsFirstResultForRepeatedIdempotencyKey() throws IOException {
     CommitRequest first = withKey(node.prepareIncrement(Filter.ofId(1)), 5);
     CommitRequest concurrent = withKey(node.prepareIncrement(Filter.ofId(1)), 6);
-    Committed expected = new Committed(4, "MERGE", 5);
+    Committed expected = new Committed(4, 0, "MERGE", 5);
 
     assertThat(node.commitTogether(first, concurrent)).containsOnly(expected);
     node.log.getLogStore().writeCheckpoint(node.log.getLatest());
@@ -312,7 +317,11 @@ class ValidationTest {
 
   private static CommitRequest withKey(CommitRequest request, long rowCount) {
     return new CommitRequest(
-        new StatementSummary(request.summary().id(), "MERGE", rowCount, "nightly"),
+        new StatementSummary(
+            request.summary().id(),
+            "MERGE",
+            rowCount,
+            new IdempotencyKey("nightly", "digest", false)),
         request.snapshotSequence(),
         request.reads(),
         request.changes());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
+import io.wharf.table.IdempotencyKey;
 import io.wharf.table.Snapshot;
 import io.wharf.table.StatementSummary;
 import io.wharf.table.log.AppliedEntry;
@@ -42,7 +43,7 @@ final class SerialOracle {
   private final Map<UUID, List<Step>> transactions = new HashMap<>();
   private final Map<UUID, CommitOutcome> loggedOutcomes = new HashMap<>();
   private final Map<UUID, CommitOutcome> reportedOutcomes = new HashMap<>();
-  private final Map<String, List<CommitOutcome.Committed>> outcomesByKey = new HashMap<>();
+  private final Map<IdempotencyKey, CommitOutcome> outcomesByKey = new HashMap<>();
   private final List<Map<Long, List<Row>>> tablesBySequence = new ArrayList<>();
   private final List<LoggedStep> loggedSteps = new ArrayList<>();
   private long acknowledgedSequence;
@@ -90,7 +91,7 @@ final class SerialOracle {
       if (summary.idempotencyKey() == null) {
         assertThat(outcome).isEqualTo(loggedOutcomes.get(summary.id()));
       } else {
-        assertThat(outcomesByKey.get(summary.idempotencyKey())).contains(committed);
+        assertThat(outcomesByKey.get(summary.idempotencyKey())).isEqualTo(committed);
       }
       acknowledgedSequence = Math.max(acknowledgedSequence, committed.sequence());
     } else if (outcome instanceof CommitOutcome.Refused) {
@@ -130,7 +131,9 @@ final class SerialOracle {
             .as("a statement committed after its refusal")
             .isFalse();
         if (commit.summary().idempotencyKey() != null) {
-          checkKeyIsUnused(commit, entry.snapshot());
+          assertThat(outcomesByKey.put(commit.summary().idempotencyKey(), commit.getOutcome()))
+              .as("an earlier commit with the same idempotency key")
+              .isNull();
         }
         for (Step step : transactions.getOrDefault(id, List.of())) {
           tables.put(step.tableId(), execute(step, tables.getOrDefault(step.tableId(), List.of())));
@@ -142,15 +145,6 @@ final class SerialOracle {
     for (long tableId : TABLE_IDS) {
       checkRows(sequence, tableId, engine.readTable(entry.snapshot(), tableId));
     }
-  }
-
-  /** A key may be used again only after the commit that had it has expired. */
-  private void checkKeyIsUnused(CommitRecord commit, Snapshot snapshot) {
-    List<CommitOutcome.Committed> uses =
-        outcomesByKey.computeIfAbsent(commit.summary().idempotencyKey(), _ -> new ArrayList<>());
-    assertThat(uses)
-        .allMatch(use -> use.sequence() < snapshot.getWarehouseFence().snapshotSequence());
-    uses.add((CommitOutcome.Committed) commit.getOutcome());
   }
 
   private static List<Row> execute(Step step, List<Row> before) {

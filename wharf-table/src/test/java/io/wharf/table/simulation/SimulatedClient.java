@@ -12,6 +12,7 @@ import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.Environment;
 import io.wharf.table.ErasureBatch;
+import io.wharf.table.IdempotencyKey;
 import io.wharf.table.PositionMap;
 import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
@@ -145,7 +146,10 @@ final class SimulatedClient {
         FakeEngine.Effects effects = execute(node.engine, snapshot, tableId, filter, steps);
         transaction.record(effects.reads(), effects.changes());
       }
-      String key = random.nextInt(10) == 0 ? "job" + random.nextInt(2) : null;
+      IdempotencyKey key =
+          random.nextInt(10) == 0
+              ? new IdempotencyKey("job" + random.nextInt(2), "digest", false)
+              : null;
       if (commit(transaction.toRequest("TEST", random.nextInt(100), key))
           instanceof CommitOutcome.Refused refused) {
         throw refused.toException();

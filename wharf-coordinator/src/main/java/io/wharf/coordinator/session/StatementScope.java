@@ -71,7 +71,8 @@ record StatementScope(
   }
 
   DistributedPlan plan(LogicalStatement statement) {
-    return Planner.plan(statement, parameters, getConstantEvaluator(), catalog);
+    return Planner.plan(
+        statement, parameters, getConstantEvaluator(), catalog, cancellation::throwIfRequested);
   }
 
   /** Returns the inputs of a plan that reads only tables and system tables. */

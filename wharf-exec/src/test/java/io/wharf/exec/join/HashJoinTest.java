@@ -69,7 +69,15 @@ class HashJoinTest extends OperatorTestBase {
         List.of(joinOnFirstColumn(left, right).keys(), List.<PlanNode.JoinKey>of())) {
       Function<JoinKind, PlanNode> createJoin =
           kind ->
-              new PlanNode.Join(kind, left, right, keys, Expression.TRUE, null, right.outputs());
+              new PlanNode.Join(
+                  kind,
+                  left,
+                  right,
+                  keys,
+                  Expression.TRUE,
+                  null,
+                  right.outputs(),
+                  /* unmatchedOnlyOutputs= */ List.of());
       assertThat(fixture.execute(createJoin.apply(JoinKind.RIGHT), 256 << 10)).hasSize(40_000);
       assertThat(fixture.execute(createJoin.apply(JoinKind.LEFT), 256 << 10)).hasSize(40_000);
     }
@@ -101,7 +109,8 @@ class HashJoinTest extends OperatorTestBase {
             null,
             kind == JoinKind.SEMI || kind == JoinKind.ANTI
                 ? left.outputs()
-                : Lists.concatenate(left.outputs(), right.outputs()));
+                : Lists.concatenate(left.outputs(), right.outputs()),
+            /* unmatchedOnlyOutputs= */ List.of());
     PlanFixture.assertSameRows(
         fixture.execute(join, 256 << 10), computeReference(join, probeRows, buildRows));
     assertThat(fixture.getSpillFileCount()).isPositive();
@@ -184,7 +193,8 @@ class HashJoinTest extends OperatorTestBase {
             joinOnFirstColumn(left, right).keys(),
             Expression.TRUE,
             null,
-            Lists.concatenate(left.outputs(), right.outputs()));
+            Lists.concatenate(left.outputs(), right.outputs()),
+            /* unmatchedOnlyOutputs= */ List.of());
     PlanFixture.assertSameRows(fixture.execute(join), computeReference(join, probeRows, buildRows));
   }
 
@@ -204,7 +214,14 @@ class HashJoinTest extends OperatorTestBase {
     PlanNode.JoinKey key =
         new PlanNode.JoinKey(left.outputs().getFirst(), right.outputs().getFirst(), false);
     return new PlanNode.Join(
-        JoinKind.INNER, left, right, List.of(key), Expression.TRUE, null, right.outputs());
+        JoinKind.INNER,
+        left,
+        right,
+        List.of(key),
+        Expression.TRUE,
+        null,
+        right.outputs(),
+        /* unmatchedOnlyOutputs= */ List.of());
   }
 
   private void checkRandomJoin(
@@ -257,7 +274,8 @@ class HashJoinTest extends OperatorTestBase {
           case RIGHT_SEMI, RIGHT_ANTI -> right.outputs();
           default -> Lists.concatenate(left.outputs(), right.outputs());
         };
-    return new PlanNode.Join(kind, left, right, keys, condition, mark, outputs);
+    return new PlanNode.Join(
+        kind, left, right, keys, condition, mark, outputs, /* unmatchedOnlyOutputs= */ List.of());
   }
 
   private static List<List<Value>> computeReference(

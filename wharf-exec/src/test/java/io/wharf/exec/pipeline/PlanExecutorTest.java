@@ -85,7 +85,8 @@ class PlanExecutorTest extends OperatorTestBase {
                 List.of(key),
                 Expression.TRUE,
                 null,
-                values))) {
+                values,
+                /* unmatchedOnlyOutputs= */ List.of()))) {
       fixture.cancelAfter(400);
       fixture.assertFails(root, 256 << 10, SqlState.QUERY_CANCELED);
       assertThat(fixture.getSpillFileCount()).isOne();

@@ -71,7 +71,13 @@ class WindowTest extends OperatorTestBase {
       Comparator<List<Value>> order =
           RandomRows.createComparator(SortColumn.resolve(ordering, input.outputs()));
       PlanNode.Window window =
-          new PlanNode.Window(input, input.outputs().subList(0, 1), ordering, List.of());
+          new PlanNode.Window(
+              input,
+              input.outputs().subList(0, 1),
+              ordering,
+              /* tieBreakers= */ List.of(),
+              List.of(),
+              /* rankLimit= */ 0);
       List<List<Value>> kept = fixture.execute(window.toRankFilter(limit), memoryKibibytes << 10);
       PlanFixture.assertSameRows(
           selectLeadingRows(kept, order, limit), selectLeadingRows(rows, order, limit));
@@ -144,7 +150,9 @@ class WindowTest extends OperatorTestBase {
             input,
             List.of(columns.get(PARTITION)),
             List.of(new SortKey(columns.get(KEY), false, false)),
-            calls);
+            /* tieBreakers= */ List.of(),
+            calls,
+            /* rankLimit= */ 0);
     PlanFixture.assertSameRows(
         fixture.execute(window, 32 << 20), fixture.execute(window, 1L << 30));
   }
@@ -165,7 +173,15 @@ class WindowTest extends OperatorTestBase {
                 fixture, AggregateFunction.COUNT, input.outputs(), false, null, List.of()),
             WindowCall.Frame.DEFAULT);
     List<List<Value>> rows =
-        fixture.execute(new PlanNode.Window(input, List.of(), List.of(), List.of(call)), 3 << 20);
+        fixture.execute(
+            new PlanNode.Window(
+                input,
+                List.of(),
+                List.of(),
+                /* tieBreakers= */ List.of(),
+                List.of(call),
+                /* rankLimit= */ 0),
+            3 << 20);
     assertThat(rows).hasSize(rowCount).allMatch(row -> readLong(row, 1) == rowCount);
   }
 
@@ -176,7 +192,15 @@ class WindowTest extends OperatorTestBase {
         fixture.createInput(types, RandomRows.generate(types, 20_000, 9, random), random);
     WindowCall call = createBuiltin(WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
     List<List<Value>> rows =
-        fixture.execute(new PlanNode.Window(input, List.of(), List.of(), List.of(call)), 1024);
+        fixture.execute(
+            new PlanNode.Window(
+                input,
+                List.of(),
+                List.of(),
+                /* tieBreakers= */ List.of(),
+                List.of(call),
+                /* rankLimit= */ 0),
+            1024);
     assertThat(rows.stream().mapToLong(row -> readLong(row, 1)).sorted().toArray())
         .isEqualTo(LongStream.rangeClosed(1, 20_000).toArray());
   }
@@ -189,7 +213,14 @@ class WindowTest extends OperatorTestBase {
             .toList();
     PlanNode input = fixture.createInput(List.of(Type.BIGINT), rows, random);
     WindowCall call = createBuiltin(WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
-    PlanNode window = new PlanNode.Window(input, input.outputs(), List.of(), List.of(call));
+    PlanNode window =
+        new PlanNode.Window(
+            input,
+            input.outputs(),
+            List.of(),
+            /* tieBreakers= */ List.of(),
+            List.of(call),
+            /* rankLimit= */ 0);
     assertThat(
             fixture.execute(window, 2 << 20).stream()
                 .mapToLong(row -> 3 * (readLong(row, 1) - 1) + readLong(row, 0))
@@ -247,7 +278,14 @@ class WindowTest extends OperatorTestBase {
         expected.add(reference.computeRow(calls, row));
       }
     }
-    PlanNode window = new PlanNode.Window(input, List.of(columns.get(PARTITION)), ordering, calls);
+    PlanNode window =
+        new PlanNode.Window(
+            input,
+            List.of(columns.get(PARTITION)),
+            ordering,
+            /* tieBreakers= */ List.of(),
+            calls,
+            /* rankLimit= */ 0);
     PlanFixture.assertSameRows(fixture.execute(window, memoryBytes), expected);
   }
 

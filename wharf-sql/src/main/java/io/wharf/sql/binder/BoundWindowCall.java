@@ -70,7 +70,14 @@ record BoundWindowCall(
       List<WindowCall> planCalls =
           Lists.mapAll(
               group.getValue(), call -> call.createCall(requireNonNull(calls.get(call)), definer));
-      plan = new PlanNode.Window(projection.build(), keys, ordering, planCalls);
+      plan =
+          new PlanNode.Window(
+              projection.build(),
+              keys,
+              ordering,
+              /* tieBreakers= */ List.of(),
+              planCalls,
+              /* rankLimit= */ 0);
     }
     return plan;
   }

@@ -129,7 +129,15 @@ public final class KeyLookups {
   /** Returns the SEMI or ANTI join of {@code rows} with {@code others}. */
   static PlanNode filterByMatch(
       JoinKind kind, PlanNode rows, PlanNode others, Expression condition) {
-    return new PlanNode.Join(kind, rows, others, List.of(), condition, null, rows.outputs());
+    return new PlanNode.Join(
+        kind,
+        rows,
+        others,
+        List.of(),
+        condition,
+        null,
+        rows.outputs(),
+        /* unmatchedOnlyOutputs= */ List.of());
   }
 
   static Expression equate(Expression left, Expression right) {

@@ -62,7 +62,12 @@ final class LimitBinder {
                     keptCount)));
     PlanNode ranked =
         new PlanNode.Window(
-            input instanceof PlanNode.Sort sort ? sort.input() : input, List.of(), keys, calls);
+            input instanceof PlanNode.Sort sort ? sort.input() : input,
+            List.of(),
+            keys,
+            /* tieBreakers= */ List.of(),
+            calls,
+            /* rankLimit= */ 0);
     PlanNode kept = Plans.createFilter(ranked, isInRange, state);
     return keys.isEmpty() ? kept : new PlanNode.Sort(kept, keys);
   }

@@ -61,7 +61,8 @@ final class Plans {
         List.of(),
         condition,
         null,
-        concatenate(left.outputs(), right.outputs()));
+        concatenate(left.outputs(), right.outputs()),
+        /* unmatchedOnlyOutputs= */ List.of());
   }
 
   /** Joins on a {@code condition} that the user wrote, which may use shared operands. */
@@ -91,7 +92,8 @@ final class Plans {
         new WindowCall.Builtin(
             rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
     return new PlanNode.Filter(
-        new PlanNode.Window(input, keys, ordering, List.of(call)),
+        new PlanNode.Window(
+            input, keys, ordering, /* tieBreakers= */ List.of(), List.of(call), /* rankLimit= */ 0),
         compareWith(rowNumber, ComparisonOperator.EQUAL, 1));
   }
 }

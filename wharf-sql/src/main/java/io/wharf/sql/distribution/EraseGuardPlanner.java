@@ -110,6 +110,7 @@ final class EraseGuardPlanner {
         List.of(new PlanNode.JoinKey(guard.keyHash(), erased.outputs().getFirst(), false)),
         Expression.TRUE,
         null,
-        outputs);
+        outputs,
+        /* unmatchedOnlyOutputs= */ List.of());
   }
 }

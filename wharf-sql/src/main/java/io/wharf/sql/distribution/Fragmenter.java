@@ -67,6 +67,7 @@ final class Fragmenter {
    * UNION ALL, whose inputs stay apart until an operator needs an exchange anyway.
    */
   List<Branch> distribute(PlanNode node) {
+    context.checkCancellation();
     return switch (node) {
       case Scan scan ->
           List.of(new Branch(keyFilters.finishScan(scan, false), Distribution.SOURCE));

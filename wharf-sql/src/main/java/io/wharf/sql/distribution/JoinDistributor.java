@@ -124,18 +124,7 @@ final class JoinDistributor {
           case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> buildPartitioning;
           case FULL -> List.of();
         };
-    return new Branch(
-        new Join(
-            join.kind(),
-            probe.root(),
-            build,
-            join.keys(),
-            join.condition(),
-            join.mark(),
-            join.outputs(),
-            join.unmatchedOnlyOutputs()),
-        probe.distribution(),
-        partitioning);
+    return new Branch(join.withInputs(probe.root(), build), probe.distribution(), partitioning);
   }
 
   private static Set<Variable> addEqualColumns(Set<Variable> columns, Join join) {

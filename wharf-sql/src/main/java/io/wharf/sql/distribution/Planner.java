@@ -19,14 +19,21 @@ import java.util.OptionalInt;
 public final class Planner {
   private Planner() {}
 
-  /** {@code parameters} are in the representation of the types that the binder inferred. */
+  /**
+   * Returns the fragments and the read set of {@code statement}.
+   *
+   * @param parameters in the representation of the types that the binder inferred
+   * @param cancellationCheck is called frequently, and throws to end the planning
+   */
   public static DistributedPlan plan(
       LogicalStatement statement,
       List<Value> parameters,
       ConstantEvaluator evaluator,
-      Statistics statistics) {
+      Statistics statistics,
+      Runnable cancellationCheck) {
     OptimizerContext context =
-        new OptimizerContext(statement.nextVariableId(), parameters, evaluator, statistics);
+        new OptimizerContext(
+            statement.nextVariableId(), parameters, evaluator, statistics, cancellationCheck);
     List<Variable> outputs =
         statement instanceof Modification modification
             ? ModificationPlanner.collectColumns(modification)

@@ -41,7 +41,10 @@ final class CastUnwrapper {
     this.constantEvaluator = constantEvaluator;
   }
 
-  /** Returns whether {@code cast} is strictly increasing and cannot fail. */
+  /**
+   * Returns whether {@code cast} cannot fail and is strictly increasing, except that a date which
+   * the time zone skips starts at the same instant as the next one.
+   */
   static boolean isWidening(Cast cast) {
     Type source = cast.operand().type();
     Type target = cast.type();
@@ -154,11 +157,34 @@ final class CastUnwrapper {
         && constantEvaluator.apply(new Cast(constant, cast.operand().type(), true))
             instanceof Constant narrowed
         && constantEvaluator.apply(new Cast(narrowed, cast.type(), true))
-            instanceof Constant restored) {
+            instanceof Constant restored
+        && isOnlyDateNear(cast, narrowed, constant)) {
       return new Neighbor(
           narrowed, Ordering.compare(cast.type(), restored.value(), constant.value()));
     }
     return null;
+  }
+
+  /**
+   * For a cast from date to timestamptz, returns whether {@code instant} lies strictly between the
+   * starts of the days before and after {@code date}.
+   */
+  private boolean isOnlyDateNear(Cast cast, Constant date, Constant instant) {
+    if (cast.operand().type().kind() != TypeKind.DATE
+        || cast.type().kind() != TypeKind.TIMESTAMPTZ) {
+      return true;
+    }
+    for (int direction = -1; direction <= 1; direction += 2) {
+      Constant adjacent =
+          new Constant(date.type(), Value.of(((LongValue) date.value()).value() + direction));
+      if (!(constantEvaluator.apply(new Cast(adjacent, cast.type(), true))
+              instanceof Constant start)
+          || Integer.signum(Ordering.compare(cast.type(), start.value(), instant.value()))
+              != direction) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
-import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
 
 import io.wharf.sql.expression.Expression;
@@ -42,9 +41,12 @@ final class ColumnPruner {
     return selectColumns(pruneNode(node, new HashSet<>(columns)), columns);
   }
 
-  /** Call this after pruning every plan that refers to the shared plan at {@code index}. */
-  PlanNode pruneSharedPlan(int index, PlanNode plan) {
-    return pruneInput(plan, usedColumnsBySharedPlan.getOrDefault(index, Set.of()));
+  /**
+   * Returns the outputs of the shared {@code plan} at {@code index} that the plans pruned so far
+   * read.
+   */
+  List<Variable> getUsedColumns(int index, PlanNode plan) {
+    return retain(plan.outputs(), usedColumnsBySharedPlan.getOrDefault(index, Set.of()));
   }
 
   /** Returns a plan that outputs nothing but its columns among {@code required}. */
@@ -56,7 +58,7 @@ final class ColumnPruner {
   private PlanNode pruneNode(PlanNode node, Set<Variable> required) {
     return switch (node) {
       case Scan scan -> {
-        Set<Variable> filterColumns = collectVariables(scan.filter());
+        Set<Variable> filterColumns = PlanVariables.collectUsed(scan);
         List<ScanColumn> columns =
             scan.columns().stream()
                 .filter(
@@ -71,8 +73,8 @@ final class ColumnPruner {
             scan.version(),
             columns,
             scan.filter(),
-            List.of(),
-            false,
+            scan.keyFilters(),
+            scan.replicated(),
             retain(scan.outputs(), required));
       }
       // COPY validates the columns that it reads, so a discarded one must still be read.
@@ -108,13 +110,14 @@ final class ColumnPruner {
               var ordering,
               var tieBreakers,
               var calls,
-              var _) -> {
+              var rankLimit) -> {
         List<WindowCall> usedCalls =
             calls.stream().filter(call -> required.contains(call.output())).toList();
         yield usedCalls.isEmpty()
             ? pruneNode(input, required)
             : pruneChildren(
-                new Window(input, partitionKeys, ordering, tieBreakers, usedCalls), required);
+                new Window(input, partitionKeys, ordering, tieBreakers, usedCalls, rankLimit),
+                required);
       }
       case UnionAll(var inputs, var outputs) -> {
         List<Integer> indexes = findIndexes(outputs, required);

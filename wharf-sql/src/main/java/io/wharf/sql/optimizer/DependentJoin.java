@@ -183,7 +183,8 @@ final class DependentJoin {
                 unite(window.partitionKeys(), input.getKeys()),
                 window.ordering(),
                 window.tieBreakers(),
-                window.calls()));
+                window.calls(),
+                /* rankLimit= */ 0));
       }
       case Series series -> {
         Unnested input = unnest(series.input());
@@ -316,7 +317,14 @@ final class DependentJoin {
                 new Constant(Type.BIGINT, Value.of(bounds.getInputRowCount()))));
     return input.withPlan(
         addFilter(
-            new Window(input.plan(), input.getKeys(), input.ordering(), List.of(call)), inRange));
+            new Window(
+                input.plan(),
+                input.getKeys(),
+                input.ordering(),
+                /* tieBreakers= */ List.of(),
+                List.of(call),
+                /* rankLimit= */ 0),
+            inRange));
   }
 
   private Unnested unnestJoin(Join join) {

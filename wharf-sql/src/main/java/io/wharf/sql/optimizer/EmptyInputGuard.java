@@ -34,6 +34,7 @@ final class EmptyInputGuard {
   }
 
   private PlanNode rewriteNode(PlanNode original) {
+    context.checkCancellation();
     if (!PlanNodes.containsMatch(original, this::multipliesRows)) {
       return original;
     }
@@ -42,14 +43,9 @@ final class EmptyInputGuard {
       return node;
     }
     boolean requiresRight = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
-    return new Join(
-        join.kind(),
+    return join.withInputs(
         requiresRight ? guardInput(join.left(), join.right()) : join.left(),
-        guardInput(join.right(), join.left()),
-        join.keys(),
-        join.condition(),
-        join.mark(),
-        join.outputs());
+        guardInput(join.right(), join.left()));
   }
 
   /** Returns a plan that has the rows of {@code input} unless {@code required} is empty. */

@@ -45,6 +45,7 @@ final class HashJoinPlanner {
   }
 
   private PlanNode rewriteNode(PlanNode original) {
+    context.checkCancellation();
     PlanNode node = PlanNodes.mapChildren(original, this::rewriteNode);
     return node instanceof Join join
         ? extractKeys(shouldCommute(join) ? Plans.commute(join) : join)
@@ -95,7 +96,7 @@ final class HashJoinPlanner {
     List<Variable> leftColumns = join.left().outputs();
     List<Assignment> leftKeys = new ArrayList<>();
     List<Assignment> rightKeys = new ArrayList<>();
-    List<JoinKey> keys = new ArrayList<>();
+    List<JoinKey> keys = new ArrayList<>(join.keys());
     List<Expression> residual = new ArrayList<>();
     for (Expression conjunct : splitConjuncts(join.condition())) {
       Comparison equality = ExpressionAnalysis.findEquality(conjunct, leftColumns);
@@ -126,6 +127,7 @@ final class HashJoinPlanner {
         keys,
         combineConjuncts(residual),
         join.mark(),
-        join.outputs());
+        join.outputs(),
+        join.unmatchedOnlyOutputs());
   }
 }

@@ -38,6 +38,7 @@ final class JoinGraph {
   private static final double BUILD_COST = 3;
   private static final double PROBE_COST = 0.5;
 
+  private final OptimizerContext context;
   private final CardinalityEstimator estimator;
   private final List<PlanNode> relations = new ArrayList<>();
   private final Map<Variable, Integer> relationIndexes = new HashMap<>();
@@ -62,8 +63,9 @@ final class JoinGraph {
       BitSet relations, List<Tree> inputs, double rowCount, double cost, boolean connected) {}
 
   /** {@code relationRewriter} is applied to each relation first. */
-  JoinGraph(Join root, UnaryOperator<PlanNode> relationRewriter, CardinalityEstimator estimator) {
-    this.estimator = estimator;
+  JoinGraph(Join root, UnaryOperator<PlanNode> relationRewriter, OptimizerContext context) {
+    this.context = context;
+    this.estimator = context.getEstimator();
     this.outputs = root.outputs();
     flatten(root, relationRewriter);
     EquivalenceClasses classes = new EquivalenceClasses();
@@ -96,6 +98,7 @@ final class JoinGraph {
   }
 
   Tree combine(Tree left, Tree right) {
+    context.checkCancellation();
     BitSet united = (BitSet) left.relations().clone();
     united.or(right.relations());
     List<JoinKey> keys = findKeys(left, right);

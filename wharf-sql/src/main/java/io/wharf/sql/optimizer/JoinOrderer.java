@@ -24,11 +24,11 @@ final class JoinOrderer {
 
   private JoinOrderer() {}
 
-  static PlanNode rewrite(PlanNode node, CardinalityEstimator estimator) {
+  static PlanNode rewrite(PlanNode node, OptimizerContext context) {
     if (!(node instanceof Join join) || join.kind() != JoinKind.INNER) {
-      return PlanNodes.mapChildren(node, child -> rewrite(child, estimator));
+      return PlanNodes.mapChildren(node, child -> rewrite(child, context));
     }
-    JoinGraph graph = new JoinGraph(join, relation -> rewrite(relation, estimator), estimator);
+    JoinGraph graph = new JoinGraph(join, relation -> rewrite(relation, context), context);
     List<Tree> trees = new ArrayList<>();
     List<Tree> pairs = new ArrayList<>();
     graph.createLeaves().forEach(leaf -> addTree(graph, leaf, trees, pairs));

@@ -84,28 +84,14 @@ final class LimitPushdown {
     return switch (node) {
       case Project project when project.input().outputs().containsAll(keyColumns) ->
           new Project(boundInputs(project.input(), keys, rowCount), project.assignments());
-      case Join(
-              var kind,
-              var left,
-              var right,
-              var joinKeys,
-              var condition,
-              var mark,
-              var outputs,
-              var _) -> {
-        if ((kind == JoinKind.LEFT || kind == JoinKind.SINGLE || kind == JoinKind.MARK)
-            && left.outputs().containsAll(keyColumns)) {
-          yield new Join(
-              kind,
-              RowLimit.keepFirstRows(boundInputs(left, keys, rowCount), keys, rowCount),
-              right,
-              joinKeys,
-              condition,
-              mark,
-              outputs);
-        }
-        yield node;
-      }
+      case Join join
+          when (join.kind() == JoinKind.LEFT
+                  || join.kind() == JoinKind.SINGLE
+                  || join.kind() == JoinKind.MARK)
+              && join.left().outputs().containsAll(keyColumns) ->
+          join.withInputs(
+              RowLimit.keepFirstRows(boundInputs(join.left(), keys, rowCount), keys, rowCount),
+              join.right());
       default -> node;
     };
   }

@@ -10,7 +10,11 @@ import java.util.function.UnaryOperator;
 
 /** Runs the logical passes, in order, over a statement and the plans that it shares. */
 public final class Optimizer {
-  private Optimizer() {}
+  private final OptimizerContext context;
+
+  private Optimizer(OptimizerContext context) {
+    this.context = context;
+  }
 
   /**
    * Returns a plan without parameters or subqueries, whose joins have keys and a build side.
@@ -19,29 +23,7 @@ public final class Optimizer {
    */
   public static PlanNode optimize(
       LogicalStatement statement, List<Variable> outputs, OptimizerContext context) {
-    UnaryOperator<PlanNode> normalizer =
-        plan -> SubqueryRemover.rewrite(context.getSimplifier().simplifyPlan(plan, true), context);
-    PlanNode normalized =
-        normalizer.apply(CteResolver.rewrite(statement.root(), context, normalizer));
-
-    List<PlanNode> sharedPlans = context.getSharedPlans();
-    sharedPlans.replaceAll(plan -> restructure(plan, false, OptionalInt.empty(), context));
-    PlanNode root =
-        restructure(
-            normalized,
-            statement instanceof LogicalStatement.Query,
-            findTargetScanId(statement),
-            context);
-
-    ColumnPruner pruner = new ColumnPruner();
-    PlanNode pruned = pruner.prune(root, outputs);
-    for (int index = sharedPlans.size() - 1; index >= 0; index--) {
-      sharedPlans.set(
-          index,
-          ProjectionMerger.rewrite(
-              pruner.pruneSharedPlan(index, sharedPlans.get(index)), context.getSimplifier()));
-    }
-    return MatchedRowAnalysis.annotate(ProjectionMerger.rewrite(pruned, context.getSimplifier()));
+    return new Optimizer(context).runPasses(statement, outputs);
   }
 
   /**
@@ -56,17 +38,75 @@ public final class Optimizer {
         : OptionalInt.empty();
   }
 
-  /** Each of these passes keeps the outputs of every node that it replaces, in order. */
-  private static PlanNode restructure(
-      PlanNode normalized, boolean ordered, OptionalInt targetScanId, OptimizerContext context) {
-    PlanNode plan = AggregateRewriter.rewrite(normalized, context);
-    plan = PredicatePushdown.rewrite(plan, context);
-    plan = ProjectionMerger.rewrite(plan, context.getSimplifier());
-    plan = LimitPushdown.rewrite(plan, ordered);
-    plan = SemiJoinPushdown.rewrite(plan, context.getEstimator());
-    plan = JoinOrderer.rewrite(plan, context.getEstimator());
+  private PlanNode runPasses(LogicalStatement statement, List<Variable> outputs) {
+    PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
+    List<PlanNode> sharedPlans = context.getSharedPlans();
+    sharedPlans.replaceAll(plan -> restructure(plan, false, OptionalInt.empty()));
+    root =
+        restructure(root, statement instanceof LogicalStatement.Query, findTargetScanId(statement));
+
+    // Consumers come before producers, which keep only the columns that a consumer reads.
+    ColumnPruner pruner = new ColumnPruner();
+    root =
+        mergeProjections(
+            runPass("ColumnPruner", root, outputs, plan -> pruner.prune(plan, outputs)));
+    for (int index = sharedPlans.size() - 1; index >= 0; index--) {
+      PlanNode shared = sharedPlans.get(index);
+      List<Variable> columns = pruner.getUsedColumns(index, shared);
+      sharedPlans.set(
+          index,
+          mergeProjections(
+              runPass("ColumnPruner", shared, columns, plan -> pruner.prune(plan, columns))));
+    }
+    return runPass("MatchedRowAnalysis", root, MatchedRowAnalysis::annotate);
+  }
+
+  private PlanNode normalize(PlanNode root) {
+    return runPass(
+        "SubqueryRemover",
+        root,
+        plan -> SubqueryRemover.rewrite(context.getSimplifier().simplifyPlan(plan, true), context));
+  }
+
+  private PlanNode restructure(PlanNode normalized, boolean ordered, OptionalInt targetScanId) {
+    PlanNode root =
+        runPass("AggregateRewriter", normalized, plan -> AggregateRewriter.rewrite(plan, context));
+    root = runPass("PredicatePushdown", root, plan -> PredicatePushdown.rewrite(plan, context));
+    root = mergeProjections(root);
+    root = runPass("LimitPushdown", root, plan -> LimitPushdown.rewrite(plan, ordered));
+    root =
+        runPass(
+            "SemiJoinPushdown",
+            root,
+            plan -> SemiJoinPushdown.rewrite(plan, context.getEstimator()));
+    root = runPass("JoinOrderer", root, plan -> JoinOrderer.rewrite(plan, context));
     // The target of a modification must be scanned exactly once.
-    plan = targetScanId.isPresent() ? plan : EmptyInputGuard.rewrite(plan, context);
-    return HashJoinPlanner.rewrite(plan, context, targetScanId);
+    if (targetScanId.isEmpty()) {
+      root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));
+    }
+    // The passes above read only a join's condition, so keys are extracted last.
+    return runPass(
+        "HashJoinPlanner", root, plan -> HashJoinPlanner.rewrite(plan, context, targetScanId));
+  }
+
+  private PlanNode mergeProjections(PlanNode root) {
+    return runPass(
+        "ProjectionMerger", root, plan -> ProjectionMerger.rewrite(plan, context.getSimplifier()));
+  }
+
+  /** Runs a pass that must keep the outputs of {@code root}, in order. */
+  private PlanNode runPass(String passName, PlanNode root, UnaryOperator<PlanNode> pass) {
+    return runPass(passName, root, root.outputs(), pass);
+  }
+
+  private PlanNode runPass(
+      String passName,
+      PlanNode root,
+      List<Variable> expectedOutputs,
+      UnaryOperator<PlanNode> pass) {
+    context.checkCancellation();
+    PlanNode result = pass.apply(root);
+    PlanValidator.validate(passName, result, expectedOutputs);
+    return result;
   }
 }

@@ -26,6 +26,7 @@ public final class OptimizerContext {
   private final ExpressionSimplifier simplifier;
   private final List<PlanNode> sharedPlans = new ArrayList<>();
   private final CardinalityEstimator estimator;
+  private final Runnable cancellationCheck;
   private int nextScanId;
   private int duplicatedVariableCount;
 
@@ -33,10 +34,17 @@ public final class OptimizerContext {
       int nextVariableId,
       List<Value> parameters,
       ConstantEvaluator evaluator,
-      Statistics statistics) {
+      Statistics statistics,
+      Runnable cancellationCheck) {
+    this.cancellationCheck = cancellationCheck;
     this.variables = new VariableAllocator(nextVariableId);
     this.simplifier = new ExpressionSimplifier(parameters, evaluator);
     this.estimator = new CardinalityEstimator(statistics, sharedPlans);
+  }
+
+  /** Throws 57014 if the statement is canceled or has timed out. */
+  public void checkCancellation() {
+    cancellationCheck.run();
   }
 
   public Variable allocate(String name, Type type) {

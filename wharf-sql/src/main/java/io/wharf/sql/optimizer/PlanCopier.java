@@ -16,6 +16,8 @@ import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKey;
+import io.wharf.sql.plan.PlanNode.KeyFilter;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
@@ -90,8 +92,10 @@ final class PlanCopier {
                   scan.columns(),
                   column -> new ScanColumn(rename(column.variable()), column.field())),
               scan.filter(),
-              List.of(),
-              false,
+              mapAll(
+                  scan.keyFilters(),
+                  filter -> new KeyFilter(filter.filterId(), renameAll(filter.keys()))),
+              scan.replicated(),
               renameAll(scan.outputs()));
       case ExternalInput input ->
           new ExternalInput(
@@ -116,18 +120,28 @@ final class PlanCopier {
               join.kind(),
               join.left(),
               join.right(),
-              List.of(),
+              mapAll(
+                  join.keys(),
+                  key -> new JoinKey(rename(key.left()), rename(key.right()), key.nullsEqual())),
               join.condition(),
               renameOptional(join.mark()),
-              renameAll(join.outputs()));
+              renameAll(join.outputs()),
+              renameAll(join.unmatchedOnlyOutputs()));
       case Sort(var input, var keys) -> new Sort(input, copySortKeys(keys));
-      case Window(var input, var partitionKeys, var ordering, var tieBreakers, var calls, var _) ->
+      case Window(
+              var input,
+              var partitionKeys,
+              var ordering,
+              var tieBreakers,
+              var calls,
+              var rankLimit) ->
           new Window(
               input,
               renameAll(partitionKeys),
               copySortKeys(ordering),
               copySortKeys(tieBreakers),
-              mapAll(calls, this::copyWindowCall));
+              mapAll(calls, this::copyWindowCall),
+              rankLimit);
       case UnionAll(var inputs, var outputs) -> new UnionAll(inputs, renameAll(outputs));
       case Filter _, Limit _, CteReference _, ExchangeInput _ -> node;
     };

@@ -1,6 +1,7 @@
 package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 
 import io.wharf.sql.expression.Expression;
@@ -14,6 +15,7 @@ import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKey;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Project;
@@ -66,7 +68,15 @@ public final class Plans {
           case RIGHT_SEMI, RIGHT_ANTI -> right.outputs();
           case MARK -> throw new IllegalArgumentException("a MARK join needs a mark variable");
         };
-    return new Join(kind, left, right, List.of(), condition, null, outputs);
+    return new Join(
+        kind,
+        left,
+        right,
+        List.of(),
+        condition,
+        null,
+        outputs,
+        /* unmatchedOnlyOutputs= */ List.of());
   }
 
   /** Like {@link #createJoin}, where {@code mark} is null unless the kind is MARK. */
@@ -81,10 +91,11 @@ public final class Plans {
             List.of(),
             condition,
             mark,
-            concatenate(left.outputs(), List.of(mark)));
+            concatenate(left.outputs(), List.of(mark)),
+            /* unmatchedOnlyOutputs= */ List.of());
   }
 
-  /** Returns the equivalent join with exchanged inputs. It must have no keys yet. */
+  /** Returns the equivalent join with exchanged inputs. */
   static Join commute(Join join) {
     JoinKind kind =
         switch (join.kind()) {
@@ -102,10 +113,14 @@ public final class Plans {
         kind,
         /* left= */ join.right(),
         /* right= */ join.left(),
-        List.of(),
+        mapAll(
+            join.keys(),
+            key -> new JoinKey(/* left= */ key.right(), /* right= */ key.left(), key.nullsEqual())),
         join.condition(),
-        null,
-        join.outputs());
+        join.mark(),
+        join.outputs(),
+        // They name columns of the former build side.
+        /* unmatchedOnlyOutputs= */ List.of());
   }
 
   static PlanNode addFilter(PlanNode input, List<Expression> conjuncts) {

@@ -45,18 +45,19 @@ import java.util.Set;
 final class PredicatePushdown {
   private static final int MAX_INLINED_NODE_COUNT = 200;
 
-  private final ExpressionSimplifier simplifier;
+  private final OptimizerContext context;
 
-  private PredicatePushdown(ExpressionSimplifier simplifier) {
-    this.simplifier = simplifier;
+  private PredicatePushdown(OptimizerContext context) {
+    this.context = context;
   }
 
   static PlanNode rewrite(PlanNode root, OptimizerContext context) {
-    return new PredicatePushdown(context.getSimplifier()).push(root, List.of());
+    return new PredicatePushdown(context).push(root, List.of());
   }
 
   /** Returns the rows of {@code node} that satisfy {@code conjuncts}, with the same outputs. */
   private PlanNode push(PlanNode node, List<Expression> conjuncts) {
+    context.checkCancellation();
     if (conjuncts.contains(Expression.FALSE)) {
       return Plans.createEmpty(node.outputs());
     }
@@ -120,7 +121,9 @@ final class PredicatePushdown {
       } else {
         pushed.addAll(
             splitConjuncts(
-                inlined.equals(conjunct) ? conjunct : simplifier.simplifyPredicate(inlined)));
+                inlined.equals(conjunct)
+                    ? conjunct
+                    : context.getSimplifier().simplifyPredicate(inlined)));
       }
     }
     PlanNode input = push(PlanNodes.getChildren(node).getFirst(), pushed);
@@ -248,9 +251,7 @@ final class PredicatePushdown {
         preservesLeft
             ? (preservesRight ? JoinKind.FULL : JoinKind.LEFT)
             : (preservesRight ? JoinKind.RIGHT : JoinKind.INNER);
-    Join strengthened =
-        new Join(
-            kind, join.left(), join.right(), List.of(), join.condition(), null, join.outputs());
+    Join strengthened = join.withKind(kind);
     return kind == JoinKind.RIGHT ? Plans.commute(strengthened) : strengthened;
   }
 }

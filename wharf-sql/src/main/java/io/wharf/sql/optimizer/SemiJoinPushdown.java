@@ -10,7 +10,6 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNodes;
-import java.util.List;
 import java.util.Set;
 
 /** Moves a semi-join below the joins of its left input if its right input is the smaller one. */
@@ -35,24 +34,10 @@ final class SemiJoinPushdown {
   private static PlanNode insertSemiJoin(PlanNode node, Join semiJoin, Set<Variable> used) {
     if (node instanceof Join join) {
       if (join.kind() != JoinKind.FULL && join.left().outputs().containsAll(used)) {
-        return new Join(
-            join.kind(),
-            insertSemiJoin(join.left(), semiJoin, used),
-            join.right(),
-            List.of(),
-            join.condition(),
-            join.mark(),
-            join.outputs());
+        return join.withInputs(insertSemiJoin(join.left(), semiJoin, used), join.right());
       }
       if (join.kind() == JoinKind.INNER && join.right().outputs().containsAll(used)) {
-        return new Join(
-            join.kind(),
-            join.left(),
-            insertSemiJoin(join.right(), semiJoin, used),
-            List.of(),
-            join.condition(),
-            null,
-            join.outputs());
+        return join.withInputs(join.left(), insertSemiJoin(join.right(), semiJoin, used));
       }
     }
     return createJoin(JoinKind.SEMI, node, semiJoin.right(), semiJoin.condition());

@@ -66,6 +66,7 @@ final class SubqueryRemover {
   }
 
   private PlanNode rewriteNode(PlanNode original) {
+    context.checkCancellation();
     return switch (PlanNodes.mapChildren(original, this::rewriteNode)) {
       case Filter(var input, var predicate) when ExpressionAnalysis.containsSubquery(predicate) ->
           rewriteFilter(input, predicate);

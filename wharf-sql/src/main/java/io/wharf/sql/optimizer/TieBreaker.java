@@ -35,8 +35,14 @@ final class TieBreaker {
       case Sort(var input, var keys) -> new Sort(input, extendOrdering(keys, input.outputs()));
       case Limit(var input, var count, var offset) when !isOrdered(input) ->
           new Limit(sortByAllColumns(input), count, offset);
-      case Window(var input, var keys, var ordering, var tieBreakers, var calls, var _) ->
-          new Window(input, keys, ordering, extendOrdering(tieBreakers, input.outputs()), calls);
+      case Window(var input, var keys, var ordering, var tieBreakers, var calls, var rankLimit) ->
+          new Window(
+              input,
+              keys,
+              ordering,
+              extendOrdering(tieBreakers, input.outputs()),
+              calls,
+              rankLimit);
       case Aggregate(var input, var keys, var calls, var step) ->
           new Aggregate(input, keys, mapAll(calls, TieBreaker::rewriteCall), step);
       case PlanNode node -> node;

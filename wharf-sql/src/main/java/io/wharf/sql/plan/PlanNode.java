@@ -1,6 +1,7 @@
 package io.wharf.sql.plan;
 
 import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.schema.Field;
 import io.wharf.sql.expression.Expression;
@@ -104,7 +105,7 @@ public sealed interface PlanNode {
   record Project(PlanNode input, List<Assignment> assignments) implements PlanNode {
     @Override
     public List<Variable> outputs() {
-      return assignments.stream().map(Assignment::variable).toList();
+      return mapAll(assignments, Assignment::variable);
     }
   }
 
@@ -122,7 +123,7 @@ public sealed interface PlanNode {
       implements PlanNode {
     @Override
     public List<Variable> outputs() {
-      return concatenate(keys, calls.stream().map(AggregateCall::output).toList());
+      return concatenate(keys, mapAll(calls, AggregateCall::output));
     }
   }
 
@@ -167,7 +168,7 @@ public sealed interface PlanNode {
    * @param mark the result column of a MARK join; else null
    * @param outputs any subset of the columns that the kind emits
    * @param unmatchedOnlyOutputs right columns that nothing reads in a matched row, where the join
-   *     may therefore emit NULL. A rewritten join drops them, which is always safe.
+   *     may therefore emit NULL. Only the last optimizer pass sets them.
    */
   record Join(
       JoinKind kind,
@@ -179,15 +180,17 @@ public sealed interface PlanNode {
       List<Variable> outputs,
       List<Variable> unmatchedOnlyOutputs)
       implements PlanNode {
-    public Join(
-        JoinKind kind,
-        PlanNode left,
-        PlanNode right,
-        List<JoinKey> keys,
-        Expression condition,
-        @Nullable Variable mark,
-        List<Variable> outputs) {
-      this(kind, left, right, keys, condition, mark, outputs, List.of());
+    public Join withInputs(PlanNode newLeft, PlanNode newRight) {
+      return new Join(
+          kind, newLeft, newRight, keys, condition, mark, outputs, unmatchedOnlyOutputs);
+    }
+
+    public Join withKind(JoinKind newKind) {
+      return new Join(newKind, left, right, keys, condition, mark, outputs, unmatchedOnlyOutputs);
+    }
+
+    public Join withCondition(Expression newCondition) {
+      return new Join(kind, left, right, keys, newCondition, mark, outputs, unmatchedOnlyOutputs);
     }
 
     public Join withUnmatchedOnlyOutputs(List<Variable> columns) {
@@ -195,7 +198,7 @@ public sealed interface PlanNode {
     }
 
     public Join withOutputs(List<Variable> newOutputs) {
-      return new Join(kind, left, right, keys, condition, mark, newOutputs);
+      return new Join(kind, left, right, keys, condition, mark, newOutputs, unmatchedOnlyOutputs);
     }
   }
 
@@ -233,26 +236,10 @@ public sealed interface PlanNode {
       List<WindowCall> calls,
       int rankLimit)
       implements PlanNode {
-    public Window(
-        PlanNode input,
-        List<Variable> partitionKeys,
-        List<SortKey> ordering,
-        List<SortKey> tieBreakers,
-        List<WindowCall> calls) {
-      this(input, partitionKeys, ordering, tieBreakers, calls, 0);
-    }
 
     /** Returns the node that drops input rows whose rank in this window exceeds {@code limit}. */
     public Window toRankFilter(int limit) {
       return new Window(input, partitionKeys, ordering, List.of(), List.of(), limit);
-    }
-
-    public Window(
-        PlanNode input,
-        List<Variable> partitionKeys,
-        List<SortKey> ordering,
-        List<WindowCall> calls) {
-      this(input, partitionKeys, ordering, List.of(), calls);
     }
 
     /** Returns the order of the rows within a partition. */
@@ -262,7 +249,7 @@ public sealed interface PlanNode {
 
     @Override
     public List<Variable> outputs() {
-      return concatenate(input.outputs(), calls.stream().map(WindowCall::output).toList());
+      return concatenate(input.outputs(), mapAll(calls, WindowCall::output));
     }
   }
 

@@ -57,16 +57,7 @@ public final class PlanNodes {
           new Aggregate(mapper.apply(input), keys, calls, step);
       case Expand(var input, var projections, var outputs) ->
           new Expand(mapper.apply(input), projections, outputs);
-      case Join(
-              var kind,
-              var left,
-              var right,
-              var keys,
-              var condition,
-              var mark,
-              var outputs,
-              var _) ->
-          new Join(kind, mapper.apply(left), mapper.apply(right), keys, condition, mark, outputs);
+      case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
       case Sort(var input, var keys) -> new Sort(mapper.apply(input), keys);
       case Limit(var input, var count, var offset) -> new Limit(mapper.apply(input), count, offset);
       case Window(
@@ -120,16 +111,7 @@ public final class PlanNodes {
                   old -> new Assignment(old.variable(), mapper.apply(old.expression()))));
       case Expand(var input, var projections, var outputs) ->
           new Expand(input, mapAll(projections, row -> mapAll(row, mapper)), outputs);
-      case Join(
-              var kind,
-              var left,
-              var right,
-              var keys,
-              var condition,
-              var mark,
-              var outputs,
-              var _) ->
-          new Join(kind, left, right, keys, mapper.apply(condition), mark, outputs);
+      case Join join -> join.withCondition(mapper.apply(join.condition()));
       case Limit(var input, var count, var offset) ->
           new Limit(input, mapper.apply(count), mapper.apply(offset));
       case ExternalInput _,

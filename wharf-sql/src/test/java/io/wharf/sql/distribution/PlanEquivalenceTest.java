@@ -80,9 +80,10 @@ class PlanEquivalenceTest {
               statement,
               List.of(),
               ExpressionInterpreter::evaluateConstant,
-              generateStatistics(random));
+              generateStatistics(random),
+              () -> {});
       description.addAll(PlanPrinter.print(plan));
-      PlanValidator.validate(plan);
+      DistributedPlanValidator.validate(plan);
       checkExecution(statement, plan, random);
     } catch (RuntimeException | AssertionError failure) {
       throw new AssertionError(String.join("\n", description), failure);

@@ -18,6 +18,7 @@ import io.wharf.sql.plan.DistributedPlan.TableRead;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.Distribution;
 import io.wharf.sql.plan.Fragment.ToExchanges;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -29,6 +30,7 @@ import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Statistics;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -301,6 +303,34 @@ class PlannerTest {
         .hasSizeLessThan(4 * subqueryCount);
   }
 
+  @Test
+  void stopsJoinOrderingWhenCanceled() {
+    String tables =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "hubs h" + index)
+            .collect(Collectors.joining(", "));
+    LogicalStatement statement = session.bindLogical("SELECT 1 FROM " + tables);
+    AtomicInteger checkCount = new AtomicInteger();
+    // The passes before JoinOrderer check a few times for each table, and it checks for each pair.
+    Runnable cancellationCheck =
+        () -> {
+          if (checkCount.incrementAndGet() == 3000) {
+            throw new WharfException(SqlState.QUERY_CANCELED, "canceled");
+          }
+        };
+
+    assertThatThrownBy(
+            () ->
+                Planner.plan(
+                    statement,
+                    List.of(),
+                    ExpressionInterpreter::evaluateConstant,
+                    STATISTICS,
+                    cancellationCheck))
+        .hasMessage("canceled")
+        .hasStackTraceContaining("JoinOrderer");
+  }
+
   private DistributedPlan plan(String sql) {
     Supplier<DistributedPlan> planner =
         () ->
@@ -308,9 +338,10 @@ class PlannerTest {
                 session.bindLogical(sql),
                 List.of(),
                 ExpressionInterpreter::evaluateConstant,
-                STATISTICS);
+                STATISTICS,
+                () -> {});
     DistributedPlan plan = planner.get();
-    PlanValidator.validate(plan);
+    DistributedPlanValidator.validate(plan);
     assertThat(planner.get()).as("a second plan of the same statement").isEqualTo(plan);
     return plan;
   }

@@ -45,15 +45,15 @@ import java.util.Set;
 import java.util.function.Function;
 
 /** Checks the structural guarantees that the scheduler and the executor rely on. */
-final class PlanValidator {
+final class DistributedPlanValidator {
   private final Map<Integer, Exchange> unreadExchanges = new HashMap<>();
   private final Map<Integer, KeySource> keySources = new HashMap<>();
   private final Set<Integer> scanIds = new HashSet<>();
 
-  private PlanValidator() {}
+  private DistributedPlanValidator() {}
 
   static void validate(DistributedPlan plan) {
-    PlanValidator validator = new PlanValidator();
+    DistributedPlanValidator validator = new DistributedPlanValidator();
     plan.fragments().forEach(validator::validateFragment);
     assertThat(validator.unreadExchanges).isEmpty();
     assertThat(
@@ -70,7 +70,7 @@ final class PlanValidator {
         mapAll(PlanNodes.collect(fragment.root(), ExchangeInput.class), this::readExchange);
     long partitionedLeafCount =
         PlanNodes.collect(fragment.root(), PlanNode.class).stream()
-            .filter(PlanValidator::isPartitionedLeaf)
+            .filter(DistributedPlanValidator::isPartitionedLeaf)
             .count();
     assertThat(partitionedLeafCount)
         .isEqualTo(fragment.distribution() == Distribution.SOURCE ? 1 : 0);
@@ -145,7 +145,7 @@ final class PlanValidator {
       default -> assertThat(node).isNotInstanceOf(CteReference.class);
     }
     assertThat(PlanVariables.collectUsed(node)).isSubsetOf(available);
-    PlanNodes.getExpressions(node).forEach(PlanValidator::validateExpression);
+    PlanNodes.getExpressions(node).forEach(DistributedPlanValidator::validateExpression);
   }
 
   private static void validateExpression(Expression expression) {
@@ -155,7 +155,7 @@ final class PlanValidator {
     if (expression instanceof Comparison comparison) {
       validateRepresentations(List.of(comparison.left()), List.of(comparison.right()));
     }
-    Expressions.getChildren(expression).forEach(PlanValidator::validateExpression);
+    Expressions.getChildren(expression).forEach(DistributedPlanValidator::validateExpression);
   }
 
   private static void validateRepresentations(

@@ -15,7 +15,7 @@ import java.util.List;
 /**
  * A PostgreSQL server from {@code $WHARF_TOOLS}, with the "C" collation, on a free loopback port.
  */
-final class PostgresInstance implements AutoCloseable {
+public final class PostgresInstance implements AutoCloseable {
   /** PostgreSQL refuses to run as root. */
   private static final boolean RUNS_AS_NOBODY = System.getProperty("user.name").equals("root");
 
@@ -23,7 +23,7 @@ final class PostgresInstance implements AutoCloseable {
   private final int port;
 
   /** {@code directory} is empty, and every user can reach it. */
-  PostgresInstance(Path directory) throws IOException {
+  public PostgresInstance(Path directory) throws IOException {
     this.directory = directory;
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = probe.getLocalPort();
@@ -47,7 +47,7 @@ final class PostgresInstance implements AutoCloseable {
             + " -h 127.0.0.1 -k '' -c fsync=off -c jit=off -c log_min_messages=fatal -c work_mem=64MB");
   }
 
-  Connection connect() throws SQLException {
+  public Connection connect() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=wharf");
   }

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and connects the services of a coordinator process. */
@@ -68,10 +69,14 @@ public final class Coordinator implements SessionService, AutoCloseable {
     Compactor compactor = new Compactor(commits, scheduler);
     Monitoring monitoring =
         Monitoring.create(configuration.coordinators(), node, membership, commits);
-    Purger purger = new Purger(commits, compactor, node.rpc(), membership, monitoring.registry());
+    Purger purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.store());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
-    this.maintenance = MaintenanceLoop.start(commits, compactor, indexer, purger);
+    this.maintenance =
+        Stream.concat(
+                MaintenanceLoop.start(commits, compactor, indexer).stream(),
+                purger.startTasks().stream())
+            .toList();
     SessionDirectory sessions = new SessionDirectory(node.rpc(), configuration.coordinators());
     SystemTables systemTables = new SystemTables(commits, monitoring, sessions);
     TemporarySchemas temporarySchemas = new TemporarySchemas(commits, node.rpc().getAddress());

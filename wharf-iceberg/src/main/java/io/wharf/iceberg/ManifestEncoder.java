@@ -28,8 +28,11 @@ import org.apache.iceberg.io.FileAppender;
 /**
  * Writes the manifests of one publication, whose snapshot id and sequence number are both {@code
  * sequence}. Every entry states its sequence numbers and first row id, so it inherits nothing.
+ *
+ * @param erasedFileIds the files that may hold an erased row, whose bounds are not published
  */
-record ManifestEncoder(SeriesDirectory directory, PublishedSchema schema, long sequence) {
+record ManifestEncoder(
+    SeriesDirectory directory, PublishedSchema schema, long sequence, Set<Long> erasedFileIds) {
   static final int FORMAT_VERSION = 3;
   private static final int CONCURRENT_VECTOR_READS = 16;
 
@@ -70,7 +73,7 @@ record ManifestEncoder(SeriesDirectory directory, PublishedSchema schema, long s
             .withPath(directory.getUri(file.objectName()))
             .withFileSizeInBytes(file.byteSize())
             .withPartition(schema.convertPartition(file))
-            .withMetrics(schema.convertStatistics(file))
+            .withMetrics(schema.convertStatistics(file, !erasedFileIds.contains(file.id())))
             .withFirstRowId(version.firstRowId());
         writer.existing(
             entry.build(), version.dataSequence(), version.dataSequence(), version.dataSequence());

@@ -42,8 +42,8 @@ final class ManifestSet {
     }
   }
 
-  /** A file's id and {@code deletedRowCount} identify the content of its entry. */
-  private record Entry(Manifest manifest, int deletedRowCount) {}
+  /** With a file's id, the other components identify the content of its entry. */
+  private record Entry(Manifest manifest, int deletedRowCount, boolean omitsBounds) {}
 
   private final ManifestContent content;
   private final Set<Manifest> manifests = new LinkedHashSet<>();
@@ -65,7 +65,9 @@ final class ManifestSet {
     List<FileVersion> pendingFiles = new ArrayList<>();
     for (FileVersion file : files) {
       Entry entry = entriesByFileId.get(file.file().id());
-      if (entry != null && entry.deletedRowCount() == getDeletedRowCount(file)) {
+      if (entry != null
+          && entry.deletedRowCount() == getDeletedRowCount(file)
+          && entry.omitsBounds() == omitsBounds(file, encoder)) {
         entry.manifest().unchangedFiles.add(file);
       } else {
         pendingFiles.add(file);
@@ -83,7 +85,7 @@ final class ManifestSet {
                         () -> encoder.writeManifest(content, group), executor))
             .toList();
     for (int i = 0; i < groups.size(); i++) {
-      addManifest(writes.get(i).join(), groups.get(i));
+      addManifest(writes.get(i).join(), groups.get(i), encoder);
     }
     return replacedNames;
   }
@@ -105,7 +107,8 @@ final class ManifestSet {
     return replacedNames;
   }
 
-  private void addManifest(StoredManifest stored, List<FileVersion> files) {
+  private void addManifest(
+      StoredManifest stored, List<FileVersion> files, ManifestEncoder encoder) {
     Manifest manifest =
         new Manifest(
             stored,
@@ -114,7 +117,9 @@ final class ManifestSet {
     manifests.add(manifest);
     files.forEach(
         file ->
-            entriesByFileId.put(file.file().id(), new Entry(manifest, getDeletedRowCount(file))));
+            entriesByFileId.put(
+                file.file().id(),
+                new Entry(manifest, getDeletedRowCount(file), omitsBounds(file, encoder))));
   }
 
   private List<List<FileVersion>> divideFiles(List<FileVersion> files) {
@@ -138,5 +143,9 @@ final class ManifestSet {
 
   private int getDeletedRowCount(FileVersion file) {
     return content == ManifestContent.DATA ? 0 : file.deleted().cardinality();
+  }
+
+  private boolean omitsBounds(FileVersion file, ManifestEncoder encoder) {
+    return content == ManifestContent.DATA && encoder.erasedFileIds().contains(file.file().id());
   }
 }

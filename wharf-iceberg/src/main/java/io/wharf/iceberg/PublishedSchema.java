@@ -156,7 +156,7 @@ final class PublishedSchema {
     return 0;
   }
 
-  Metrics convertStatistics(DataFile file) {
+  Metrics convertStatistics(DataFile file, boolean includesBounds) {
     Map<Integer, Long> valueCounts = new HashMap<>();
     Map<Integer, Long> nullCounts = new HashMap<>();
     Map<Integer, Long> nanCounts = new HashMap<>();
@@ -176,7 +176,8 @@ final class PublishedSchema {
         nanCounts.put(column.fieldId(), column.nanCount());
       }
       // Readers disagree about the order of UUIDs, and about whether NaN exceeds an upper bound.
-      if (type.kind() != TypeKind.UUID
+      if (includesBounds
+          && type.kind() != TypeKind.UUID
           && type.kind() != TypeKind.INTERVAL
           && column.nanCount() == 0
           && !column.minimum().isNull()

@@ -6,8 +6,8 @@ import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.storage.FileVersion;
-import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.ErasureBatch;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.PublicationLease;
@@ -18,9 +18,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.SnapshotParser;
@@ -57,6 +59,9 @@ final class Publisher {
   private final Deque<ReplacedObjects> replacedObjects = new ArrayDeque<>();
   private List<String> rootNames = List.of();
   private long leaseExpiryMillis;
+
+  /** The last ERASE whose rows were still in the published files, or 0. */
+  private long publishedEraseSequence;
 
   /** Both are null before the first publication. */
   private @Nullable TableState publishedTable;
@@ -97,12 +102,27 @@ final class Publisher {
         directory.store().delete(name);
       }
     }
-    if (publication != null && table == publishedTable) {
+    long eraseSequence =
+        snapshot.getErasures(table.getDefinition().id()).stream()
+            .filter(ErasureBatch::isInLiveFiles)
+            .mapToLong(ErasureBatch::lastSequence)
+            .max()
+            .orElse(0);
+    if (publication != null && table == publishedTable && eraseSequence == publishedEraseSequence) {
       return publication;
     }
+    Set<Long> erasedFileIds =
+        eraseSequence == 0
+            ? Set.of()
+            : table.listFilesWithErasedRows(eraseSequence).stream()
+                .map(version -> version.file().id())
+                .collect(Collectors.toSet());
     ManifestEncoder encoder =
         new ManifestEncoder(
-            directory, new PublishedSchema(table.getDefinition()), snapshot.getSequence());
+            directory,
+            new PublishedSchema(table.getDefinition()),
+            snapshot.getSequence(),
+            erasedFileIds);
     List<FileVersion> files = table.getFiles();
     List<String> replacedNames = new ArrayList<>(rootNames);
     replacedNames.addAll(dataManifests.update(files, encoder, executor));
@@ -121,6 +141,7 @@ final class Publisher {
     directory.storeObject(metadataName, json.getBytes(UTF_8));
     rootNames = List.of(listName, metadataName);
     publishedTable = table;
+    publishedEraseSequence = eraseSequence;
     publication = new Publication(directory.getUri(metadataName), json);
     return publication;
   }
@@ -140,6 +161,8 @@ final class Publisher {
             .put("added-rows", table.getNextRowId());
     snapshotJson.putObject("summary").put("operation", "overwrite");
     Map<String, String> properties = new HashMap<>(Map.of(TableProperties.GC_ENABLED, "false"));
+    // The vectorized reader of Iceberg 1.10 cannot decode DELTA_LENGTH_BYTE_ARRAY.
+    properties.put(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false");
     if (!NameMapping.getFieldIdsByName(definition).isEmpty()) {
       properties.put(TableProperties.DEFAULT_NAME_MAPPING, schema.formatNameMapping());
     }
@@ -149,7 +172,7 @@ final class Publisher {
                 UUID.nameUUIDFromBytes(
                         (snapshot.getWarehouseId() + "/" + definition.id()).getBytes(UTF_8))
                     .toString())
-            .setLocation(directory.getUri(ObjectNames.DATA_PREFIX + definition.id()))
+            .setLocation(directory.getUri(PublicationLease.getLocation(definition.id())))
             .setCurrentSchema(schema.schema, definition.lastFieldId())
             .setDefaultPartitionSpec(schema.spec)
             .setDefaultSortOrder(SortOrder.unsorted())

@@ -43,6 +43,9 @@ final class S3Service {
       if (uploadId != null) {
         return continueUpload(request, uploadId);
       }
+      if (request.parameters().containsKey("versioning")) {
+        return refuseUnsupported(request);
+      }
       boolean hasUploads = request.parameters().containsKey("uploads");
       return switch (request.method()) {
         case "GET" ->

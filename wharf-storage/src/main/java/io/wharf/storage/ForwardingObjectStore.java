@@ -57,6 +57,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void deleteNoncurrentVersions(String prefix) throws IOException {
+    delegate.deleteNoncurrentVersions(prefix);
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }

@@ -66,6 +66,12 @@ public interface ObjectStore extends AutoCloseable {
    */
   default void removeAbandonedWrites(Duration minimumAge) throws IOException {}
 
+  /**
+   * Permanently deletes the content that a versioned store keeps of replaced and deleted objects
+   * whose names start with {@code prefix}.
+   */
+  default void deleteNoncurrentVersions(String prefix) throws IOException {}
+
   @Override
   void close();
 }

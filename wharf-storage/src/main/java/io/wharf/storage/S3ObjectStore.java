@@ -251,6 +251,15 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public void deleteNoncurrentVersions(String prefix) throws IOException {
+    try {
+      S3Versions.deleteNoncurrent(client, bucket, keyPrefix + prefix);
+    } catch (SdkException e) {
+      throw createFailure("delete noncurrent versions under", prefix, e);
+    }
+  }
+
+  @Override
   public void close() {
     client.close();
   }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -112,14 +113,42 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
   }
 
+  @Test
+  void deletesNoncurrentVersionsOnlyUnderPrefix() throws IOException {
+    try (S3Client client = createClient()) {
+      client.createBucket(request -> request.bucket("versioned"));
+      client.putBucketVersioning(
+          request ->
+              request
+                  .bucket("versioned")
+                  .versioningConfiguration(versioning -> versioning.status("Enabled")));
+      try (ObjectStore versioned = ObjectStores.open(URI.create("s3://versioned/w"), options)) {
+        for (String name : List.of("a/deleted", "a/replaced", "b/replaced")) {
+          versioned.put(name, List.of(ByteBuffer.allocate(1)));
+          versioned.put(name, List.of(ByteBuffer.allocate(2)));
+        }
+        versioned.delete("a/deleted");
+
+        versioned.deleteNoncurrentVersions("a/");
+      }
+
+      assertThat(client.listObjectVersions(request -> request.bucket("versioned")).versions())
+          .map(version -> version.key() + " " + version.size())
+          .containsExactlyInAnyOrder("w/a/replaced 2", "w/b/replaced 1", "w/b/replaced 2");
+    }
+  }
+
+  private static S3Client createClient() {
+    return S3Client.builder()
+        .endpointOverride(options.endpoint())
+        .region(Region.of(options.region()))
+        .credentialsProvider(options.credentials())
+        .forcePathStyle(true)
+        .build();
+  }
+
   private static void createBucket() throws InterruptedException {
-    try (S3Client client =
-        S3Client.builder()
-            .endpointOverride(options.endpoint())
-            .region(Region.of(options.region()))
-            .credentialsProvider(options.credentials())
-            .forcePathStyle(true)
-            .build()) {
+    try (S3Client client = createClient()) {
       for (int attempt = 1; ; attempt++) {
         try {
           client.createBucket(request -> request.bucket(BUCKET));

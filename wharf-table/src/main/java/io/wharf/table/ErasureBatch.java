@@ -5,6 +5,7 @@ import io.wharf.schema.TableProperty;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive ERASE statements on one table, which are purged together. It holds no key.
@@ -97,6 +98,20 @@ public record ErasureBatch(
   /** Returns whether a collection behind the fence {@code oldestSequence} completes the purge. */
   public boolean isRemovable(long oldestSequence) {
     return state == State.REWRITTEN && purgeSequence <= oldestSequence;
+  }
+
+  /** Returns whether the table's current files may hold the erased rows, as deleted ones. */
+  public boolean isInLiveFiles() {
+    return state.compareTo(State.REWRITTEN) < 0;
+  }
+
+  /** A null {@code table} was dropped, and its purge is due a day after it was rewritten. */
+  public boolean isOverdue(@Nullable TableDefinition table, long nowMillis) {
+    return state != State.PURGED
+        && nowMillis
+            > (table == null
+                ? stateMillis + Duration.ofDays(1).toMillis()
+                : getDeadlineMillis(table));
   }
 
   public long getDeadlineMillis(TableDefinition table) {

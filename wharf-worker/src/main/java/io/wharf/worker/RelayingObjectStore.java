@@ -170,6 +170,11 @@ final class RelayingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void deleteNoncurrentVersions(String prefix) throws IOException {
+    delegate.deleteNoncurrentVersions(prefix);
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }

@@ -17,6 +17,7 @@ import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
 import io.wharf.table.TableState;
+import io.wharf.table.gc.PublicationLease;
 import io.wharf.worker.protocol.AdoptFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Computes the changes that adopt files. The caller commits them. Thread-safe. */
 public final class AdoptionService {
@@ -102,7 +104,8 @@ public final class AdoptionService {
       long startSequence,
       Cancellation cancellation) {
     for (SourceFile source : sources) {
-      if (source.file().location().startsWith(storeLocation + ObjectNames.DATA_PREFIX)) {
+      if (Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.LOCATION_PREFIX)
+          .anyMatch(prefix -> source.file().location().startsWith(storeLocation + prefix))) {
         throw WharfException.format(
             SqlState.INVALID_PARAMETER_VALUE,
             "cannot adopt file \"%s\": it belongs to this warehouse, whose VACUUM may delete it",

@@ -6,6 +6,7 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.progress.StageProgress;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -19,7 +20,7 @@ import io.wharf.storage.FileVersion;
 import io.wharf.table.Change;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
-import io.wharf.table.commit.CommitRequest;
+import io.wharf.type.Value;
 import io.wharf.worker.protocol.FoldDeletedSets;
 import io.wharf.worker.protocol.RewriteFiles;
 import io.wharf.worker.protocol.StatementContext;
@@ -31,9 +32,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,16 +48,23 @@ import org.slf4j.LoggerFactory;
 public final class Compactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
   private static final int OPTIMIZE_REWRITES_PER_WORKER = 4;
-  private static final int MAX_OPTIMIZE_ROUNDS = 3;
+  private static final int AUTOMATIC_REWRITES_PER_WORKER = 2;
   private static final Duration WARM_TIMEOUT = Duration.ofSeconds(5);
   private static final EvaluationContext EVALUATION = new EvaluationContext(ZoneOffset.UTC, 0);
 
+  private record Partition(long tableId, List<Value> values) {}
+
   private final CommitService commits;
   private final Scheduler scheduler;
+  private final TaskPermits automaticPermits;
+  private final TaskPermits optimizePermits;
+  private final Backoff<Partition> partitionBackoff = new Backoff<>();
 
   public Compactor(CommitService commits, Scheduler scheduler) {
     this.commits = commits;
     this.scheduler = scheduler;
+    automaticPermits = new TaskPermits(() -> getParallelism(AUTOMATIC_REWRITES_PER_WORKER));
+    optimizePermits = new TaskPermits(() -> getParallelism(OPTIMIZE_REWRITES_PER_WORKER));
   }
 
   /** Returns how many files automatic compaction would rewrite now, if every partition is busy. */
@@ -62,24 +74,133 @@ public final class Compactor {
         .sum();
   }
 
-  /** Compacts a whole table. Groups that lose their inputs to another rewrite are planned again. */
+  /**
+   * Compacts a whole table. Partitions that lose inputs to another rewrite are planned again.
+   *
+   * @throws WharfException 40001 if that keeps happening
+   */
   public void optimizeTable(long tableId, Cancellation cancellation) {
-    for (int round = 0; round < MAX_OPTIMIZE_ROUNDS; round++) {
-      TableState table = commits.getFreshSnapshot().findTable(tableId);
-      if (table == null
-          || rewriteGroups(
-              CompactionPolicy.chooseAllGroups(table),
+    Set<Partition> supersededPartitions = ConcurrentHashMap.newKeySet();
+    MaintenanceCommits.retryWhileSuperseded(
+        "OPTIMIZE",
+        cancellation,
+        () -> {
+          TableState table = commits.getFreshSnapshot().findTable(tableId);
+          if (table == null) {
+            return true;
+          }
+          List<List<FileVersion>> groups =
+              CompactionPolicy.chooseAllGroups(table).stream()
+                  .filter(
+                      group ->
+                          supersededPartitions.isEmpty()
+                              || supersededPartitions.contains(getPartition(tableId, group)))
+                  .toList();
+          supersededPartitions.clear();
+          return rewriteGroups(
+              groups,
               OPTIMIZE_REWRITES_PER_WORKER,
-              group -> rewriteGroup(tableId, group, cancellation))) {
-        return;
-      }
+              group -> {
+                boolean isCommitted =
+                    optimizePermits.runTask(
+                        tableId, () -> rewriteGroup(tableId, group, cancellation, new LongAdder()));
+                if (!isCommitted) {
+                  supersededPartitions.add(getPartition(tableId, group));
+                }
+                return isCommitted;
+              });
+        });
+  }
+
+  /**
+   * Rewrites each of {@code files} by itself, and returns whether none was superseded. The error of
+   * a damaged file is thrown after the other files are rewritten.
+   *
+   * @param writtenBytes gets the size of the outputs
+   */
+  public boolean rewriteEachFile(
+      long tableId, List<FileVersion> files, Cancellation cancellation, LongAdder writtenBytes) {
+    AtomicReference<@Nullable WharfException> corruption = new AtomicReference<>();
+    boolean isComplete =
+        rewriteGroups(
+            files.stream().map(List::of).toList(),
+            OPTIMIZE_REWRITES_PER_WORKER,
+            group -> {
+              try {
+                return optimizePermits.runTask(
+                    tableId, () -> rewriteGroup(tableId, group, cancellation, writtenBytes));
+              } catch (WharfException e) {
+                if (!FileFinder.indicatesDamage(e)) {
+                  throw e;
+                }
+                corruption.set(e);
+                return false;
+              }
+            });
+    WharfException failure = corruption.get();
+    if (failure != null) {
+      throw failure;
+    }
+    return isComplete;
+  }
+
+  /**
+   * Runs one round of automatic compaction. A partition whose rewrite fails backs off by itself, so
+   * one damaged file does not stop the rest of a large table.
+   */
+  void compactTable(TableState table, long quietSequence) {
+    long tableId = table.getDefinition().id();
+    long nowMillis = System.currentTimeMillis();
+    Set<Long> overdueFileIds =
+        table.listFilesToPurge(nowMillis).stream()
+            .map(version -> version.file().id())
+            .collect(Collectors.toSet());
+    Map<Partition, Boolean> successByPartition = new ConcurrentHashMap<>();
+    rewriteGroups(
+        CompactionPolicy.chooseAutomaticGroups(table, quietSequence, overdueFileIds).stream()
+            .filter(group -> !partitionBackoff.isDelayed(getPartition(tableId, group), nowMillis))
+            .toList(),
+        AUTOMATIC_REWRITES_PER_WORKER,
+        group ->
+            successByPartition.merge(
+                getPartition(tableId, group),
+                tryCompactGroup(table.getDefinition(), group),
+                Boolean::logicalAnd));
+    successByPartition.forEach(
+        (partition, hasSucceeded) -> {
+          if (hasSucceeded) {
+            partitionBackoff.recordSuccess(partition);
+          } else {
+            partitionBackoff.recordFailure(partition, System.currentTimeMillis());
+          }
+        });
+  }
+
+  /** Logs a failure and returns false. Being superseded is no failure. */
+  private boolean tryCompactGroup(TableDefinition table, List<FileVersion> group) {
+    try {
+      automaticPermits.runTask(
+          table.id(),
+          () -> rewriteGroup(table.id(), group, new Cancellation(Duration.ZERO), new LongAdder()));
+      return true;
+    } catch (RuntimeException e) {
+      TableJobs.logFailure("compaction", TableJobs.formatName(table), e);
+      return false;
     }
   }
 
+  private static Partition getPartition(long tableId, List<FileVersion> group) {
+    return new Partition(tableId, group.getFirst().file().partitionValues());
+  }
+
+  private int getParallelism(int rewritesPerWorker) {
+    return rewritesPerWorker * Math.max(1, scheduler.getWorkerCount());
+  }
+
   /** Applies {@code rewrite} to the groups concurrently, and returns whether it held for all. */
-  boolean rewriteGroups(
+  private boolean rewriteGroups(
       List<List<FileVersion>> groups, int rewritesPerWorker, Predicate<List<FileVersion>> rewrite) {
-    int parallelism = rewritesPerWorker * Math.max(1, scheduler.getWorkerCount());
+    int parallelism = getParallelism(rewritesPerWorker);
     UUID roundId = UUID.randomUUID();
     List<Boolean> outcomes = new ArrayList<>();
     groups.stream()
@@ -105,7 +226,8 @@ public final class Compactor {
               context,
               new FoldDeletedSets(context, 0, definition, files),
               new Cancellation(Duration.ZERO));
-      commit(
+      MaintenanceCommits.tryCommit(
+          commits,
           snapshot,
           "FOLD",
           files.stream()
@@ -122,14 +244,9 @@ public final class Compactor {
 
   /**
    * Rewrites the files of {@code plannedFiles} as they are now, so that few deletes remain to be
-   * carried over.
+   * carried over. Adds the size of the outputs to {@code writtenBytes}.
    */
-  boolean rewriteGroup(long tableId, List<FileVersion> plannedFiles, Cancellation cancellation) {
-    return rewriteGroup(tableId, plannedFiles, cancellation, new LongAdder());
-  }
-
-  /** Also adds the size of the outputs to {@code writtenBytes}. */
-  boolean rewriteGroup(
+  private boolean rewriteGroup(
       long tableId,
       List<FileVersion> plannedFiles,
       Cancellation cancellation,
@@ -165,7 +282,8 @@ public final class Compactor {
     long rowCount = outputs.stream().mapToLong(FileVersion::getLiveRowCount).sum();
     scheduler.warmFiles(tableId, rowCount, () -> outputs, WARM_TIMEOUT, cancellation);
     List<Long> inputIds = inputs.stream().map(version -> version.file().id()).toList();
-    return commit(
+    return MaintenanceCommits.tryCommit(
+        commits,
         snapshot,
         "OPTIMIZE",
         new Change.Rewrite(
@@ -196,22 +314,6 @@ public final class Compactor {
           table.name(),
           e.getMessage());
       return rewriteFiles(snapshot, table, inputs, false, cancellation);
-    }
-  }
-
-  /** Returns false if another commit has made the changes inapplicable. */
-  boolean commit(Snapshot snapshot, String commandTag, Change... changes) {
-    try {
-      commits.commit(
-          CommitRequest.of(snapshot.getSequence(), commandTag, changes), Duration.ofMinutes(1));
-      return true;
-    } catch (WharfException e) {
-      if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
-          && e.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
-        throw e;
-      }
-      LOGGER.debug("{} was superseded: {}", commandTag, e.getMessage());
-      return false;
     }
   }
 

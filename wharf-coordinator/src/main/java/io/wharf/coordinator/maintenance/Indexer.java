@@ -26,7 +26,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -53,6 +52,7 @@ public final class Indexer {
   private final Compactor compactor;
   private final ObjectStore store;
   private final FileFinder fileFinder;
+  private final TaskPermits taskPermits = new TaskPermits(this::getTaskLimit);
 
   public Indexer(
       CommitService commits,
@@ -81,13 +81,16 @@ public final class Indexer {
     }
   }
 
+  private int getTaskLimit() {
+    return TASKS_PER_WORKER * Math.max(1, scheduler.getWorkerCount());
+  }
+
   /** The jobs that are planned on one snapshot. */
   private final class Round {
     private final Snapshot snapshot;
     private final TableState table;
     private final TableDefinition definition;
-    private final int taskLimit = TASKS_PER_WORKER * Math.max(1, scheduler.getWorkerCount());
-    private final Semaphore taskPermits = new Semaphore(taskLimit, true);
+    private final int taskLimit = getTaskLimit();
 
     Round(Snapshot snapshot, TableState table) {
       this.snapshot = snapshot;
@@ -193,14 +196,13 @@ public final class Indexer {
 
     private SpanningIndex.Part callWorker(
         long placementKey, Function<StatementContext, Request<SpanningIndex.Part>> request) {
-      taskPermits.acquireUninterruptibly();
-      try {
-        StatementContext context = compactor.createContext(snapshot);
-        return scheduler.callOwner(
-            placementKey, context, request.apply(context), new Cancellation(Duration.ZERO));
-      } finally {
-        taskPermits.release();
-      }
+      return taskPermits.runTask(
+          definition.id(),
+          () -> {
+            StatementContext context = compactor.createContext(snapshot);
+            return scheduler.callOwner(
+                placementKey, context, request.apply(context), new Cancellation(Duration.ZERO));
+          });
     }
 
     private <T, R> List<R> mapConcurrently(Stream<T> items, Function<T, R> action) {
@@ -208,7 +210,8 @@ public final class Indexer {
     }
 
     private boolean commit(Collection<SpanningIndex> removed, @Nullable SpanningIndex added) {
-      return compactor.commit(
+      return MaintenanceCommits.tryCommit(
+          commits,
           snapshot,
           "INDEX",
           new Change.ReplaceIndexes(

@@ -1,12 +1,15 @@
 package io.wharf.coordinator.maintenance;
 
 import io.wharf.coordinator.commit.CommitService;
-import io.wharf.coordinator.monitoring.QueryRegistry;
+import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Membership;
-import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.PeriodicTask;
+import io.wharf.schema.TableDefinition;
 import io.wharf.storage.FileVersion;
+import io.wharf.storage.ObjectStore;
 import io.wharf.table.Change;
 import io.wharf.table.ErasureBatch;
 import io.wharf.table.ErasureBatch.State;
@@ -14,12 +17,15 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
+import io.wharf.worker.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -40,21 +46,70 @@ public final class Purger {
    */
   private static final Duration COLLECTION_DELAY = Duration.ofHours(1);
 
-  private static final int REWRITES_PER_WORKER = 4;
+  private static final Duration PURGE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(1);
 
   private final CommitService commits;
   private final Compactor compactor;
+  private final ObjectStore store;
   private final CacheEvictor evictor;
+  private final TableJobs rewriteJobs = new TableJobs("purge");
+
+  /** Apart from the rewrites, so that a failing batch does not delay an older one. */
+  private final TableJobs completionJobs = new TableJobs("purge completion");
 
   public Purger(
       CommitService commits,
       Compactor compactor,
-      RpcNode rpc,
+      Node node,
       Membership membership,
-      QueryRegistry queries) {
+      Monitoring monitoring) {
     this.commits = commits;
     this.compactor = compactor;
-    evictor = new CacheEvictor(commits, rpc, membership, queries);
+    store = node.store();
+    evictor = new CacheEvictor(commits, node.rpc(), membership, monitoring.registry());
+    monitoring
+        .metrics()
+        .addGauge(
+            "wharf.purges.overdue",
+            "Erasure batches that are past their deadline and not purged",
+            () -> countOverdueBatches(System.currentTimeMillis()));
+  }
+
+  /** Starts the automatic purges and evictions, which run while this node is the committer. */
+  public List<PeriodicTask> startTasks() {
+    return List.of(
+        startTask("cache eviction", EVICTION_INTERVAL, evictor::evictOnReturnedWorkers),
+        // A round does not wait for the last one, whose tables it skips while they are running.
+        startTask(
+            "purge",
+            PURGE_INTERVAL,
+            () -> Thread.startVirtualThread(() -> purgeIfDue(System.currentTimeMillis()))));
+  }
+
+  private PeriodicTask startTask(String name, Duration interval, Runnable action) {
+    return PeriodicTask.start(
+        name,
+        interval,
+        () -> {
+          if (commits.isCommitter()) {
+            action.run();
+          }
+        });
+  }
+
+  public long countOverdueBatches(long nowMillis) {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    long batchCount = 0;
+    for (long tableId : snapshot.getErasures().keySet()) {
+      TableState table = snapshot.findTable(tableId);
+      batchCount +=
+          snapshot.getErasures(tableId).stream()
+              .filter(
+                  batch -> batch.isOverdue(table == null ? null : table.getDefinition(), nowMillis))
+              .count();
+    }
+    return batchCount;
   }
 
   /**
@@ -99,57 +154,88 @@ public final class Purger {
     }
     if (!steps.isEmpty()) {
       commits.redactLog();
+      UntrackedCopies.deleteAll(store, fenced, purgeSequences.keySet());
       evictor.evictOnAllNodes(purgeSequences);
       commit(steps.toArray(Change[]::new));
     }
     return report;
   }
 
-  /** Completes past purges on the workers that missed them. */
-  void evictOnReturnedWorkers() {
-    evictor.evictOnReturnedWorkers();
-  }
-
-  /** Takes the steps that the tables' deadlines require at {@code nowMillis}. */
+  /**
+   * Takes the steps that the tables' deadlines require at {@code nowMillis}, for all tables
+   * concurrently. A table's failure is logged, and retried with backoff.
+   */
   public void purgeIfDue(long nowMillis) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
+    List<CompletableFuture<Void>> jobs = new ArrayList<>();
     snapshot
         .getErasures()
         .forEach(
             (tableId, batches) -> {
               TableState table = snapshot.findTable(tableId);
-              ErasureBatch oldest =
-                  batches.stream()
-                      .filter(batch -> batch.state().compareTo(State.REWRITTEN) < 0)
-                      .findFirst()
-                      .orElse(null);
-              if (table != null && oldest != null) {
-                long deadlineMillis = oldest.getDeadlineMillis(table.getDefinition());
-                if (nowMillis
-                    >= deadlineMillis
-                        - Math.min(
-                            REWRITE_LEAD.toMillis(), (deadlineMillis - oldest.firstMillis()) / 2)) {
-                  purgeFiles(
-                      tableId,
-                      batches.getLast().lastSequence(),
-                      deadlineMillis - EXPIRY_LEAD.toMillis(),
-                      new Cancellation(Duration.ZERO));
-                }
+              String tableName =
+                  table == null
+                      ? batches.getLast().tableName()
+                      : TableJobs.formatName(table.getDefinition());
+              if (table != null && batches.getLast().isInLiveFiles()) {
+                jobs.add(
+                    rewriteJobs.startJob(
+                        tableId,
+                        tableName,
+                        nowMillis,
+                        () -> rewriteIfDue(table.getDefinition(), batches, nowMillis)));
+              }
+              long oldestSequence = snapshot.getFence(tableId).snapshotSequence();
+              if (batches.stream()
+                  .anyMatch(
+                      batch ->
+                          batch.isRemovable(oldestSequence)
+                              || (batch.state() == State.REWRITTEN
+                                  && batch.expiryMillis() + COLLECTION_DELAY.toMillis()
+                                      <= nowMillis))) {
+                jobs.add(
+                    completionJobs.startJob(
+                        tableId,
+                        tableName,
+                        nowMillis,
+                        () -> completeTablePurges(tableId, nowMillis)));
               }
             });
-    if (snapshot.getErasures().entrySet().stream()
-        .anyMatch(
-            table ->
-                table.getValue().stream()
-                    .anyMatch(
-                        batch ->
-                            batch.state() == State.REWRITTEN
-                                && (batch.expiryMillis() + COLLECTION_DELAY.toMillis() <= nowMillis
-                                    || batch.purgeSequence()
-                                        <= snapshot.getWarehouseFence().snapshotSequence())))) {
+    jobs.forEach(CompletableFuture::join);
+  }
 
-      completePurges(OptionalLong.empty(), GarbageCollector.DEFAULT_RETENTION, nowMillis);
+  private void rewriteIfDue(TableDefinition table, List<ErasureBatch> batches, long nowMillis) {
+    ErasureBatch oldest =
+        batches.stream().filter(ErasureBatch::isInLiveFiles).findFirst().orElseThrow();
+    long deadlineMillis = oldest.getDeadlineMillis(table);
+    long leadMillis =
+        Math.min(REWRITE_LEAD.toMillis(), (deadlineMillis - oldest.firstMillis()) / 2);
+    if (nowMillis >= deadlineMillis - leadMillis) {
+      purgeFiles(
+          table.id(),
+          batches.getLast().lastSequence(),
+          deadlineMillis - EXPIRY_LEAD.toMillis(),
+          new Cancellation(Duration.ZERO));
     }
+  }
+
+  /** Throws 55000 if the oldest batch stays rewritten, so that the next attempt backs off. */
+  private void completeTablePurges(long tableId, long nowMillis) {
+    Optional<Long> oldestBatch = findOldestRewrittenBatch(tableId);
+    completePurges(OptionalLong.of(tableId), GarbageCollector.DEFAULT_RETENTION, nowMillis);
+    if (oldestBatch.isPresent() && oldestBatch.equals(findOldestRewrittenBatch(tableId))) {
+      throw new WharfException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the purge waits for a transaction with an older reservation");
+    }
+  }
+
+  /** Returns the first sequence of that batch. */
+  private Optional<Long> findOldestRewrittenBatch(long tableId) {
+    return commits.getLastKnownSnapshot().getErasures(tableId).stream()
+        .filter(batch -> batch.state() == State.REWRITTEN)
+        .map(ErasureBatch::firstSequence)
+        .findFirst();
   }
 
   /** Rewrites until no file holds a row that was deleted by {@code sequence}. */
@@ -168,14 +254,14 @@ public final class Purger {
             .mapToLong(ErasureBatch::lastSequence)
             .reduce(sequence, Math::max);
     LongAdder writtenBytes = new LongAdder();
-    for (List<FileVersion> files = listFiles(tableId, coveredSequence);
-        !files.isEmpty();
-        files = listFiles(tableId, coveredSequence)) {
-      compactor.rewriteGroups(
-          files.stream().map(List::of).toList(),
-          REWRITES_PER_WORKER,
-          group -> compactor.rewriteGroup(tableId, group, cancellation, writtenBytes));
-    }
+    // A rewrite that began before the ERASE can add such a file until the batch is closed.
+    MaintenanceCommits.retryWhileSuperseded(
+        "PURGE",
+        cancellation,
+        () ->
+            compactor.rewriteEachFile(
+                    tableId, listFiles(tableId, coveredSequence), cancellation, writtenBytes)
+                && listFiles(tableId, coveredSequence).isEmpty());
     if (hasErasures) {
       commit(
           new Change.AdvancePurge(
@@ -189,6 +275,9 @@ public final class Purger {
   }
 
   private void commit(Change... steps) {
-    compactor.commit(commits.getLastKnownSnapshot(), "PURGE", steps);
+    MaintenanceCommits.retryWhileSuperseded(
+        "PURGE",
+        new Cancellation(Duration.ZERO),
+        () -> MaintenanceCommits.tryCommit(commits, commits.getFreshSnapshot(), "PURGE", steps));
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param seriesId names the directory of the publications that share manifests
  */
 public record PublicationLease(long tableId, long sequence, long expiryMillis, UUID seriesId) {
+  public static final String LOCATION_PREFIX = "iceberg/locations/";
   static final String LEASE_PREFIX = "iceberg/leases/";
   static final String TABLE_PREFIX = "iceberg/tables/";
   private static final Pattern NAME_PATTERN =
@@ -21,8 +22,21 @@ public record PublicationLease(long tableId, long sequence, long expiryMillis, U
     return LEASE_PREFIX + tableId + "_" + sequence + "_" + expiryMillis + "_" + seriesId;
   }
 
+  /**
+   * Returns the published {@code location} of a table. Iceberg engines write there, and delete what
+   * they take for orphans, so it holds no object of Wharf.
+   */
+  public static String getLocation(long tableId) {
+    return LOCATION_PREFIX + tableId;
+  }
+
+  /** Returns the prefix of all series of a table. */
+  public static String getTablePrefix(long tableId) {
+    return TABLE_PREFIX + tableId + "/";
+  }
+
   public static String getSeriesPrefix(long tableId, UUID seriesId) {
-    return TABLE_PREFIX + tableId + "/" + seriesId + "/";
+    return getTablePrefix(tableId) + seriesId + "/";
   }
 
   /** Returns null if {@code objectName} is not the name of a lease. */

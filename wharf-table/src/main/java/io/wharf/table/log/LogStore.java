@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * precede the first version of a restored warehouse are not stored.
  */
 public final class LogStore {
-  static final String CHECKPOINT_PREFIX = "checkpoints/";
+  public static final String SLOT_PREFIX = "log/";
+  public static final String CHECKPOINT_PREFIX = "checkpoints/";
   private static final int SEQUENCE_DIGITS = 20;
   private static final int CACHED_MANIFESTS = 8;
 
@@ -96,7 +97,7 @@ public final class LogStore {
   }
 
   public static String getSlotName(long sequence) {
-    return "log/" + pad(sequence);
+    return SLOT_PREFIX + pad(sequence);
   }
 
   static String getCheckpointName(long sequence) {

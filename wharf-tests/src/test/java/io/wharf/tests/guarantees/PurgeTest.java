@@ -19,6 +19,7 @@ import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.table.Environment;
 import io.wharf.table.TableState;
+import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.log.CommitLog;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.type.Value;
@@ -184,6 +185,66 @@ class PurgeTest {
         "the workers have deleted " + traces,
         () -> traces.stream().map(Path::of).noneMatch(Files::exists));
     assertThat(findTraces()).isEmpty();
+  }
+
+  @Test
+  void damagedTableStopsOnlyItsOwnPurgeAndCountsAsOverdue() throws IOException {
+    for (int index = 0; index < 4; index++) {
+      client.execute(
+          "CREATE TABLE healthy%d WITH (erase_key = 'id') AS SELECT generate_series(1, 9) id"
+              .formatted(index),
+          "ERASE FROM healthy%d WHERE id = 1".formatted(index));
+    }
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER);
+    cluster.close();
+    cluster.store.delete(getTable().getFiles().getFirst().file().objectName());
+    cluster = new InProcessCluster(directory.resolve("restarted"), cluster.store);
+    client = cluster.connect(0);
+    Purger purger = cluster.getPurger();
+    long nowMillis = System.currentTimeMillis();
+
+    purger.purgeIfDue(nowMillis + Duration.ofDays(22).toMillis());
+    purger.purgeIfDue(nowMillis + Duration.ofDays(30).toMillis());
+
+    assertThat(
+            client.query(
+                "SELECT state, count(*), max(table_name) FROM system.erasures GROUP BY 1 ORDER BY 1"))
+        .isEqualTo("closed 1 t, purged 4 healthy3");
+    assertThat(purger.countOverdueBatches(nowMillis + Duration.ofDays(29).toMillis())).isZero();
+    assertThat(purger.countOverdueBatches(nowMillis + Duration.ofDays(31).toMillis())).isOne();
+  }
+
+  @Test
+  void purgeDeletesFilesThatOtherEnginesLeftUnderTableLocation() throws IOException {
+    long tableId = getTable().getDefinition().id();
+    for (String location : List.of("data/" + tableId, PublicationLease.getLocation(tableId))) {
+      cluster.store.put(
+          location + "/data/copy.csv", List.of(ByteBuffer.wrap(NAME.getBytes(UTF_8))));
+    }
+
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+  }
+
+  @Test
+  void purgeIsNotReportedWhileStoreKeepsNoncurrentVersions() {
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
+    cluster.setInterceptor(
+        call -> {
+          if (call.methodName().equals("deleteNoncurrentVersions")) {
+            throw new IOException("access denied");
+          }
+          return call.action().call();
+        });
+
+    assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
+  }
+
+  private TableState getTable() throws IOException {
+    return requireNonNull(StoreAudit.openLog(cluster.store).getLatest().findTable("public", "t"));
   }
 
   private void purgeAtDeadline() {

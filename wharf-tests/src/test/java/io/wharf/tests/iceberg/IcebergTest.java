@@ -34,6 +34,7 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -476,6 +477,44 @@ class IcebergTest {
             warehouse.queryRow(
                 "SELECT state, (SELECT count(*) FROM erased) FROM system.erasures WHERE table_name = 'erased'"))
         .isEqualTo("purged 19999");
+  }
+
+  @Test
+  void publishesLocationThatHoldsNoObject() throws Exception {
+    warehouse.execute("CREATE TABLE located AS SELECT 1 AS id");
+
+    assertThat(Path.of(warehouse.loadTable("located").location().replace("file:", "")))
+        .doesNotExist();
+  }
+
+  @Test
+  void omitsBoundsOfFilesWithErasedRowsUntilPurge() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE bounded WITH (erase_key = 'id') AS SELECT generate_series(1, 9) AS id",
+        "DELETE FROM bounded WHERE id = 1");
+    assertThat(listLowerBounds("bounded")).containsExactly(1);
+
+    warehouse.execute("ERASE FROM bounded WHERE id = 1");
+    assertThat(listLowerBounds("bounded")).isEmpty();
+
+    warehouse.execute("OPTIMIZE bounded PURGE");
+    assertThat(listLowerBounds("bounded")).containsExactly(2);
+  }
+
+  private static List<Integer> listLowerBounds(String tableName) throws IOException {
+    List<Integer> bounds = new ArrayList<>();
+    try (var tasks = warehouse.loadTable(tableName).newScan().includeColumnStats().planFiles()) {
+      for (var task : tasks) {
+        if (task.file().lowerBounds() != null) {
+          task.file()
+              .lowerBounds()
+              .values()
+              .forEach(
+                  bound -> bounds.add(Conversions.fromByteBuffer(Types.IntegerType.get(), bound)));
+        }
+      }
+    }
+    return bounds;
   }
 
   @Test

@@ -1,0 +1,52 @@
+package io.wharf.storage;
+
+import java.util.stream.Gatherers;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** The object versions of an S3 bucket. */
+final class S3Versions {
+  private static final int NOT_IMPLEMENTED = 501;
+  private static final int CONCURRENT_DELETES = 32;
+
+  private S3Versions() {}
+
+  /** Keeps the delete markers, which have no content, so no deleted object can reappear. */
+  static void deleteNoncurrent(S3Client client, String bucket, String keyPrefix) {
+    if (!hasVersions(client, bucket)) {
+      return;
+    }
+    var _ =
+        client
+            .listObjectVersionsPaginator(request -> request.bucket(bucket).prefix(keyPrefix))
+            .versions()
+            .stream()
+            .filter(version -> !version.isLatest())
+            // A page continues from the last version of the one before, so the listing ends first.
+            .toList()
+            .stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_DELETES,
+                    version ->
+                        client.deleteObject(
+                            request ->
+                                request
+                                    .bucket(bucket)
+                                    .key(version.key())
+                                    .versionId(version.versionId()))))
+            .count();
+  }
+
+  /** A bucket whose versioning is suspended still has its earlier versions. */
+  private static boolean hasVersions(S3Client client, String bucket) {
+    try {
+      return client.getBucketVersioning(request -> request.bucket(bucket)).status() != null;
+    } catch (S3Exception e) {
+      if (e.statusCode() == NOT_IMPLEMENTED) {
+        return false;
+      }
+      throw e;
+    }
+  }
+}

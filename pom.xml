@@ -275,6 +275,7 @@
           <!-- A time zone with unusual transitions exposes code that depends on the default zone.
                The stack size is that of bin/lib/node-jvm.options. -->
           <argLine>-Xmx3g -Xss8m --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Duser.timezone=America/Bahia_Banderas</argLine>
+          <forkCount>0.125C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <wharf.root>${maven.multiModuleProjectDirectory}</wharf.root>

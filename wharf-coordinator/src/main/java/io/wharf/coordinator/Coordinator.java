@@ -24,6 +24,7 @@ import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
+import io.wharf.rpc.SystemClock;
 import io.wharf.storage.ExportFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
@@ -43,6 +44,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
 
   private final Node node;
   private final Membership membership;
+  private final Scheduler scheduler;
   private final CommitService commits;
   private final List<PeriodicTask> maintenance;
   private final PeriodicTask temporaryTableSweep;
@@ -55,8 +57,15 @@ public final class Coordinator implements SessionService, AutoCloseable {
       TableImporter importer,
       AdmissionLimits admissionLimits) {
     this.node = node;
-    this.membership = new Membership(node.rpc());
-    Scheduler scheduler = new Scheduler(node, membership);
+    this.membership = new Membership(node.rpc(), SystemClock.INSTANCE);
+    this.scheduler =
+        new Scheduler(
+            node.rpc(),
+            SystemClock.INSTANCE,
+            Thread::startVirtualThread,
+            membership,
+            node.store(),
+            node.tasks()::runTask);
     ReadPredicates readPredicates = new ReadPredicates(node.store(), scheduler);
     node.rpc().listen(configuration.bindAddress());
     this.commits =
@@ -174,6 +183,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
     temporaryTableSweep.close();
     maintenance.forEach(PeriodicTask::close);
     commits.close();
+    scheduler.close();
     membership.close();
     node.close();
   }

@@ -1,33 +1,38 @@
 package io.wharf.rpc;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The workers that one coordinator can use. Workers announce themselves, and the coordinator probes
- * them, so a worker counts only while calls to it get replies. It is a hint for placement: no
- * result depends on it.
+ * A coordinator's failure detector, and its copy of the {@link Roster}. Workers announce
+ * themselves, and the coordinator probes them. It has no thread: timers and replies drive it.
+ * Thread-safe.
+ *
+ * <p>Invariant: timeouts are counted in timer ticks, so a stall of this node uses up one tick and
+ * not a whole timeout. Otherwise a stalled coordinator would suspect all workers.
  */
 public final class Membership implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
-  private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-  private static final int MAX_PROBES_PER_SECOND = 1000;
-  private static final int PROBE_WAIT_STEP_COUNT = 10;
-  private static final Duration FORGET_TIMEOUT = Duration.ofMinutes(10);
+  private static final int TICKS_PER_SECOND = 10;
+  private static final int MIN_PROBE_INTERVAL_TICKS = 2;
+  private static final int MAX_PROBE_INTERVAL_TICKS = 8;
+  private static final int PROBES_PER_TICK = 40;
+  private static final int SUSPICION_TICKS = TICKS_PER_SECOND;
+
+  /** Longer than a reboot, so that a worker which returns finds its shards unchanged. */
+  private static final int ABSENCE_TICKS = 5 * 60 * TICKS_PER_SECOND;
+
+  private static final int FORGET_TICKS = 2 * ABSENCE_TICKS;
 
   /**
    * A worker's process. {@code incarnation} changes when it restarts. A {@code draining} one is
@@ -38,132 +43,214 @@ public final class Membership implements AutoCloseable {
   /** A known worker, and whether it answers. */
   public record MemberStatus(Member member, boolean reachable) {}
 
-  record Announce(NodeAddress address) implements Request<Acknowledgement> {}
+  /**
+   * How far a worker has copied its hot files to their other holders.
+   *
+   * @param rosterVersion the newest roster for which it has offered all of them
+   * @param isComplete whether nearly all of its scans are of files that have such a copy
+   */
+  public record Replication(long rosterVersion, boolean isComplete) {}
 
-  record Probe(NodeAddress coordinator) implements Request<Member> {}
+  record Announce(Roster.Entry process) implements Request<Acknowledgement> {}
 
-  private final RpcNode rpc;
-  private final Map<NodeAddress, Thread> probeThreads = new ConcurrentHashMap<>();
-  private final Map<NodeAddress, MemberStatus> statuses = new ConcurrentHashMap<>();
+  /** {@code roster} is null if the worker has reported {@code rosterVersion} before. */
+  record Probe(NodeAddress coordinator, long rosterVersion, @Nullable Roster roster)
+      implements Request<ProbeReply> {}
+
+  /** {@code roster} is null unless it is newer than the coordinator's. */
+  record ProbeReply(
+      Member member, long rosterVersion, @Nullable Roster roster, Replication replication) {}
+
+  private final Transport transport;
+  private final Map<NodeAddress, WorkerState> workers = new ConcurrentHashMap<>();
+  private volatile Roster roster = Roster.EMPTY;
   private volatile List<Member> reachableMembers = List.of();
+  private volatile boolean closed;
 
-  public Membership(RpcNode rpc) {
-    this.rpc = rpc;
-    rpc.register(
+  @GuardedBy("this")
+  private long tick;
+
+  public Membership(Transport transport, Clock clock) {
+    this.transport = transport;
+    transport.registerNonBlocking(
         Announce.class,
         announce -> {
-          probeThreads.computeIfAbsent(
-              announce.address(),
-              address -> Thread.startVirtualThread(() -> probeUntilForgotten(address)));
+          createProbe(addWorker(announce.process())).ifPresent(Runnable::run);
           return Acknowledgement.INSTANCE;
         });
-  }
-
-  /** Makes a worker announce itself to {@code coordinators} until the returned task is closed. */
-  public static PeriodicTask join(
-      RpcNode rpc, int threadCount, List<NodeAddress> coordinators, BooleanSupplier isDraining) {
-    long incarnation = ThreadLocalRandom.current().nextLong();
-    Set<NodeAddress> recentProbers = ConcurrentHashMap.newKeySet();
-    rpc.registerNonBlocking(
-        Probe.class,
-        probe -> {
-          recentProbers.add(probe.coordinator());
-          return new Member(rpc.getAddress(), incarnation, threadCount, isDraining.getAsBoolean());
+    clock.repeat(
+        Duration.ofSeconds(1).dividedBy(TICKS_PER_SECOND),
+        () -> {
+          if (closed) {
+            return false;
+          }
+          advanceTick().forEach(Runnable::run);
+          return true;
         });
-    return PeriodicTask.start(
-        "announce",
-        ANNOUNCE_INTERVAL,
-        () ->
-            coordinators.stream()
-                .filter(coordinator -> !recentProbers.remove(coordinator))
-                .forEach(coordinator -> rpc.notify(coordinator, new Announce(rpc.getAddress()))));
   }
 
-  /**
-   * Returns the reachable workers by address. The same list instance is returned until they change.
-   */
+  public Roster getRoster() {
+    return roster;
+  }
+
+  /** Returns the workers that answer and are not draining, in the order of their addresses. */
   public List<Member> getReachableMembers() {
     return reachableMembers;
   }
 
   public List<MemberStatus> getStatuses() {
-    return List.copyOf(statuses.values());
+    return workers.values().stream().map(WorkerState::getStatus).toList();
+  }
+
+  /** Returns null if no worker is known at {@code address}. */
+  public @Nullable WorkerState findWorker(NodeAddress address) {
+    return workers.get(address);
   }
 
   public boolean isReachable(NodeAddress address) {
-    MemberStatus status = statuses.get(address);
-    return status != null && status.reachable();
+    WorkerState worker = workers.get(address);
+    return worker != null && !worker.suspected;
   }
 
-  /** Excludes a worker until it answers a probe. */
-  public void markUnreachable(NodeAddress address) {
-    MemberStatus status = statuses.get(address);
-    if (status != null) {
-      updateStatus(new MemberStatus(status.member(), false));
+  /** Suspects a worker whose connection has failed, until it answers a probe. */
+  public synchronized void suspect(WorkerState worker) {
+    if (!worker.suspected) {
+      worker.suspected = true;
+      recordChange(worker);
     }
   }
 
   @Override
   public void close() {
-    probeThreads.values().forEach(Thread::interrupt);
+    closed = true;
   }
 
-  private void probeUntilForgotten(NodeAddress address) {
-    long lastReplyNanos = System.nanoTime();
-    try {
-      while (System.nanoTime() - lastReplyNanos < FORGET_TIMEOUT.toNanos()) {
-        try {
-          updateStatus(
-              new MemberStatus(
-                  awaitProbeReply(rpc.call(address, new Probe(rpc.getAddress()))), true));
-          lastReplyNanos = System.nanoTime();
-        } catch (ExecutionException | TimeoutException e) {
-          markUnreachable(address);
-        }
-        Thread.sleep(
-            Math.max(PROBE_INTERVAL.toMillis(), 1000L * statuses.size() / MAX_PROBES_PER_SECOND));
+  private WorkerState addWorker(Roster.Entry process) {
+    return workers.computeIfAbsent(process.address(), _ -> new WorkerState(process));
+  }
+
+  /** Returns the probes to send, outside the lock. */
+  private synchronized List<Runnable> advanceTick() {
+    tick++;
+    int intervalTicks =
+        Math.clamp(
+            workers.size() / PROBES_PER_TICK, MIN_PROBE_INTERVAL_TICKS, MAX_PROBE_INTERVAL_TICKS);
+    long previousVersion = roster.version();
+    updateRoster();
+    List<Runnable> probes = new ArrayList<>();
+    for (WorkerState worker : List.copyOf(workers.values())) {
+      int silentTickCount = worker.silentTickCount.incrementAndGet();
+      if (silentTickCount > FORGET_TICKS && !roster.workers().contains(worker.getProcess())) {
+        workers.remove(worker.getAddress());
+        continue;
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      statuses.remove(address);
-      probeThreads.remove(address);
+      if (worker.hasPendingProbe
+          && Math.min(silentTickCount, tick - worker.probeTick) >= SUSPICION_TICKS) {
+        worker.hasPendingProbe = false;
+        suspect(worker);
+      }
+      // Each worker has its own phase, so that probes do not leave in bursts.
+      if (Math.floorMod(tick + worker.getProcess().incarnation(), intervalTicks) == 0
+          || (roster.version() != previousVersion && workers.size() <= PROBES_PER_TICK)) {
+        createProbe(worker).ifPresent(probes::add);
+      }
+    }
+    return probes;
+  }
+
+  /** Returns nothing if {@code worker} has yet to answer the last probe. */
+  private synchronized Optional<Runnable> createProbe(WorkerState worker) {
+    if (worker.hasPendingProbe) {
+      return Optional.empty();
+    }
+    worker.hasPendingProbe = true;
+    long probeTick = tick;
+    worker.probeTick = probeTick;
+    Probe probe =
+        new Probe(transport.getAddress(), roster.version(), hasRoster(worker) ? null : roster);
+    return Optional.of(
+        () -> {
+          var _ =
+              transport
+                  .callNonBlocking(worker.getAddress(), probe)
+                  .whenComplete((reply, _) -> handleOutcome(worker, probeTick, reply));
+        });
+  }
+
+  private boolean hasRoster(WorkerState worker) {
+    ProbeReply reply = worker.lastReply;
+    return reply != null && reply.rosterVersion() == roster.version();
+  }
+
+  /** {@code reply} is null if the probe failed. */
+  private synchronized void handleOutcome(
+      WorkerState probed, long probeTick, @Nullable ProbeReply reply) {
+    if (!probed.equals(workers.get(probed.getAddress()))) {
+      return;
+    }
+    boolean isLatest = probed.probeTick == probeTick;
+    probed.hasPendingProbe &= !isLatest;
+    if (reply == null) {
+      if (isLatest) {
+        suspect(probed);
+      }
+      return;
+    }
+    WorkerState worker = probed;
+    if (reply.member().incarnation() != probed.getProcess().incarnation()) {
+      probed.suspected = true;
+      worker = new WorkerState(new Roster.Entry(probed.getAddress(), reply.member().incarnation()));
+      workers.put(worker.getAddress(), worker);
+    }
+    MemberStatus previous = worker.getStatus();
+    worker.lastReply = reply;
+    worker.suspected = false;
+    worker.recordReply();
+    if (!previous.equals(worker.getStatus())) {
+      recordChange(worker);
+    }
+    if (reply.roster() != null && reply.roster().version() > roster.version()) {
+      reply.roster().workers().forEach(this::addWorker);
+      roster = reply.roster();
     }
   }
 
   /**
-   * Waits in steps, so that a stall of this node uses up one step and not the whole timeout.
-   * Otherwise a stalled coordinator would exclude all workers, and run their tasks itself.
+   * Only a reply that was sent under the current roster changes a worker's entry. An older one
+   * would undo what another coordinator has seen since.
    */
-  private static <R> R awaitProbeReply(Future<R> reply)
-      throws ExecutionException, InterruptedException, TimeoutException {
-    for (int step = 1; ; step++) {
-      try {
-        return reply.get(PROBE_TIMEOUT.toMillis() / PROBE_WAIT_STEP_COUNT, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException e) {
-        if (step == PROBE_WAIT_STEP_COUNT) {
-          throw e;
+  @GuardedBy("this")
+  private void updateRoster() {
+    Map<NodeAddress, Roster.Entry> entries = new HashMap<>();
+    roster.workers().forEach(entry -> entries.put(entry.address(), entry));
+    for (WorkerState worker : workers.values()) {
+      boolean isCurrent = !worker.suspected && hasRoster(worker);
+      // A coordinator that reaches no worker is more likely cut off than right.
+      boolean isAbsent =
+          worker.silentTickCount.get() > ABSENCE_TICKS && !reachableMembers.isEmpty();
+      if (isAbsent || (isCurrent && worker.isDraining())) {
+        if (entries.remove(worker.getAddress()) != null && isAbsent) {
+          // Another coordinator may reach the worker and add it again.
+          worker.silentTickCount.set(SUSPICION_TICKS);
         }
+      } else if (isCurrent) {
+        entries.put(worker.getAddress(), worker.getProcess());
       }
     }
+    roster = roster.withWorkers(List.copyOf(entries.values()));
   }
 
-  private synchronized void updateStatus(MemberStatus status) {
-    if (status.equals(statuses.put(status.member().address(), status))) {
-      return;
-    }
+  @GuardedBy("this")
+  private void recordChange(WorkerState worker) {
     LOGGER.info(
         "worker {} is {}",
-        status.member().address(),
-        !status.reachable()
-            ? "unreachable"
-            : status.member().draining() ? "draining" : "reachable");
+        worker,
+        worker.suspected ? "unreachable" : worker.isDraining() ? "draining" : "reachable");
     reachableMembers =
-        statuses.values().stream()
-            .filter(MemberStatus::reachable)
+        getStatuses().stream()
+            .filter(status -> status.reachable() && !status.member().draining())
             .map(MemberStatus::member)
-            .filter(member -> !member.draining())
-            .sorted(Comparator.comparing(member -> member.address().toString()))
+            .sorted(Comparator.comparing(Member::address))
             .toList();
   }
 }

@@ -10,7 +10,18 @@ import io.wharf.error.WharfException;
 public final class NodeUnreachableException extends WharfException {
   private static final long serialVersionUID = 1;
 
-  public NodeUnreachableException(NodeAddress address, String reason) {
+  private final boolean isDisconnection;
+
+  public NodeUnreachableException(NodeAddress address, String reason, boolean isDisconnection) {
     super(SqlState.IO_ERROR, "node " + address + " is unreachable: " + reason);
+    this.isDisconnection = isDisconnection;
+  }
+
+  /**
+   * Returns whether the peer ended a working connection during the call, as it does when its
+   * process exits. Otherwise it was silent, or no connection could be made.
+   */
+  public boolean isDisconnection() {
+    return isDisconnection;
   }
 }

@@ -37,7 +37,7 @@ final class OutboundConnection extends FrameHandler {
     pendingCalls.put(callId, reply);
     String reason = failureReason;
     if (reason != null) {
-      failPendingCalls(reason);
+      failPendingCalls(reason, false);
     } else {
       var _ = authenticatedChannel.thenAccept(channel -> writeFrame(channel, request));
     }
@@ -73,7 +73,8 @@ final class OutboundConnection extends FrameHandler {
   @Override
   void handleFailure(Channel channel, String reason) {
     failureReason = reason;
-    failPendingCalls(reason);
+    failPendingCalls(
+        reason, authenticatedChannel.isDone() && silentSeconds < SILENCE_TIMEOUT_SECONDS);
   }
 
   @Override
@@ -81,11 +82,11 @@ final class OutboundConnection extends FrameHandler {
     handleFailure(context.channel(), "connection closed");
   }
 
-  private void failPendingCalls(String reason) {
+  private void failPendingCalls(String reason, boolean isDisconnection) {
     pendingCalls.forEach(
         (callId, reply) -> {
           pendingCalls.remove(callId);
-          reply.completeExceptionally(new NodeUnreachableException(peer, reason));
+          reply.completeExceptionally(new NodeUnreachableException(peer, reason, isDisconnection));
         });
   }
 }

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * ordered. A request is delivered at most once. A call to the node's own address skips
  * serialization. The non-blocking variants save a thread hand-off, about 0.1 ms on an idle node.
  */
-public final class RpcNode implements AutoCloseable {
+public final class RpcNode implements Transport, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcNode.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
@@ -80,10 +80,12 @@ public final class RpcNode implements AutoCloseable {
             threadCount, new DefaultThreadFactory("rpc", true), NioIoHandler.newFactory());
   }
 
+  @Override
   public NodeAddress getAddress() {
     return address;
   }
 
+  @Override
   public <Q extends Request<R>, R> void register(Class<Q> requestClass, Function<Q, R> handler) {
     if (handlers.putIfAbsent(requestClass.getSimpleName(), new Handler<>(requestClass, handler))
         != null) {
@@ -92,10 +94,7 @@ public final class RpcNode implements AutoCloseable {
     }
   }
 
-  /**
-   * Registers a short handler that never blocks. It runs on the network thread, so it answers while
-   * other handlers occupy the carriers of all virtual threads.
-   */
+  @Override
   public <Q extends Request<R>, R> void registerNonBlocking(
       Class<Q> requestClass, Function<Q, R> handler) {
     register(requestClass, handler);
@@ -125,19 +124,12 @@ public final class RpcNode implements AutoCloseable {
     }
   }
 
-  /**
-   * Sends a request. The future completes on a virtual thread. It fails with the handler's {@link
-   * WharfException}, or with {@link NodeUnreachableException} if the connection breaks or is silent
-   * for 10 s.
-   */
+  @Override
   public <R> CompletableFuture<R> call(NodeAddress target, Request<R> request) {
     return call(target, request, -1);
   }
 
-  /**
-   * Like {@link #call}, but the future may complete on a network thread, so its dependent actions
-   * must not block.
-   */
+  @Override
   public <R> CompletableFuture<R> callNonBlocking(NodeAddress target, Request<R> request) {
     return call(target, request, MAX_NON_BLOCKING_REPLY_BYTES);
   }
@@ -171,11 +163,6 @@ public final class RpcNode implements AutoCloseable {
           return MessageCodec.decodeReply(frame.payload(), request);
         },
         decoder);
-  }
-
-  /** Sends a request whose loss is harmless, and ignores its outcome. */
-  public void notify(NodeAddress target, Request<?> request) {
-    var _ = callNonBlocking(target, request);
   }
 
   @Override

@@ -48,6 +48,18 @@ public record DataFile(
         id, objectName, rowCount, byteSize, partitionValues, bounds, indexedFieldIds, adoption);
   }
 
+  public DataFile withId(long newId) {
+    return new DataFile(
+        newId,
+        objectName,
+        rowCount,
+        byteSize,
+        partitionValues,
+        statistics,
+        indexedFieldIds,
+        adoption);
+  }
+
   public static long createId() {
     return ID_GENERATOR.nextLong(1, Long.MAX_VALUE);
   }

@@ -1,9 +1,11 @@
 package io.wharf.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.OperatorFigures;
 import io.wharf.exec.pipeline.OperatorProfiler;
+import io.wharf.exec.scan.MorselClaims;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.exec.scan.TableScan;
 import io.wharf.exec.task.TaskContext;
@@ -15,6 +17,7 @@ import io.wharf.vector.BatchSource;
 import io.wharf.worker.protocol.StatementContext;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
@@ -34,6 +37,13 @@ final class Attempt implements TaskContext {
   private final List<TableScan> scans = new CopyOnWriteArrayList<>();
   private final List<ExchangeSource> exchangeInputs = new CopyOnWriteArrayList<>();
   private volatile boolean released;
+
+  /** Null until the fragment's partitioned scan is open. */
+  @GuardedBy("this")
+  private @Nullable MorselClaims claims;
+
+  @GuardedBy("this")
+  private boolean areSplitsSealed;
 
   /** Null unless {@link #startProfiling} was called. */
   private volatile @Nullable OperatorProfiler profiler;
@@ -99,14 +109,37 @@ final class Attempt implements TaskContext {
         .sum();
   }
 
+  /** See {@link MorselClaims#releaseMorsels}. */
+  synchronized Map<Long, Integer> releaseSplits(int helperCount) {
+    if (claims == null) {
+      return Map.of();
+    }
+    return areSplitsSealed ? claims.seal() : claims.releaseMorsels(helperCount);
+  }
+
+  /** Returns the released splits. The attempt reads all others, even if it has yet to open them. */
+  synchronized Map<Long, Integer> sealSplits() {
+    areSplitsSealed = true;
+    return releaseSplits(0);
+  }
+
+  private synchronized void setClaims(MorselClaims newClaims) {
+    claims = newClaims;
+  }
+
   /** Frees what was read ahead, once the attempt has run. */
   void closeInputs() {
     exchangeInputs.forEach(ExchangeSource::close);
   }
 
+  /** Makes the attempt stop at its next check. */
+  void cancel() {
+    released = true;
+  }
+
   /** Stops the attempt if it runs, and frees its output. */
   void release() {
-    released = true;
+    cancel();
     results.finish(new CancellationException());
     pageStore.close();
   }
@@ -121,6 +154,9 @@ final class Attempt implements TaskContext {
     BatchSource source = sourceFactory.apply(leaf, this);
     if (source instanceof TableScan scan) {
       scans.add(scan);
+      if (!((PlanNode.Scan) leaf).replicated()) {
+        setClaims(scan.getClaims());
+      }
     } else if (source instanceof ExchangeSource input) {
       exchangeInputs.add(input);
     }

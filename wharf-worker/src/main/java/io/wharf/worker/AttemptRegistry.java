@@ -1,5 +1,7 @@
 package io.wharf.worker;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
@@ -34,6 +36,14 @@ final class AttemptRegistry implements AutoCloseable {
   private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
   private final Map<NodeAddress, Integer> failedCheckCounts = new HashMap<>();
   private final PeriodicTask checks;
+
+  /** A release can overtake its attempt's request, which may also have to wait before it starts. */
+  private final Cache<AttemptId, Boolean> earlyReleases =
+      Caffeine.newBuilder()
+          .expireAfterWrite(CHECK_INTERVAL.multipliedBy(2))
+          .executor(Runnable::run)
+          .build();
+
   private volatile boolean refusesAttempts;
 
   AttemptRegistry(RpcNode rpc) {
@@ -45,6 +55,9 @@ final class AttemptRegistry implements AutoCloseable {
   void add(AttemptId id, Attempt attempt) {
     // In this order, either drain() sees the attempt or the attempt sees the refusal.
     attempts.put(id, attempt);
+    if (earlyReleases.getIfPresent(id) != null) {
+      release(id);
+    }
     if (refusesAttempts) {
       release(id);
       throw WharfException.format(
@@ -87,6 +100,19 @@ final class AttemptRegistry implements AutoCloseable {
       }
     }
     return progress;
+  }
+
+  /** Releases an attempt that may not have started yet. It never blocks. */
+  void cancel(AttemptId id) {
+    // In this order, either add() sees the early release or this sees the attempt.
+    if (!attempts.containsKey(id)) {
+      earlyReleases.put(id, true);
+    }
+    Attempt attempt = attempts.get(id);
+    if (attempt != null) {
+      attempt.cancel();
+      Thread.startVirtualThread(() -> release(id));
+    }
   }
 
   void release(AttemptId id) {

@@ -102,6 +102,12 @@ final class FileDirectory {
     return Arrays.asList(files);
   }
 
+  /** Returns the known version of a file that has the most deleted rows, or null. */
+  @Nullable FileVersion findNewestVersion(long fileId) {
+    Entry newest = entriesByFileId.getIfPresent(fileId);
+    return newest == null ? null : newest.version();
+  }
+
   void retainFiles(LongPredicate isLive) {
     entriesByFileId.asMap().keySet().removeIf(fileId -> !isLive.test(fileId));
     for (int slot = 0; slot < recentVersions.length(); slot++) {
@@ -212,7 +218,7 @@ final class FileDirectory {
     return version;
   }
 
-  private FileVersion addFile(FileDescriptor descriptor) {
+  FileVersion addFile(FileDescriptor descriptor) {
     FileVersion version = descriptor.toVersion();
     if (version.committed()) {
       addVersion(version, ENTRY_OVERHEAD_BYTES + descriptor.encodedFile().length);

@@ -1,6 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.exec.pipeline.PlanExecutor;
 import io.wharf.exec.scan.KeySetStore;
 import io.wharf.exec.write.DataFileWriter;
 import io.wharf.exec.write.MarkerWriter;
@@ -20,21 +19,25 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Executes the fragment of one attempt into its destination. */
 final class FragmentRunner {
   private final RunTask task;
   private final Attempt attempt;
-  private final PlanExecutor executor;
+  private final Function<Supplier<BatchSink>, CompletableFuture<Void>> plan;
   private final List<Variable> columns;
   private final LongAdder rowCount = new LongAdder();
 
-  FragmentRunner(RunTask task, Attempt attempt, PlanExecutor executor) {
+  /** {@code plan} produces the rows of the fragment's root into the sinks that it is given. */
+  FragmentRunner(
+      RunTask task, Attempt attempt, Function<Supplier<BatchSink>, CompletableFuture<Void>> plan) {
     this.task = task;
     this.attempt = attempt;
-    this.executor = executor;
+    this.plan = plan;
     this.columns = task.fragment().root().outputs();
   }
 
@@ -124,13 +127,7 @@ final class FragmentRunner {
   }
 
   private void execute(Supplier<List<BatchSink>> sinkFactory) {
-    executor
-        .execute(
-            task.fragment().root(),
-            attempt,
-            () -> new FanOutSink(sinkFactory.get()),
-            task.statement().priority())
-        .join();
+    plan.apply(() -> new FanOutSink(sinkFactory.get())).join();
   }
 
   private final class FanOutSink implements BatchSink {

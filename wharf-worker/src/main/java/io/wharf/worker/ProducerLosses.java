@@ -43,6 +43,7 @@ final class ProducerLosses {
   }
 
   private static void failFetch(CompletableFuture<?> reply, NodeAddress node) {
-    reply.completeExceptionally(new NodeUnreachableException(node, "it does not answer probes"));
+    reply.completeExceptionally(
+        new NodeUnreachableException(node, "it does not answer probes", false));
   }
 }

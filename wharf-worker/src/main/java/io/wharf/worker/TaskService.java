@@ -12,6 +12,7 @@ import io.wharf.exec.pipeline.PlanExecutor;
 import io.wharf.exec.pipeline.Priority;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.ScanService;
+import io.wharf.exec.scan.TableScan;
 import io.wharf.exec.task.TaskContext;
 import io.wharf.exec.write.FileRewriter;
 import io.wharf.exec.write.SpanningIndexBuilder;
@@ -20,6 +21,7 @@ import io.wharf.memory.MemoryPool;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.SystemClock;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.ExternalFiles;
@@ -42,8 +44,10 @@ import io.wharf.worker.protocol.MergeIndexes;
 import io.wharf.worker.protocol.MergeKeyRuns;
 import io.wharf.worker.protocol.NodeReport;
 import io.wharf.worker.protocol.ReleaseAttempts;
+import io.wharf.worker.protocol.ReleaseSplits;
 import io.wharf.worker.protocol.RewriteFiles;
 import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.RunTaskGroup;
 import io.wharf.worker.protocol.StatementContext;
 import io.wharf.worker.protocol.TaskOutput;
 import io.wharf.worker.protocol.TaskReply;
@@ -55,9 +59,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of {@code io.wharf.worker.protocol} on one node. Thread-safe. */
 public final class TaskService implements AutoCloseable {
@@ -80,6 +86,7 @@ public final class TaskService implements AutoCloseable {
   private final FileDirectory fileDirectory;
   private final StoredKeySets storedKeySets;
   private final AttemptRegistry attempts;
+  private final CacheReplicator replicator;
 
   /** Registers the runtime's handlers with {@code rpc}. */
   TaskService(
@@ -106,6 +113,14 @@ public final class TaskService implements AutoCloseable {
         new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
     this.storedKeySets = new StoredKeySets(store);
     this.attempts = new AttemptRegistry(rpc);
+    this.replicator =
+        new CacheReplicator(rpc, scanService, fileDirectory, scheduler, configuration.cacheBytes());
+    TaskRelay relay = new TaskRelay(rpc, SystemClock.INSTANCE, this::tryMergeOutputs);
+    rpc.register(RunTaskGroup.class, group -> relay.runGroup(group).join());
+    rpc.register(RunTaskGroup.AwaitTask.class, request -> relay.awaitTask(request).join());
+    rpc.register(
+        ReleaseSplits.class,
+        request -> attempts.get(request.attempt()).releaseSplits(request.helperCount()));
     rpc.register(FetchScanProgress.class, attempts::listProgress);
     TaskAdmission admission = TaskAdmission.create(configuration.threadCount());
     rpc.register(RunTask.class, task -> admission.run(() -> runTask(task, LocalInputs.NONE)));
@@ -120,10 +135,10 @@ public final class TaskService implements AutoCloseable {
         request -> attempts.get(request.attempt()).getPageStore().readPages(request));
     rpc.register(
         FetchResults.class, request -> attempts.get(request.attempt()).getResults().takePages());
-    rpc.register(
+    rpc.registerNonBlocking(
         ReleaseAttempts.class,
         request -> {
-          request.attempts().forEach(attempts::release);
+          request.attempts().forEach(attempts::cancel);
           return Acknowledgement.INSTANCE;
         });
     rpc.register(
@@ -212,8 +227,8 @@ public final class TaskService implements AutoCloseable {
             (leaf, context) ->
                 switch (leaf) {
                   case PlanNode.Scan scan ->
-                      scanService.openScan(
-                          scan, requireNonNull(files.get(scan.scanId())), keySets, context);
+                      openScan(
+                          task, scan, requireNonNull(files.get(scan.scanId())), keySets, context);
                   case PlanNode.ExchangeInput input ->
                       new ExchangeSource(
                           task, input.exchangeId(), rpc, context.getProducerLosses(), fetchBudget);
@@ -230,10 +245,20 @@ public final class TaskService implements AutoCloseable {
     boolean retainsOutput = false;
     try {
       TaskOutput output =
-          new FragmentRunner(task, attempt, executor).run(createWriteContext(attempt));
+          new FragmentRunner(
+                  task,
+                  attempt,
+                  sinks ->
+                      executor.execute(
+                          task.fragment().root(), attempt, sinks, task.statement().priority()))
+              .run(createWriteContext(attempt));
       retainsOutput = output.isRetained();
       return new TaskReply.Succeeded(
-          output, attempt.getScanStatistics(), attempt.getOperatorFigures(), rejectedRows);
+          output,
+          attempt.getScanStatistics(),
+          attempt.getOperatorFigures(),
+          rejectedRows,
+          attempt.sealSplits());
     } catch (RuntimeException e) {
       if (WharfException.from(e) instanceof ExchangeSource.InputLostException lost) {
         return new TaskReply.InputLost(lost.getNode());
@@ -269,6 +294,10 @@ public final class TaskService implements AutoCloseable {
     return attempts.drain(timeout);
   }
 
+  CacheReplicator getReplicator() {
+    return replicator;
+  }
+
   public MemoryPool getMemoryPool() {
     return operatorMemory;
   }
@@ -277,6 +306,48 @@ public final class TaskService implements AutoCloseable {
   public void close() {
     attempts.close();
     scheduler.close();
+  }
+
+  private TableScan openScan(
+      RunTask task,
+      PlanNode.Scan scan,
+      List<FileVersion> files,
+      Map<Integer, KeySet> keySets,
+      Attempt attempt) {
+    if (scan.replicated()) {
+      return scanService.openScan(scan, files, Map.of(), keySets, attempt);
+    }
+    if (!task.statement().coordinator().equals(rpc.getAddress())) {
+      replicator.recordScan(scan.tableId(), files);
+    }
+    return scanService.openScan(scan, files, task.rowRanges(), keySets, attempt);
+  }
+
+  /** See {@link TaskRelay.Merger}. */
+  private @Nullable CompletableFuture<TaskOutput> tryMergeOutputs(
+      RunTask template, List<TaskOutput.Exchanged> outputs) {
+    StateMerge merge = StateMerge.tryCreate(template.fragment(), outputs);
+    if (merge == null || template.statement().profilesOperators()) {
+      return null;
+    }
+    Function<WriteContext, TaskOutput> action =
+        context -> {
+          Attempt attempt = (Attempt) context.task();
+          return new FragmentRunner(
+                  template.withInlineOutput(),
+                  attempt,
+                  sinks ->
+                      executor.mergeStates(
+                          merge.aggregate(),
+                          merge,
+                          attempt,
+                          sinks,
+                          template.statement().priority()))
+              .run(context);
+        };
+    return CompletableFuture.supplyAsync(
+        () -> runMaintenance(template.statement(), template.attemptNumber(), action),
+        Thread::startVirtualThread);
   }
 
   private List<FileVersion> resolveFiles(RunTask task, int scanId, FileList list) {

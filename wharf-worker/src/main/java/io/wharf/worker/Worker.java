@@ -1,9 +1,11 @@
 package io.wharf.worker;
 
-import io.wharf.rpc.Membership;
+import io.wharf.rpc.MembershipAgent;
 import io.wharf.rpc.PeriodicTask;
+import io.wharf.rpc.SystemClock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** A worker process's services. A worker holds no durable state and reads no log. */
 public final class Worker implements AutoCloseable {
@@ -11,16 +13,25 @@ public final class Worker implements AutoCloseable {
   private static final Duration DRAIN_NOTICE_PERIOD = Duration.ofSeconds(1);
 
   private final Node node;
-  private final PeriodicTask announcements;
+  private final MembershipAgent membership;
+  private final PeriodicTask replication;
 
   private Worker(NodeConfiguration configuration, Node node) {
     this.node = node;
-    this.announcements =
-        Membership.join(
-            node.rpc(),
-            configuration.threadCount(),
-            configuration.coordinators(),
-            node.reporter()::isDraining);
+    this.membership =
+        new MembershipAgent(
+            node.rpc(), configuration.coordinators(), ThreadLocalRandom.current().nextLong());
+    CacheReplicator replicator = node.tasks().getReplicator();
+    membership.start(
+        SystemClock.INSTANCE,
+        configuration.threadCount(),
+        node.reporter()::isDraining,
+        replicator::getReplication);
+    this.replication =
+        PeriodicTask.start(
+            "cache replication",
+            CacheReplicator.INTERVAL,
+            () -> replicator.replicateFiles(membership::getRoster));
   }
 
   public static Worker start(NodeConfiguration configuration) throws IOException {
@@ -44,7 +55,8 @@ public final class Worker implements AutoCloseable {
 
   @Override
   public void close() {
-    announcements.close();
+    membership.close();
+    replication.close();
     node.close();
   }
 }

@@ -1,7 +1,10 @@
 package io.wharf.coordinator.adopt;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.scheduler.ShardAllocator;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.AdoptionResult;
@@ -113,13 +116,17 @@ public final class AdoptionService {
       }
     }
     List<DataFile> files = new ArrayList<>();
-    Map<Long, DeletedSet> markers = new HashMap<>();
+    Map<Long, DeletedSet> sourceMarkers = new HashMap<>();
     Map<String, Integer> addedNames = new HashMap<>();
     for (AdoptionResult result : runOnWorkers(table, sources, startSequence, cancellation)) {
       files.addAll(result.decodeFiles());
-      markers.putAll(result.markers());
+      sourceMarkers.putAll(result.markers());
       addedNames.putAll(result.addedNames());
     }
+    Map<Long, Long> newIds = ShardAllocator.allocateIds(files);
+    Map<Long, DeletedSet> markers = new HashMap<>();
+    sourceMarkers.forEach(
+        (fileId, deleted) -> markers.put(requireNonNull(newIds.get(fileId)), deleted));
     List<Change> changes = new ArrayList<>(earlierChanges);
     TableDefinition mapped = table;
     if (!addedNames.isEmpty()) {

@@ -140,7 +140,8 @@ final class CommitRouter {
         deadline = Deadline.after(STALL_TIMEOUT);
       }
       if (!follower.isResponsive(holder) || deadline.getRemainingNanos() <= 0) {
-        throw new NodeUnreachableException(NodeAddress.parse(holder), "no reply to a commit");
+        throw new NodeUnreachableException(
+            NodeAddress.parse(holder), "no reply to a commit", false);
       }
     }
     return call.join();

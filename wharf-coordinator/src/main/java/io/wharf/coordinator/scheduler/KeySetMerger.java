@@ -3,10 +3,8 @@ package io.wharf.coordinator.scheduler;
 import io.wharf.exec.scan.KeyRuns;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetStore;
-import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.ObjectStore;
-import io.wharf.vector.Hashing;
 import io.wharf.worker.protocol.MergeKeyRuns;
 import io.wharf.worker.protocol.StatementContext;
 import java.util.ArrayList;
@@ -91,9 +89,9 @@ final class KeySetMerger {
 
   private KeySet mergeRange(long tableId, KeyRuns.Range range, int rangeIndex) {
     List<byte[]> runs = range.runs().stream().map(KeySet::serialize).toList();
-    NodeAddress worker =
-        scheduler.getOwner(Hashing.mix((long) context.statementId().hashCode() + rangeIndex));
+    // Consecutive shards are on different workers.
+    long shard = (long) context.statementId().hashCode() + rangeIndex;
     MergeKeyRuns request = new MergeKeyRuns(context, tableId, runs, range.low(), range.high());
-    return KeySet.deserialize(scheduler.callWithRetries(worker, request, cancellation));
+    return KeySet.deserialize(scheduler.callWithRetries(shard, request, cancellation));
   }
 }

@@ -3,12 +3,11 @@ package io.wharf.coordinator.scheduler;
 import io.wharf.coordinator.progress.StageProgress;
 import io.wharf.coordinator.progress.StageProgress.TaskTime;
 import io.wharf.coordinator.progress.StatementProgress;
+import io.wharf.rpc.Clock;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,16 +21,19 @@ final class ProgressPublisher {
 
   private final UUID planId;
   private final List<Stage> stages;
-  private long dueNanos = System.nanoTime() + INTERVAL_NANOS;
+  private final Clock clock;
+  private long dueNanos;
   private boolean hasPublished;
 
-  ProgressPublisher(UUID planId, List<Stage> stages) {
+  ProgressPublisher(UUID planId, List<Stage> stages, Clock clock) {
+    this.clock = clock;
+    this.dueNanos = clock.getNanos() + INTERVAL_NANOS;
     this.planId = planId;
     this.stages = stages;
   }
 
   void publishIfDue() {
-    if (System.nanoTime() - dueNanos >= 0) {
+    if (clock.getNanos() - dueNanos >= 0) {
       publish();
     }
   }
@@ -44,7 +46,7 @@ final class ProgressPublisher {
   }
 
   private void publish() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getNanos();
     dueNanos = nowNanos + INTERVAL_NANOS;
     hasPublished = true;
     StatementProgress.publishStages(
@@ -57,20 +59,15 @@ final class ProgressPublisher {
     List<TaskTime> runningTasks = new ArrayList<>();
     TaskTime slowestTask = null;
     for (Task task : stage.tasks) {
-      Task.Result result = task.result;
-      if (result != null) {
+      if (task.state instanceof Task.Result result) {
         finishedTaskCount++;
         scannedRowCount += result.reply().scanStatistics().scannedRowCount();
         if (slowestTask == null || result.durationNanos() > slowestTask.nanos()) {
           slowestTask = new TaskTime(result.node(), result.attemptId(), result.durationNanos());
         }
-      } else if (!task.runningAttempts.isEmpty()) {
-        Task.Attempt oldest =
-            Collections.min(
-                task.runningAttempts.values(), Comparator.comparingLong(Task.Attempt::startNanos));
+      } else if (task.state instanceof Task.Running(Attempt attempt)) {
         runningTasks.add(
-            new TaskTime(
-                oldest.node(), oldest.request().getAttemptId(), nowNanos - oldest.startNanos()));
+            new TaskTime(attempt.node, attempt.getId(), nowNanos - attempt.startNanos));
       }
     }
     return new StageProgress(

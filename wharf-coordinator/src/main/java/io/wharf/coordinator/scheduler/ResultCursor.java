@@ -1,6 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
-import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.Transport;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
 import io.wharf.worker.protocol.FetchResults;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * with 58030.
  */
 public final class ResultCursor {
-  private final RpcNode rpc;
+  private final Transport rpc;
   private final Iterator<Task.Result> remainingResults;
   private final Cancellation cancellation;
   private Iterator<byte[]> pages = Collections.emptyIterator();
@@ -30,7 +30,7 @@ public final class ResultCursor {
 
   private record Fetch(Task.Result source, CompletableFuture<TaskOutput.Results> reply) {}
 
-  ResultCursor(RpcNode rpc, List<Task.Result> results, Cancellation cancellation) {
+  ResultCursor(Transport rpc, List<Task.Result> results, Cancellation cancellation) {
     this.rpc = rpc;
     this.remainingResults = results.iterator();
     this.cancellation = cancellation;

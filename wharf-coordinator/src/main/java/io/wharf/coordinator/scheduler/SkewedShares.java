@@ -21,13 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class SkewedShares {
   private static final long MIN_SLICE_BYTES = 16 << 20;
 
-  private record SizedShare(Task.Share share, long byteCount) {}
+  private record SizedShare(Share share, long byteCount) {}
 
   private SkewedShares() {}
 
   /** Returns {@code shares} of an EXCHANGE stage, or finer ones if its keys are skewed. */
-  static List<Task.Share> balance(
-      Stage stage, List<Task.Share> shares, List<Membership.Member> workers) {
+  static List<Share> balance(Stage stage, List<Share> shares, List<Membership.Member> workers) {
     PlanNode.ExchangeInput input = findDivisibleInput(stage.fragment.root());
     if (input == null
         || stage.fragment.destination() instanceof Fragment.ToMarkers
@@ -48,7 +47,7 @@ final class SkewedShares {
     long roundingBytes = stage.fragment.writesTable() ? 0 : sliceBytes / 2;
     List<SizedShare> slices = new ArrayList<>();
     boolean isSkewed = false;
-    for (Task.Share share : shares) {
+    for (Share share : shares) {
       long dividedBytes =
           producer.sumOutputBytes(exchangeId, share.firstBucket(), share.endBucket());
       long repeatedBytes =
@@ -57,12 +56,12 @@ final class SkewedShares {
           Math.clamp(
               (dividedBytes + roundingBytes) / Math.max(sliceBytes, repeatedBytes),
               1,
-              producer.tasks.size());
+              producer.initialTaskCount);
       isSkewed |= sliceCount > 1;
       for (int index = 0; index < sliceCount; index++) {
         slices.add(
             new SizedShare(
-                share.withSlice(new Task.Slice(exchangeId, index, sliceCount)),
+                share.withSlice(new Share.Slice(exchangeId, index, sliceCount)),
                 dividedBytes / sliceCount + repeatedBytes));
       }
     }
@@ -97,11 +96,11 @@ final class SkewedShares {
   }
 
   /** Gives each slice, from the largest, to the worker that has the fewest bytes so far. */
-  private static List<Task.Share> assignWorkers(
+  private static List<Share> assignWorkers(
       List<SizedShare> slices, List<Membership.Member> workers) {
     slices.sort(Comparator.comparingLong(SizedShare::byteCount).reversed());
     long[] assignedBytes = new long[workers.size()];
-    List<Task.Share> shares = new ArrayList<>();
+    List<Share> shares = new ArrayList<>();
     for (SizedShare slice : slices) {
       if (slice.byteCount() == 0) {
         break;
@@ -111,7 +110,7 @@ final class SkewedShares {
         workerIndex = assignedBytes[index] < assignedBytes[workerIndex] ? index : workerIndex;
       }
       assignedBytes[workerIndex] += slice.byteCount();
-      shares.add(slice.share().withPreferredNode(workers.get(workerIndex).address()));
+      shares.add(slice.share().withNode(workers.get(workerIndex).address()));
     }
     return shares;
   }

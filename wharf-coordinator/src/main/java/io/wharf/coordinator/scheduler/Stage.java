@@ -8,6 +8,7 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.storage.FileVersion;
 import io.wharf.worker.protocol.ExchangeOutput;
 import io.wharf.worker.protocol.ExchangePages;
 import java.util.ArrayList;
@@ -16,14 +17,19 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One fragment of a running plan. Confined to the statement's thread. */
 final class Stage {
   final Fragment fragment;
   final Encoded<Fragment> encodedFragment;
   final List<PlanNode.Scan> scans;
+
+  /** The scan whose files are divided among the tasks; null if there is none. */
+  final PlanNode.@Nullable Scan partitionedScan;
 
   /** The stages that this one reads, by exchange id and by filter id. */
   final Map<Integer, Stage> exchangeProducers = new HashMap<>();
@@ -33,10 +39,17 @@ final class Stage {
   final Set<Stage> consumers = new LinkedHashSet<>();
 
   /** Empty until the stage's producers have finished. */
-  List<Task> tasks = List.of();
+  final List<Task> tasks = new ArrayList<>();
 
-  /** Whether the stage was divided again, because no worker was reachable the first time. */
-  boolean redivided;
+  /** The number of tasks before any was divided, and when they were created. */
+  int initialTaskCount;
+
+  long startNanos;
+
+  /** When {@link SplitStealer} last looked for idle workers. */
+  long stealingRoundNanos;
+
+  int attemptCount;
 
   /** The buckets of each output exchange that is not a broadcast. It is set with the tasks. */
   int bucketCount;
@@ -47,6 +60,10 @@ final class Stage {
     this.fragment = fragment;
     this.encodedFragment = Encoded.of(fragment);
     this.scans = PlanNodes.collect(fragment.root(), PlanNode.Scan.class);
+    this.partitionedScan =
+        fragment.distribution() == Fragment.Distribution.SOURCE
+            ? scans.stream().filter(scan -> !scan.replicated()).findFirst().orElse(null)
+            : null;
   }
 
   /** Links {@code fragments}, in which producers precede their consumers. */
@@ -81,11 +98,69 @@ final class Stage {
 
   boolean isComplete() {
     for (Task task : tasks) {
-      if (task.result == null) {
+      if (!task.isFinished()) {
         return false;
       }
     }
     return !tasks.isEmpty();
+  }
+
+  boolean hasCompleteInput() {
+    return producers.stream().allMatch(Stage::isComplete);
+  }
+
+  List<Task> listPendingTasks() {
+    return tasks.stream().filter(task -> task.state instanceof Task.Pending).toList();
+  }
+
+  /** Returns the running attempts of the tasks and of their hedges. */
+  List<Attempt> listRunningAttempts() {
+    List<Attempt> attempts = new ArrayList<>();
+    for (Task task : tasks) {
+      if (task.state instanceof Task.Running(Attempt attempt)) {
+        attempts.add(attempt);
+        task.hedges.stream()
+            .map(Task::findRunningAttempt)
+            .filter(Objects::nonNull)
+            .forEach(attempts::add);
+      }
+    }
+    return attempts;
+  }
+
+  /** Replaces {@code task} by {@code subtasks}, which together have its share. */
+  void replaceTask(Task task, List<Task> subtasks) {
+    if (!subtasks.equals(List.of(task))) {
+      int index = tasks.indexOf(task);
+      tasks.remove(index);
+      tasks.addAll(index, subtasks);
+    }
+  }
+
+  /** Returns a hash of the operators and their columns, but not of the constants. */
+  int getShapeHash() {
+    List<Object> shape = new ArrayList<>();
+    scans.forEach(scan -> shape.add(scan.tableId()));
+    scans.forEach(scan -> shape.add(scan.columns()));
+    PlanNodes.visitAll(fragment.root(), node -> shape.add(node.getClass().getName()));
+    return shape.hashCode();
+  }
+
+  /** Returns the rows of the files of {@code share}, or the bytes of its buckets. */
+  long measureInput(Share share) {
+    if (fragment.distribution() == Fragment.Distribution.EXCHANGE) {
+      return sumInputBytes(share.firstBucket(), share.endBucket()) / share.slice().count();
+    }
+    long rowCount = 0;
+    if (partitionedScan != null) {
+      for (FileVersion version : share.getFiles(partitionedScan)) {
+        rowCount +=
+            share.rowRanges().isEmpty()
+                ? version.file().rowCount()
+                : share.getSplit(version).getRowCount();
+      }
+    }
+    return rowCount;
   }
 
   Optional<Fragment.KeySource> findKeySource(int filterId) {
@@ -135,7 +210,7 @@ final class Stage {
   /**
    * Returns what this complete stage wrote to {@code share} of an exchange, or all of a broadcast.
    */
-  ExchangePages selectPages(int exchangeId, Task.Share share) {
+  ExchangePages selectPages(int exchangeId, Share share) {
     boolean broadcast = isBroadcast(exchangeId);
     int first = broadcast ? 0 : share.firstBucket();
     int end = broadcast ? 1 : share.endBucket();
@@ -155,7 +230,7 @@ final class Stage {
       if (!output.isRetained()) {
         inlinePages.addAll(output.inlinePages().subList(firstPage, endPage));
       } else if (firstPage < endPage) {
-        Task.Result result = requireNonNull(task.result);
+        Task.Result result = task.getResult();
         int index = nodes.size();
         nodes.add(result.node());
         attemptNumbers[index] = result.attemptId().number();

@@ -8,13 +8,32 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
-import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The figures of one stage in EXPLAIN ANALYZE. */
 final class StageReport {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StageReport.class);
+  private static final long MIN_LOGGED_MILLIS = 100;
+
   private StageReport() {}
+
+  /** Logs at debug level a slow {@code stage} that became complete at {@code endNanos}. */
+  static void logIfSlow(Stage stage, UUID statementId, long endNanos) {
+    long millis = TimeUnit.NANOSECONDS.toMillis(endNanos - stage.startNanos);
+    if (millis >= MIN_LOGGED_MILLIS && LOGGER.isDebugEnabled()) {
+      LOGGER.debug(
+          "fragment {} of statement {} took {} ms: {}",
+          stage.fragment.id(),
+          statementId,
+          millis,
+          describeTasks(stage));
+    }
+  }
 
   static PlanPrinter.RuntimeFigures describe(Stage stage) {
     List<Task.Result> results = listResults(stage);
@@ -44,7 +63,7 @@ final class StageReport {
   }
 
   /** Describes the tasks and scans of a stage that has an accepted attempt. */
-  static List<String> describeTasks(Stage stage) {
+  private static List<String> describeTasks(Stage stage) {
     List<Task.Result> results = listResults(stage);
     long[] rowCounts =
         results.stream().mapToLong(result -> result.reply().output().rowCount()).sorted().toArray();
@@ -54,7 +73,7 @@ final class StageReport {
             Locale.ROOT,
             "tasks: %d, attempts: %d, rows: %d (largest task %d), time: median %.3f ms, slowest %.3f ms on %s",
             results.size(),
-            stage.tasks.stream().mapToInt(task -> task.attemptCount).sum(),
+            stage.attemptCount,
             LongStream.of(rowCounts).sum(),
             rowCounts[rowCounts.length - 1],
             results.get(results.size() / 2).durationNanos() / 1e6,
@@ -84,8 +103,8 @@ final class StageReport {
   /** Returns the accepted attempts, fastest first. */
   private static List<Task.Result> listResults(Stage stage) {
     return stage.tasks.stream()
-        .map(task -> task.result)
-        .filter(Objects::nonNull)
+        .filter(Task::isFinished)
+        .map(Task::getResult)
         .sorted(Comparator.comparingLong(Task.Result::durationNanos))
         .toList();
   }

@@ -4,86 +4,51 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.FileVersion;
 import io.wharf.worker.protocol.AttemptId;
 import io.wharf.worker.protocol.ExchangeOutput;
-import io.wharf.worker.protocol.FileImport;
-import io.wharf.worker.protocol.RunTask;
 import io.wharf.worker.protocol.TaskOutput;
 import io.wharf.worker.protocol.TaskReply;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One share of a stage's input, and the state of its attempts. Confined to the statement's thread.
- */
+/** One share of a stage's input, and the state of its run. Confined to the statement's thread. */
 final class Task {
-  /**
-   * What a task reads: files by scan id, buckets [firstBucket, endBucket), and the files of a COPY,
-   * if any.
-   */
-  record Share(
-      NodeAddress preferredNode,
-      Map<Integer, List<FileVersion>> files,
-      int firstBucket,
-      int endBucket,
-      @Nullable FileImport fileImport,
-      Slice slice) {
-    Share(
-        NodeAddress preferredNode,
-        Map<Integer, List<FileVersion>> files,
-        int firstBucket,
-        int endBucket,
-        @Nullable FileImport fileImport) {
-      this(preferredNode, files, firstBucket, endBucket, fileImport, Slice.WHOLE);
-    }
+  /** Where a task is in its life. A failure or the loss of its output makes it pending again. */
+  sealed interface State {}
 
-    Share withSlice(Slice newSlice) {
-      return new Share(preferredNode, files, firstBucket, endBucket, fileImport, newSlice);
-    }
+  /** The task needs an attempt. If {@code outputLost}, consumers may have read an earlier one. */
+  record Pending(boolean outputLost) implements State {}
 
-    Share withPreferredNode(NodeAddress node) {
-      return new Share(node, files, firstBucket, endBucket, fileImport, slice);
-    }
-  }
-
-  /**
-   * Of one exchange, a task reads the producers whose index modulo {@code count} is {@code index}.
-   */
-  record Slice(int exchangeId, int index, int count) {
-    static final Slice WHOLE = new Slice(-1, 0, 1);
-
-    boolean contains(int inputExchangeId, int producerIndex) {
-      return inputExchangeId != exchangeId || producerIndex % count == index;
-    }
-  }
-
-  /** One run of a task. */
-  record Attempt(Task task, NodeAddress node, RunTask request, long startNanos) {}
+  record Running(Attempt attempt) implements State {}
 
   /** The attempt whose output is used. */
   record Result(
-      NodeAddress node, AttemptId attemptId, TaskReply.Succeeded reply, long durationNanos) {}
+      NodeAddress node, AttemptId attemptId, TaskReply.Succeeded reply, long durationNanos)
+      implements State {}
 
   final Stage stage;
+
+  /** The tasks that take over a part of this one's share have the same index. */
   final int index;
-  final Share share;
-
-  /** The rows of its files, or the bytes of its buckets: comparable only within its stage. */
-  final long inputSize;
-
-  /** By attempt number. An attempt that is not here is abandoned, and its reply is ignored. */
-  final Map<Integer, Attempt> runningAttempts = new HashMap<>();
 
   /** The nodes that the next attempt avoids. */
   final Set<NodeAddress> failedNodes = new HashSet<>();
 
-  /** Null until an attempt is accepted, and again once its output is lost. */
-  @Nullable Result result;
+  State state = new Pending(false);
+
+  /**
+   * Tasks that together read the same share on other nodes. They replace this one if they all
+   * finish first, or if its attempt fails.
+   */
+  List<Task> hedges = List.of();
+
+  /** The task of whose {@link #hedges} this is one; null for a task of the stage. */
+  @Nullable Task hedgedTask;
 
   /** The serialized key sets of the last accepted attempt, which outlive the loss of its node. */
   Map<Integer, List<byte[]>> keySets = Map.of();
@@ -91,33 +56,73 @@ final class Task {
   /** The rows that the last accepted attempt of a COPY skipped. They outlive that loss too. */
   List<RejectedRow> rejectedRows = List.of();
 
-  /** Whether consumers may have read an output that is now lost. */
-  boolean outputLost;
-
-  boolean speculated;
-
-  /** When the first attempt started, and when the last one was accepted. */
-  long startNanos;
-
-  long acceptedNanos;
+  /** Whether an idle worker took this share from a slow one. */
+  boolean isStolen;
 
   int attemptCount;
+  int hedgeCount;
   int inputLossCount;
 
-  Task(Stage stage, int index, Share share, long inputSize) {
-    this.inputSize = inputSize;
+  /** The workers that have exited while they ran this share. */
+  int exitCount;
+
+  private Share share;
+  private long inputSize;
+
+  Task(Stage stage, int index, Share share) {
     this.stage = stage;
     this.index = index;
     this.share = share;
+    this.inputSize = stage.measureInput(share);
   }
 
-  /** The first node of a hedged task is charged the time until the hedge was accepted. */
-  WorkerSpeeds.Sample toSpeedSample() {
-    return new WorkerSpeeds.Sample(share.preferredNode(), inputSize, acceptedNanos - startNanos);
+  Share getShare() {
+    return share;
+  }
+
+  /** Replaces the share of a scan by a part of it. */
+  void shrinkShare(Share remaining) {
+    share = remaining;
+    inputSize = stage.measureInput(remaining);
+  }
+
+  /** Returns the rows of its files, or the bytes of its buckets: comparable only in its stage. */
+  long getInputSize() {
+    return inputSize;
+  }
+
+  /** Returns a task for a {@code part} of the share, which inherits the failures of this one. */
+  Task createSubtask(Share part) {
+    Task subtask = new Task(stage, index, part);
+    subtask.failedNodes.addAll(failedNodes);
+    subtask.failedNodes.remove(part.node());
+    subtask.attemptCount = attemptCount;
+    subtask.inputLossCount = inputLossCount;
+    subtask.exitCount = exitCount;
+    return subtask;
+  }
+
+  /** Returns null unless the task has files of a partitioned scan. */
+  @Nullable FileVersion findFirstFile() {
+    PlanNode.Scan scan = stage.partitionedScan;
+    return scan == null || share.getFiles(scan).isEmpty() ? null : share.getFiles(scan).getFirst();
+  }
+
+  @Nullable Attempt findRunningAttempt() {
+    return state instanceof Running(Attempt attempt) ? attempt : null;
+  }
+
+  boolean isFinished() {
+    return state instanceof Result;
+  }
+
+  /** Returns the result of a finished task. */
+  Result getResult() {
+    return (Result) state;
   }
 
   ExchangeOutput getOutput(int exchangeId) {
-    TaskOutput.Exchanged output = (TaskOutput.Exchanged) requireNonNull(result).reply().output();
+    TaskOutput.Exchanged output = (TaskOutput.Exchanged) getResult().reply().output();
     return requireNonNull(output.exchanges().get(exchangeId));
   }
 }

@@ -1,7 +1,5 @@
 package io.wharf.coordinator.scheduler;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.exec.scan.KeySet;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
@@ -14,13 +12,13 @@ import io.wharf.table.format.PackedStatistics;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.worker.protocol.ExchangePages;
 import io.wharf.worker.protocol.FileImport;
-import io.wharf.worker.protocol.FileList;
 import io.wharf.worker.protocol.RunTask;
 import io.wharf.worker.protocol.StatementContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,10 +58,19 @@ final class TaskFactory {
   private final PlanInputs inputs;
   private final StatementContext context;
   private final KeySetMerger keySetMerger;
+  private final ScanAdmission.Ticket ticket;
+  private final Cancellation cancellation;
   private final int maxBucketCount;
 
   TaskFactory(
-      Scheduler scheduler, PlanInputs inputs, StatementContext context, KeySetMerger keySetMerger) {
+      Scheduler scheduler,
+      PlanInputs inputs,
+      StatementContext context,
+      KeySetMerger keySetMerger,
+      ScanAdmission.Ticket ticket,
+      Cancellation cancellation) {
+    this.ticket = ticket;
+    this.cancellation = cancellation;
     this.keySetMerger = keySetMerger;
     this.scheduler = scheduler;
     this.inputs = inputs;
@@ -71,50 +78,41 @@ final class TaskFactory {
     this.maxBucketCount = Math.max(1, scheduler.getWorkerCount());
   }
 
-  /** Returns by scan id the files that {@code stage} reads. */
-  Map<Integer, List<FileVersion>> listFiles(Stage stage) {
+  /** Gives {@code stage}, whose input is complete, its tasks. It may wait for admission. */
+  void createTasks(Stage stage) {
     Map<Integer, List<FileVersion>> files = new HashMap<>();
     stage.scans.forEach(scan -> files.put(scan.scanId(), listFiles(stage, scan)));
-    return files;
-  }
-
-  List<Task> createTasks(Stage stage, Map<Integer, List<FileVersion>> files) {
-    List<Task.Share> shares =
+    ticket.admitStage(files.values().stream().mapToLong(List::size).sum(), cancellation);
+    List<Share> shares =
         switch (stage.fragment.distribution()) {
           case SINGLE -> List.of();
           case SOURCE -> divideSource(stage, files);
           case EXCHANGE ->
               SkewedShares.balance(
-                  stage, divideBuckets(stage, files), scheduler.getPlacement().getMembers());
+                  stage, divideBuckets(stage, files), scheduler.getNodes().listWorkers());
         };
     if (shares.isEmpty()) {
       shares =
           List.of(
-              new Task.Share(
-                  scheduler.getLocalAddress(),
+              Share.createWhole(
+                  scheduler.getNodes().getCoordinator(),
                   files,
-                  0,
                   getInputBucketCount(stage),
                   inputs.fileImport()));
     }
-    List<Task> tasks = new ArrayList<>();
-    shares.forEach(
-        share -> tasks.add(new Task(stage, tasks.size(), share, measureInput(stage, share))));
-    stage.bucketCount = chooseBucketCount(stage, tasks);
-    return tasks;
+    shares.forEach(share -> stage.tasks.add(new Task(stage, stage.tasks.size(), share)));
+    stage.initialTaskCount = shares.size();
+    stage.bucketCount = chooseBucketCount(stage, stage.tasks);
+    stage.startNanos = scheduler.getClock().getNanos();
+    stage.stealingRoundNanos = stage.startNanos;
   }
 
-  RunTask createRequest(Task task, NodeAddress node, int attemptNumber) {
+  RunTask createRequest(Task task, int attemptNumber) {
     Stage stage = task.stage;
-    Map<Integer, FileList> files = new HashMap<>();
-    task.share
-        .files()
-        .forEach(
-            (scanId, versions) -> files.put(scanId, scheduler.getSentFiles(node).encode(versions)));
+    Share share = task.getShare();
     Map<Integer, ExchangePages> pages = new HashMap<>();
     stage.exchangeProducers.forEach(
-        (exchangeId, producer) ->
-            pages.put(exchangeId, producer.selectPages(exchangeId, task.share)));
+        (exchangeId, producer) -> pages.put(exchangeId, producer.selectPages(exchangeId, share)));
     Map<Integer, byte[]> keySets = new HashMap<>(inputs.keySets());
     Map<Integer, String> keySetObjectNames = new HashMap<>(inputs.keySetObjectNames());
     for (PlanNode.Scan scan : stage.scans) {
@@ -130,7 +128,7 @@ final class TaskFactory {
             .allMatch(consumer -> consumer.fragment.distribution() == Fragment.Distribution.SINGLE);
     int inlineBytes =
         Math.clamp(
-            (gathered ? GATHERED_STAGE_INLINE_BYTES : STAGE_INLINE_BYTES) / stage.tasks.size(),
+            (gathered ? GATHERED_STAGE_INLINE_BYTES : STAGE_INLINE_BYTES) / stage.initialTaskCount,
             MIN_INLINE_BYTES,
             MAX_INLINE_BYTES);
     return new RunTask(
@@ -138,14 +136,15 @@ final class TaskFactory {
         attemptNumber,
         stage.encodedFragment,
         task.index,
-        stage.tasks.size(),
+        stage.initialTaskCount,
         stage.bucketCount,
         inlineBytes,
-        files,
+        scheduler.getFileLists().encodeFiles(share),
+        share.rowRanges(),
         pages,
         keySets,
         keySetObjectNames,
-        task.share.fileImport());
+        share.fileImport());
   }
 
   private List<FileVersion> listFiles(Stage stage, PlanNode.Scan scan) {
@@ -192,33 +191,21 @@ final class TaskFactory {
     return remaining;
   }
 
-  private List<Task.Share> divideSource(Stage stage, Map<Integer, List<FileVersion>> files) {
-    List<Task.Share> shares = new ArrayList<>();
-    for (PlanNode.Scan scan : stage.scans) {
-      if (!scan.replicated()) {
-        scheduler
-            .divideScan(scan.tableId(), requireNonNull(files.get(scan.scanId())))
-            .forEach(
-                (owner, ownedFiles) -> {
-                  Map<Integer, List<FileVersion>> shareFiles = new HashMap<>(files);
-                  shareFiles.put(scan.scanId(), ownedFiles);
-                  shares.add(new Task.Share(owner, shareFiles, 0, 1, null));
-                });
-        return shares;
-      }
+  private List<Share> divideSource(Stage stage, Map<Integer, List<FileVersion>> files) {
+    List<Share> shares = new ArrayList<>();
+    Share whole = Share.createWhole(scheduler.getNodes().getCoordinator(), files, 1, null);
+    if (stage.partitionedScan != null) {
+      return scheduler.getNodes().moveShare(stage, whole, Set.of());
     }
-    List<Membership.Member> workers = scheduler.getPlacement().getMembers();
+    List<Membership.Member> workers = scheduler.getNodes().listWorkers();
     FileImport fileImport = inputs.fileImport();
     int shareCount =
         fileImport == null ? workers.size() : Math.min(workers.size(), fileImport.files().size());
     for (int index = 0; index < shareCount; index++) {
       shares.add(
-          new Task.Share(
-              workers.get(index).address(),
-              files,
-              0,
-              1,
-              fileImport == null ? null : selectShare(fileImport, index, shareCount)));
+          whole
+              .withNode(workers.get(index).address())
+              .withImport(fileImport == null ? null : selectShare(fileImport, index, shareCount)));
     }
     return shares;
   }
@@ -245,24 +232,11 @@ final class TaskFactory {
         || stage.consumers.iterator().next().exchangeProducers.size() != 1) {
       return maxBucketCount;
     }
-    long rowCount = tasks.stream().mapToLong(task -> task.inputSize).sum();
+    long rowCount = tasks.stream().mapToLong(Task::getInputSize).sum();
     return (int)
         Math.min(
             maxBucketCount,
             Math.max(MIN_BUCKET_COUNT, rowCount / tasks.size() / MIN_SCANNED_ROWS_PER_BUCKET));
-  }
-
-  private static long measureInput(Stage stage, Task.Share share) {
-    if (stage.fragment.distribution() == Fragment.Distribution.EXCHANGE) {
-      return stage.sumInputBytes(share.firstBucket(), share.endBucket()) / share.slice().count();
-    }
-    long rowCount = 0;
-    for (List<FileVersion> files : share.files().values()) {
-      for (FileVersion version : files) {
-        rowCount += version.file().rowCount();
-      }
-    }
-    return rowCount;
   }
 
   /** Returns the bucket count of the exchanges that {@code stage} reads, other than broadcasts. */
@@ -285,10 +259,10 @@ final class TaskFactory {
         && PlanNodes.collect(stage.fragment.root(), PlanNode.Join.class).isEmpty()
         && stage.producers.stream()
             .flatMap(producer -> producer.tasks.stream())
-            .noneMatch(task -> requireNonNull(task.result).reply().output().isRetained());
+            .noneMatch(task -> task.getResult().reply().output().isRetained());
   }
 
-  private List<Task.Share> divideBuckets(Stage stage, Map<Integer, List<FileVersion>> files) {
+  private List<Share> divideBuckets(Stage stage, Map<Integer, List<FileVersion>> files) {
     int bucketCount = getInputBucketCount(stage);
     long inputBytes = stage.sumInputBytes(0, bucketCount);
     if (inputBytes <= MAX_LOCAL_INLINE_BYTES && finishesInlineInput(stage)) {
@@ -296,7 +270,7 @@ final class TaskFactory {
     }
     long producerCount =
         stage.exchangeProducers.values().stream().mapToLong(input -> input.tasks.size()).sum();
-    List<Membership.Member> workers = scheduler.getPlacement().getMembers();
+    List<Membership.Member> workers = scheduler.getNodes().listWorkers();
     if (inputBytes < Math.max(MIN_TASK_BYTES, producerCount * LOCAL_BYTES_PER_PRODUCER)) {
       return List.of();
     }
@@ -304,19 +278,16 @@ final class TaskFactory {
     int shareCount =
         (int)
             Math.min(Math.max(inputBytes / minTaskBytes, 1), Math.min(bucketCount, workers.size()));
-    List<Task.Share> shares = new ArrayList<>();
+    List<Share> shares = new ArrayList<>();
     for (int index = 0; index < shareCount; index++) {
       NodeAddress worker =
           workers
               .get(Math.floorMod((long) context.statementId().hashCode() + index, workers.size()))
               .address();
       shares.add(
-          new Task.Share(
-              worker,
-              files,
-              index * bucketCount / shareCount,
-              (index + 1) * bucketCount / shareCount,
-              null));
+          Share.createWhole(worker, files, bucketCount, null)
+              .withBuckets(
+                  index * bucketCount / shareCount, (index + 1) * bucketCount / shareCount));
     }
     return shares;
   }

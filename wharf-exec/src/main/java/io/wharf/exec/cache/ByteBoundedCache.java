@@ -75,6 +75,11 @@ public final class ByteBoundedCache {
     return key.getValueClass().cast(entries.getIfPresent(key));
   }
 
+  /** Like {@link #find}, but does not count as a use. */
+  <V> @Nullable V peek(Key<V> key) {
+    return key.getValueClass().cast(entries.policy().getIfPresentQuietly(key));
+  }
+
   public <V> void put(Key<V> key, V value) {
     entries.put(key, value);
   }

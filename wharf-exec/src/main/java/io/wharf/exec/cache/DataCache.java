@@ -275,6 +275,19 @@ public final class DataCache {
     return cache.find(key);
   }
 
+  /** Returns the cached bytes of one field of a file. The call does not count as a use. */
+  public long measureColumn(long fileId, int fieldId) {
+    CachedFile file = cache.peek(new FileKey(fileId));
+    long byteCount = 0;
+    if (file != null) {
+      for (CachedFile.Segment segment : file.segments()) {
+        PackedColumn column = cache.peek(new ColumnKey(fileId, segment.firstPosition(), fieldId));
+        byteCount += column == null ? 0 : column.getRetainedBytes();
+      }
+    }
+    return byteCount;
+  }
+
   public PackedColumn getColumn(ColumnKey key, Supplier<PackedColumn> loader) {
     partialReadCosts.invalidate(key);
     return cache.get(key, loader);

@@ -1,10 +1,14 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.exec.aggregate.PartialAggregation;
 import io.wharf.exec.task.TaskContext;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs plan fragments on a node's {@link MorselScheduler}. Thread-safe. */
@@ -16,9 +20,9 @@ public final class PlanExecutor {
   }
 
   /**
-   * Runs {@code root}. An INTERACTIVE task starts on the calling thread, which may block in its
-   * sources and sinks, and moves to the pool after one time slice; a small one is complete on
-   * return.
+   * Runs {@code root}. An INTERACTIVE task that only merges rows starts on the calling thread,
+   * which may block in its sources and sinks, and moves to the pool after one time slice; a small
+   * one is complete on return.
    *
    * @param outputs gives one sink for each driver that produces rows: none for no rows, and only
    *     one, which receives the rows in order, for an ordered root. Each sink is finished unless
@@ -28,12 +32,58 @@ public final class PlanExecutor {
    */
   public CompletableFuture<Void> execute(
       PlanNode root, TaskContext context, Supplier<BatchSink> outputs, Priority priority) {
+    boolean startsOnCaller =
+        priority == Priority.INTERACTIVE
+            && !PlanNodes.containsMatch(root, PlanExecutor::mayRunLong);
+    return run(
+        context,
+        priority,
+        startsOnCaller,
+        outputs,
+        runtime -> new PlanCompiler(runtime).compile(root));
+  }
+
+  /**
+   * Like {@link #execute} of the PARTIAL {@code node}, but on {@code states} that it has output.
+   */
+  public CompletableFuture<Void> mergeStates(
+      PlanNode.Aggregate node,
+      BatchSource states,
+      TaskContext context,
+      Supplier<BatchSink> outputs,
+      Priority priority) {
+    return run(
+        context,
+        priority,
+        true,
+        outputs,
+        runtime ->
+            PartialAggregation.createMerger(
+                runtime, node, sinks -> runtime.runInOrder(states, sinks)));
+  }
+
+  private CompletableFuture<Void> run(
+      TaskContext context,
+      Priority priority,
+      boolean startsOnCaller,
+      Supplier<BatchSink> outputs,
+      Function<TaskRuntime, Producer> compiler) {
     TaskRuntime runtime = new TaskRuntime(scheduler, priority, context);
-    Executor firstThread = priority == Priority.INTERACTIVE ? Runnable::run : runtime::schedule;
+    Executor firstThread = startsOnCaller ? Runnable::run : runtime::schedule;
     return TaskRuntime.complete()
         .thenComposeAsync(
-            _ -> new PlanCompiler(runtime).compile(root).produce(() -> new LazySink(outputs)),
-            firstThread)
+            _ -> compiler.apply(runtime).produce(() -> new LazySink(outputs)), firstThread)
         .whenComplete((_, _) -> runtime.releaseResources());
+  }
+
+  /**
+   * Returns whether one morsel can take long in {@code node}. Only the pool can preempt that. On a
+   * virtual thread it would occupy a carrier, and a few such tasks would stop all request handlers.
+   */
+  private static boolean mayRunLong(PlanNode node) {
+    return node instanceof PlanNode.Scan
+        || node instanceof PlanNode.Join
+        || node instanceof PlanNode.Series
+        || node instanceof PlanNode.Window;
   }
 }

@@ -128,7 +128,9 @@ public final class CachedAggregation implements Producer {
   private void findCandidates(PlanNode plan, List<Long> joinTableIds, ZoneId timeZone) {
     Map<List<Expression>, CachedPipeline> pipelines = new HashMap<>();
     for (FileVersion version : scan.getFiles()) {
-      if (version.committed() && version.file().rowCount() >= MIN_FILE_ROW_COUNT) {
+      if (version.committed()
+          && scan.readsWholeFile(version.file())
+          && version.file().rowCount() >= MIN_FILE_ROW_COUNT) {
         CachedPipeline pipeline =
             pipelines.computeIfAbsent(
                 scan.listUnprovenConjuncts(version.file()),

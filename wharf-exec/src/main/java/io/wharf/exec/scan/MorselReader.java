@@ -38,7 +38,7 @@ public final class MorselReader implements BatchSource.Reader {
 
   @Override
   public boolean read(int morselIndex, BatchSink sink) {
-    return read(scan.getMorsel(morselIndex), sink);
+    return !scan.getClaims().tryClaim(morselIndex) || read(scan.getMorsel(morselIndex), sink);
   }
 
   /** Returns false if {@code sink} needs no more input. */

@@ -21,6 +21,7 @@ import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,15 +48,24 @@ public final class ScanService {
   /**
    * Returns the rows of {@code files} that {@code scan} selects. The call reads no data file.
    *
+   * @param rowRanges by file id, for the files that are read only in part
    * @param keySets by filter id; a key filter without an entry is not applied
    */
   public TableScan openScan(
       PlanNode.Scan scan,
       List<FileVersion> files,
+      Map<Long, RowRange> rowRanges,
       Map<Integer, KeySet> keySets,
       TaskContext context) {
     return new TableScan(
-        cache, scan, files, keySets, context, true, hotFieldsByTableId.get(scan.tableId()));
+        cache,
+        scan,
+        files,
+        rowRanges,
+        keySets,
+        context,
+        true,
+        hotFieldsByTableId.get(scan.tableId()));
   }
 
   /**
@@ -85,6 +95,7 @@ public final class ScanService {
             cache,
             node,
             List.of(file),
+            Map.of(),
             Map.of(),
             context,
             false,
@@ -118,6 +129,18 @@ public final class ScanService {
         files.stream()
             .map(file -> CompletableFuture.runAsync(() -> warmFile(file, fields), executor))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns the bytes of each hot field of a table of which a part of {@code file} is cached. */
+  public Map<Field, Long> measureCachedFields(long tableId, DataFile file) {
+    Map<Field, Long> byteCounts = new HashMap<>();
+    for (Field field : getHotFields(tableId)) {
+      long byteCount = cache.measureColumn(file.id(), field.id());
+      if (byteCount > 0) {
+        byteCounts.put(field, byteCount);
+      }
+    }
+    return byteCounts;
   }
 
   public long getCachedBytes() {

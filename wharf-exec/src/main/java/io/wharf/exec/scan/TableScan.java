@@ -66,7 +66,9 @@ public final class TableScan implements BatchSource {
   private final boolean[] hotColumns;
   private final List<FileVersion> files = new ArrayList<>();
   private final Map<Long, FileBundler.Selection> selectionsByBundleId = new HashMap<>();
+  private final Map<Long, RowRange> rowRanges;
   private final List<Morsel> morsels;
+  private final MorselClaims claims;
   private final LongAdder cachedFileCount = new LongAdder();
   private final LongAdder updatedFileCount = new LongAdder();
   private final LongAdder scannedRowCount = new LongAdder();
@@ -78,6 +80,7 @@ public final class TableScan implements BatchSource {
       DataCache cache,
       PlanNode.Scan node,
       List<FileVersion> files,
+      Map<Long, RowRange> rowRanges,
       Map<Integer, KeySet> keySets,
       TaskContext context,
       boolean admitsColumns,
@@ -95,7 +98,9 @@ public final class TableScan implements BatchSource {
         this.files.add(version);
       }
     }
+    this.rowRanges = rowRanges;
     this.morsels = planMorsels(this.files);
+    this.claims = new MorselClaims(morsels, System::nanoTime);
     this.admitsSmallFiles =
         !context.modifiesRows()
             || node.columns().size() <= BundleColumns.MAX_EAGER_COLUMN_COUNT
@@ -142,6 +147,15 @@ public final class TableScan implements BatchSource {
     return files;
   }
 
+  public boolean readsWholeFile(DataFile file) {
+    return rowRanges.isEmpty() || !rowRanges.containsKey(file.id());
+  }
+
+  /** Returns the claims on the morsels that are read by their index. */
+  public MorselClaims getClaims() {
+    return claims;
+  }
+
   public ByteBoundedCache getResultCache() {
     return cache.getResults();
   }
@@ -184,9 +198,12 @@ public final class TableScan implements BatchSource {
           filter.findIndexProbe(file) != null
               ? PROBED_FILE_WEIGHT
               : Math.max(file.rowCount(), MIN_FILE_WEIGHT);
-      if (weight >= MORSEL_ROWS) {
-        for (long start = 0; start < file.rowCount(); start += MORSEL_ROWS) {
-          planned.add(new Morsel(List.of(version), (int) start, start + MORSEL_ROWS, null));
+      if (weight >= MORSEL_ROWS || !readsWholeFile(file)) {
+        RowRange range = rowRanges.getOrDefault(file.id(), RowRange.ALL);
+        long end = Math.min(range.end(), file.rowCount());
+        for (long start = range.start(); start < end; start += MORSEL_ROWS) {
+          planned.add(
+              new Morsel(List.of(version), (int) start, Math.min(end, start + MORSEL_ROWS), null));
         }
         continue;
       }

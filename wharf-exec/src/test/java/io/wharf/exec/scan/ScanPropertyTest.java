@@ -110,6 +110,7 @@ final class ScanPropertyTest {
                 TestWarehouse.createScan(FIELDS, Expression.TRUE, List.of(), FIELDS),
                 files,
                 Map.of(),
+                Map.of(),
                 warehouse);
     assertThat(scan.getFiles()).hasSizeLessThan(files.size() / 2);
   }
@@ -255,7 +256,7 @@ final class ScanPropertyTest {
               services.getFirst(),
               services.getLast())) {
         List<List<Value>> actual =
-            TestWarehouse.readRows(service.openScan(scan, files, keySets, warehouse));
+            TestWarehouse.readRows(service.openScan(scan, files, Map.of(), keySets, warehouse));
         assertThat(actual.size())
             .as("row count of %s with keys %s", filter, keyVariables)
             .isEqualTo(expected.size());

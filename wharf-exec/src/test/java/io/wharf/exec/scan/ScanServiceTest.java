@@ -73,6 +73,7 @@ final class ScanServiceTest {
         TestWarehouse.createScan(columns, filter, List.of(), List.of(outputs)),
         List.of(file),
         Map.of(),
+        Map.of(),
         warehouse);
   }
 
@@ -101,6 +102,28 @@ final class ScanServiceTest {
       assertThat(runScan(file, createEquality(ID, 2046)).outputRowCount()).isZero();
       assertThat(runScan(file, createEquality(ID, rowGroupRows + 1)).outputRowCount()).isZero();
       service.warm(List.of(file), FIELDS, Runnable::run).join();
+    }
+  }
+
+  @Test
+  void adjacentRowRangesReadEachRowOnce() {
+    FileVersion file = writeFile(300_000, _ -> "", 5, 200_000);
+    for (Expression filter : List.of(Expression.TRUE, createEquality(CUSTOMER, 3))) {
+      for (int boundary : new int[] {1, CachedFile.MAX_SEGMENT_ROWS, 150_000, 299_999}) {
+        List<List<Value>> rows = new ArrayList<>();
+        for (RowRange range :
+            List.of(new RowRange(0, boundary), new RowRange(boundary, Integer.MAX_VALUE))) {
+          rows.addAll(
+              TestWarehouse.readRows(
+                  service.openScan(
+                      TestWarehouse.createScan(FIELDS, filter, List.of(), List.of(ID)),
+                      List.of(file),
+                      Map.of(file.file().id(), range),
+                      Map.of(),
+                      warehouse)));
+        }
+        assertThat(rows).isEqualTo(TestWarehouse.readRows(openScan(file, filter, ID)));
+      }
     }
   }
 
@@ -151,6 +174,7 @@ final class ScanServiceTest {
                                 .openScan(
                                     TestWarehouse.createScan(fields, filter, List.of(), fields),
                                     files,
+                                    Map.of(),
                                     Map.of(),
                                     doubles)))
                     .as("%s", filter)
@@ -216,6 +240,7 @@ final class ScanServiceTest {
         service.openScan(
             TestWarehouse.createScan(FIELDS, Expression.TRUE, List.of(), FIELDS),
             files,
+            Map.of(),
             Map.of(),
             warehouse);
     List<Integer> batchSizes = new ArrayList<>();

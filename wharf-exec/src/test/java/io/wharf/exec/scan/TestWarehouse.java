@@ -185,6 +185,7 @@ public final class TestWarehouse extends SingleTaskContext {
                 createScan(fields, Expression.TRUE, List.of(), fields),
                 List.of(file),
                 Map.of(),
+                Map.of(),
                 this));
   }
 }

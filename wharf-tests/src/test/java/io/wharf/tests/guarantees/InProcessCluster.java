@@ -92,7 +92,8 @@ final class InProcessCluster implements AutoCloseable {
   private final long queryMemoryBytes;
   private final long diskCacheBytes;
   private final Coordinator[] coordinators = new Coordinator[COORDINATOR_COUNT];
-  private final int firstPort = TestCluster.findFreePorts(COORDINATOR_COUNT + WORKER_COUNT);
+  private final int workerCount;
+  private final int[] ports;
   private final Map<String, Runnable> stopActions = new ConcurrentHashMap<>();
   private final int[] clientPorts = new int[COORDINATOR_COUNT];
   private final List<SqlClient> clients = new CopyOnWriteArrayList<>();
@@ -108,21 +109,36 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   InProcessCluster(Path directory, long queryMemoryBytes, long diskCacheBytes) throws IOException {
-    this(directory, queryMemoryBytes, diskCacheBytes, new MemoryObjectStore());
+    this(directory, queryMemoryBytes, diskCacheBytes, new MemoryObjectStore(), WORKER_COUNT);
   }
 
   InProcessCluster(Path directory, ObjectStore store) throws IOException {
-    this(directory, 400 << 20, 0, store);
+    this(directory, 400 << 20, 0, store, WORKER_COUNT);
   }
 
   private InProcessCluster(
-      Path directory, long queryMemoryBytes, long diskCacheBytes, ObjectStore store)
+      Path directory,
+      long queryMemoryBytes,
+      long diskCacheBytes,
+      ObjectStore store,
+      int workerCount)
       throws IOException {
+    this.workerCount = workerCount;
+    int rangeSize = COORDINATOR_COUNT + WORKER_COUNT;
+    this.ports =
+        IntStream.generate(() -> TestCluster.findFreePorts(rangeSize))
+            .flatMap(first -> IntStream.range(first, first + rangeSize))
+            .limit(COORDINATOR_COUNT + workerCount)
+            .toArray();
     this.store = store;
     this.diskCacheBytes = diskCacheBytes;
     this.directory = directory;
     this.queryMemoryBytes = queryMemoryBytes;
     restartNodes();
+  }
+
+  static InProcessCluster startWithWorkers(Path directory, int workerCount) throws IOException {
+    return new InProcessCluster(directory, 64 << 20, 0, new MemoryObjectStore(), workerCount);
   }
 
   /** Returns a connection that {@link #reset} closes. */
@@ -216,10 +232,10 @@ final class InProcessCluster implements AutoCloseable {
 
   /** Starts the nodes that are down, and waits until each coordinator reaches all workers. */
   void restartNodes() throws IOException {
-    if (stopActions.size() == COORDINATOR_COUNT + WORKER_COUNT) {
+    if (stopActions.size() == COORDINATOR_COUNT + workerCount) {
       return;
     }
-    for (int index = 0; index < COORDINATOR_COUNT + WORKER_COUNT; index++) {
+    for (int index = 0; index < COORDINATOR_COUNT + workerCount; index++) {
       String nodeName =
           index < COORDINATOR_COUNT
               ? "coordinator-" + index
@@ -235,7 +251,7 @@ final class InProcessCluster implements AutoCloseable {
           () ->
               client.queryLong(
                       "SELECT count(*) FROM system.nodes WHERE role = 'worker' AND reachable")
-                  == WORKER_COUNT);
+                  == workerCount);
     }
   }
 
@@ -259,7 +275,7 @@ final class InProcessCluster implements AutoCloseable {
     NodeConfiguration configuration =
         new NodeConfiguration(
             getAddress(index),
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), firstPort + index),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), ports[index]),
             "",
             null,
             IntStream.range(0, COORDINATOR_COUNT).mapToObj(this::getAddress).toList(),
@@ -310,7 +326,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   private NodeAddress getAddress(int index) {
-    return new NodeAddress("127.0.0.1", firstPort + index);
+    return new NodeAddress("127.0.0.1", ports[index]);
   }
 
   private ObjectStore createStoreView(String nodeName) {

@@ -1,5 +1,6 @@
 package io.wharf.worker.protocol;
 
+import io.wharf.exec.scan.RowRange;
 import io.wharf.rpc.Encoded;
 import io.wharf.rpc.Request;
 import io.wharf.sql.plan.Fragment;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param bucketCount the buckets of each output exchange that is not a broadcast
  * @param inlineBytes the most output that the reply carries for one exchange
  * @param files by scan id
+ * @param rowRanges by file id, for the files of the partitioned scan that it reads only in part
  * @param inputs by exchange id
  * @param keySets serialized, by filter id
  * @param keySetObjectNames the key sets that are in the store, by filter id
@@ -26,6 +28,7 @@ public record RunTask(
     int bucketCount,
     int inlineBytes,
     Map<Integer, FileList> files,
+    Map<Long, RowRange> rowRanges,
     Map<Integer, ExchangePages> inputs,
     Map<Integer, byte[]> keySets,
     Map<Integer, String> keySetObjectNames,
@@ -33,6 +36,43 @@ public record RunTask(
     implements Request<TaskReply> {
   public Fragment fragment() {
     return encodedFragment.getValue(Fragment.class);
+  }
+
+  /** Returns the request of another attempt of the same scanning stage, on whole files. */
+  public RunTask withShare(
+      int newAttemptNumber, int newTaskIndex, Map<Integer, FileList> newFiles) {
+    return new RunTask(
+        statement,
+        newAttemptNumber,
+        encodedFragment,
+        newTaskIndex,
+        taskCount,
+        bucketCount,
+        inlineBytes,
+        newFiles,
+        Map.of(),
+        inputs,
+        keySets,
+        keySetObjectNames,
+        fileImport);
+  }
+
+  /** Returns this request with no limit on the output that the reply carries. */
+  public RunTask withInlineOutput() {
+    return new RunTask(
+        statement,
+        attemptNumber,
+        encodedFragment,
+        taskIndex,
+        taskCount,
+        bucketCount,
+        Integer.MAX_VALUE,
+        files,
+        rowRanges,
+        inputs,
+        keySets,
+        keySetObjectNames,
+        fileImport);
   }
 
   public AttemptId getAttemptId() {

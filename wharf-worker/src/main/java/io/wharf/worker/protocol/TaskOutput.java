@@ -2,6 +2,7 @@ package io.wharf.worker.protocol;
 
 import io.wharf.exec.write.MarkerResult;
 import io.wharf.storage.DataFile;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -29,7 +30,19 @@ public sealed interface TaskOutput {
    */
   record Exchanged(
       Map<Integer, ExchangeOutput> exchanges, Map<Integer, List<byte[]>> keySets, long rowCount)
-      implements TaskOutput {}
+      implements TaskOutput {
+    /** Returns an output with the same exchanges and buckets, but no row and no key set. */
+    public Exchanged withoutRows() {
+      Map<Integer, ExchangeOutput> empty = new HashMap<>();
+      exchanges.forEach(
+          (id, output) -> {
+            int offsetCount = output.pageOffsets().length;
+            empty.put(
+                id, new ExchangeOutput(new int[offsetCount], new long[offsetCount], List.of()));
+          });
+      return new Exchanged(empty, Map.of(), 0);
+    }
+  }
 
   /** The next rows for the client. Unless {@code finished}, {@link FetchResults} returns more. */
   record Results(List<byte[]> pages, boolean finished, long rowCount) implements TaskOutput {}

@@ -5,16 +5,31 @@ import io.wharf.exec.pipeline.OperatorFigures;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.rpc.NodeAddress;
 import java.util.List;
+import java.util.Map;
 
 /** The outcome of an attempt that raised no error of its own. */
 public sealed interface TaskReply {
-  /** The attempt produced {@code output}. {@code operatorFigures} is empty without profiling. */
+  /**
+   * The attempt produced {@code output}.
+   *
+   * @param operatorFigures empty without profiling
+   * @param releasedPositions by file id, the position from which it left a file to other tasks
+   */
   record Succeeded(
       TaskOutput output,
       ScanStatistics scanStatistics,
       List<OperatorFigures> operatorFigures,
-      List<RejectedRow> rejectedRows)
-      implements TaskReply {}
+      List<RejectedRow> rejectedRows,
+      Map<Long, Integer> releasedPositions)
+      implements TaskReply {
+    public Succeeded withOutput(TaskOutput newOutput) {
+      return new Succeeded(
+          newOutput, scanStatistics, operatorFigures, rejectedRows, releasedPositions);
+    }
+  }
+
+  /** A relay got no reply: see {@link io.wharf.rpc.NodeUnreachableException}. */
+  record Unreachable(boolean isDisconnection) implements TaskReply {}
 
   /** Pages that {@code node} should hold could not be read. */
   record InputLost(NodeAddress node) implements TaskReply {}

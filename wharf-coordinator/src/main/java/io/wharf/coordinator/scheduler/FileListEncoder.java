@@ -1,0 +1,74 @@
+package io.wharf.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Transport;
+import io.wharf.storage.FileVersion;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.FetchFiles;
+import io.wharf.worker.protocol.FileDescriptor;
+import io.wharf.worker.protocol.FileList;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Describes the files of tasks to the nodes that run them. Thread-safe. */
+final class FileListEncoder {
+  private static final Duration IDLE_NODE_RETENTION = Duration.ofMinutes(30);
+
+  private final RecentDeletions recentDeletions = new RecentDeletions();
+  private final LoadingCache<NodeAddress, SentFiles> sentFiles =
+      Caffeine.newBuilder()
+          .expireAfterAccess(IDLE_NODE_RETENTION)
+          .executor(Runnable::run)
+          .build(_ -> new SentFiles(recentDeletions));
+  private final Map<AttemptId, Map<Integer, List<FileVersion>>> filesByRunningAttempt =
+      new ConcurrentHashMap<>();
+
+  FileListEncoder(Transport transport) {
+    transport.register(FetchFiles.class, this::describeFiles);
+  }
+
+  /** Returns the files of {@code share} by scan id, with what its node may lack. */
+  Map<Integer, FileList> encodeFiles(Share share) {
+    Map<Integer, FileList> lists = new HashMap<>();
+    share
+        .files()
+        .forEach((scanId, files) -> lists.put(scanId, sentFiles.get(share.node()).encode(files)));
+    return lists;
+  }
+
+  /** Lets the node of {@code attempt} fetch descriptors until {@link #endAttempt}. */
+  void startAttempt(Attempt attempt) {
+    filesByRunningAttempt.put(attempt.getId(), attempt.task.getShare().files());
+  }
+
+  void endAttempt(Attempt attempt, boolean hasSucceeded) {
+    filesByRunningAttempt.remove(attempt.getId());
+    if (hasSucceeded) {
+      for (FileList list : attempt.request.files().values()) {
+        sentFiles.get(attempt.node).acknowledge(list);
+      }
+    }
+  }
+
+  private List<FileDescriptor> describeFiles(FetchFiles request) {
+    Map<Integer, List<FileVersion>> files = filesByRunningAttempt.get(request.attempt());
+    if (files == null) {
+      throw WharfException.format(
+          SqlState.QUERY_CANCELED, "attempt %s has ended", request.attempt());
+    }
+    return Arrays.stream(request.indexes())
+        .mapToObj(requireNonNull(files.get(request.scanId()))::get)
+        .map(FileDescriptor::of)
+        .toList();
+  }
+}

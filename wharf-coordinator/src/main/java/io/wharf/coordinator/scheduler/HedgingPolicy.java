@@ -1,0 +1,165 @@
+package io.wharf.coordinator.scheduler;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.WorkerState;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.storage.FileVersion;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the slow attempts whose shares also start on other workers. Thread-safe.
+ *
+ * <p>An attempt is slow by the measure of its stage's finished tasks or, in a stage with few tasks,
+ * of earlier tasks like it. A hedge that can start warm is made after milliseconds, and one that
+ * must read the store or writes files only after seconds.
+ */
+final class HedgingPolicy {
+  private static final int MIN_WIDE_STAGE_TASK_COUNT = 8;
+  private static final double WARM_DELAY_FACTOR = 1.5;
+  private static final long MIN_WARM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int COLD_DELAY_FACTOR = 4;
+  private static final long MIN_COLD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long NON_LOCAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A longer scan is divided by {@link SplitStealer} instead of being repeated. */
+  private static final long MAX_WARM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** An attempt that has run this many times its hedge delay may use all of the budget. */
+  private static final int URGENT_FACTOR = 2;
+
+  private static final int MAX_HEDGES_PER_TASK = 2;
+  private static final long MAX_WARM_INPUT_BYTES = 8 << 20;
+  private static final int MAX_TASK_KIND_COUNT = 4096;
+
+  /** Another worker would read each file of a large share from the store, and evict its own. */
+  private static final long NANOS_PER_COLD_FILE = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Tasks of one kind run the same operators on the same columns of inputs of a similar size. */
+  private record TaskKind(int shapeHash, int sizeClass) {}
+
+  private final NodeSelector nodes;
+  private final HedgeBudget budget = new HedgeBudget();
+  private final LoadingCache<TaskKind, LatencyHistory> histories =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_TASK_KIND_COUNT)
+          .executor(Runnable::run)
+          .build(_ -> new LatencyHistory());
+
+  HedgingPolicy(NodeSelector nodes) {
+    this.nodes = nodes;
+  }
+
+  void recordStart(Stage stage) {
+    budget.recordTasks(stage.tasks.size());
+  }
+
+  /** Learns from {@code stage}, which has just become complete. */
+  void recordEnd(Stage stage) {
+    if (stage.initialTaskCount < MIN_WIDE_STAGE_TASK_COUNT) {
+      for (Task task : stage.tasks) {
+        if (canStartWarm(task)) {
+          getHistory(task).recordDuration(task.getResult().durationNanos());
+        }
+      }
+    }
+  }
+
+  /** Returns the tasks of {@code stage} to hedge now, each with the shares of its hedges. */
+  Map<Task, List<Share>> planHedges(Stage stage, long nowNanos) {
+    Map<Task, List<Share>> hedges = new LinkedHashMap<>();
+    StageTimes times = StageTimes.measure(stage);
+    for (Task task : stage.tasks) {
+      Attempt attempt = task.findRunningAttempt();
+      if (attempt == null || !task.hedges.isEmpty() || task.hedgeCount >= MAX_HEDGES_PER_TASK) {
+        continue;
+      }
+      long elapsedNanos = nowNanos - attempt.startNanos;
+      List<Share> shares = List.of();
+      if (elapsedNanos > NON_LOCAL_TIMEOUT_NANOS && hasBetterHolder(attempt)) {
+        if (budget.tryAcquire(true)) {
+          shares = nodes.moveShare(stage, task.getShare(), Set.of());
+        }
+      } else if (!attempt.node.equals(nodes.getCoordinator())) {
+        double delayNanos = computeDelayNanos(task, times);
+        if (elapsedNanos > delayNanos
+            && budget.tryAcquire(elapsedNanos > URGENT_FACTOR * delayNanos)) {
+          Set<NodeAddress> excluded = new HashSet<>(task.failedNodes);
+          excluded.add(attempt.node);
+          shares = nodes.moveShare(stage, task.getShare(), excluded);
+          task.hedgeCount += shares.isEmpty() ? 1 : 0;
+        }
+      }
+      if (!shares.isEmpty()) {
+        hedges.put(task, shares);
+      }
+    }
+    return hedges;
+  }
+
+  /**
+   * A scan that moved while its holders were unreachable reads the store, which may be down, when
+   * they are back and have the files in their caches.
+   */
+  private boolean hasBetterHolder(Attempt attempt) {
+    FileVersion first = attempt.task.findFirstFile();
+    if (first == null || !attempt.isNonLocal || attempt.task.isStolen) {
+      return false;
+    }
+    long fileId = first.file().id();
+    WorkerState worker = nodes.getRouter().findWorker(fileId, Set.of());
+    return worker != null
+        && !worker.getAddress().equals(attempt.node)
+        && (nodes.getRouter().isHolder(fileId, worker.getAddress())
+            || attempt.node.equals(nodes.getCoordinator()));
+  }
+
+  /** {@code times} is null until half of the stage's tasks have finished. */
+  private double computeDelayNanos(Task task, @Nullable StageTimes times) {
+    double warmNanos = Double.POSITIVE_INFINITY;
+    if (task.stage.initialTaskCount < MIN_WIDE_STAGE_TASK_COUNT) {
+      if (canStartWarm(task)) {
+        warmNanos = WARM_DELAY_FACTOR * (double) getHistory(task).getPercentileNanos();
+      }
+    } else if (times != null && canStartWarm(task)) {
+      warmNanos = WARM_DELAY_FACTOR * times.estimateSlowNanos(task);
+    }
+    if (warmNanos <= MAX_WARM_DELAY_NANOS) {
+      return Math.max(MIN_WARM_DELAY_NANOS, (long) warmNanos);
+    }
+    if (times == null) {
+      return Double.POSITIVE_INFINITY;
+    }
+    long fileCount = task.getShare().files().values().stream().mapToLong(List::size).sum();
+    return Math.max(
+            MIN_COLD_DELAY_NANOS, (long) (COLD_DELAY_FACTOR * times.estimateMedianNanos(task)))
+        + (double) NANOS_PER_COLD_FILE
+            * Math.max(0, fileCount - ScanAdmission.MAX_EXEMPT_FILE_COUNT);
+  }
+
+  /** Returns whether a hedge of {@code task} would neither read the store nor write to it. */
+  private boolean canStartWarm(Task task) {
+    Stage stage = task.stage;
+    WorkerState worker = nodes.findWorker(task.getShare().node());
+    if (worker == null || stage.fragment.writesTable()) {
+      return false;
+    }
+    return stage.partitionedScan != null
+        ? worker.hasWarmReplicas()
+        : stage.fragment.distribution() == Fragment.Distribution.EXCHANGE
+            && task.getInputSize() <= MAX_WARM_INPUT_BYTES
+            && stage.initialTaskCount < nodes.listWorkers().size();
+  }
+
+  private LatencyHistory getHistory(Task task) {
+    int sizeClass = Long.numberOfLeadingZeros(task.getInputSize()) / 2;
+    return histories.get(new TaskKind(task.stage.getShapeHash(), sizeClass));
+  }
+}

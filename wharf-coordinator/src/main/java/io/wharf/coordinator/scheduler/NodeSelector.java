@@ -1,0 +1,87 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.WorkerState;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.FileVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes on which one coordinator can run tasks. Thread-safe. */
+final class NodeSelector {
+  private static final int MAX_WORKERS_PER_TASK = 3;
+
+  private final NodeAddress coordinator;
+  private final Membership membership;
+  private final Router router;
+
+  NodeSelector(NodeAddress coordinator, Membership membership, Router router) {
+    this.coordinator = coordinator;
+    this.membership = membership;
+    this.router = router;
+  }
+
+  NodeAddress getCoordinator() {
+    return coordinator;
+  }
+
+  Router getRouter() {
+    return router;
+  }
+
+  List<Membership.Member> listWorkers() {
+    return membership.getReachableMembers();
+  }
+
+  /** Returns null for the coordinator, and for an unknown node. */
+  @Nullable WorkerState findWorker(NodeAddress node) {
+    return membership.findWorker(node);
+  }
+
+  boolean isReachable(NodeAddress node) {
+    return node.equals(coordinator) || membership.isReachable(node);
+  }
+
+  /** Returns whether {@code node} takes new tasks. */
+  boolean isAvailable(NodeAddress node) {
+    WorkerState worker = membership.findWorker(node);
+    return worker == null ? node.equals(coordinator) : worker.isAvailable();
+  }
+
+  /** Returns whether {@code task} is a scan on a node that does not hold its first file. */
+  boolean isNonLocal(Task task) {
+    FileVersion first = task.findFirstFile();
+    return first != null && !router.isHolder(first.file().id(), task.getShare().node());
+  }
+
+  /** Returns the holder of a file, then other workers, and at last the coordinator. */
+  NodeAddress chooseNode(long fileId, Set<NodeAddress> failedNodes) {
+    WorkerState worker =
+        failedNodes.size() < MAX_WORKERS_PER_TASK ? router.findWorker(fileId, failedNodes) : null;
+    return worker == null ? coordinator : worker.getAddress();
+  }
+
+  /**
+   * Returns {@code share} of {@code stage} on workers that are not {@code excluded}, or nothing if
+   * no worker should try it. The files of a scan go to their holders, and so to several workers.
+   */
+  List<Share> moveShare(Stage stage, Share share, Set<NodeAddress> excluded) {
+    if (excluded.size() >= MAX_WORKERS_PER_TASK) {
+      return List.of();
+    }
+    PlanNode.Scan scan = stage.partitionedScan;
+    if (scan == null) {
+      WorkerState worker =
+          router.findSubstitute(31L * share.node().hashCode() + stage.startNanos, excluded);
+      return worker == null ? List.of() : List.of(share.withNode(worker.getAddress()));
+    }
+    List<Share> shares = new ArrayList<>();
+    router
+        .divideFiles(share.getFiles(scan), excluded)
+        .forEach((node, files) -> shares.add(share.withNode(node).withFiles(scan, files)));
+    return shares;
+  }
+}

@@ -1,0 +1,337 @@
+package io.wharf.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.NodeUnreachableException;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.TaskOutput;
+import io.wharf.worker.protocol.TaskReply;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which attempts of a plan's tasks run and which are accepted, and recovers from failures.
+ * Events and the time go in, and {@link TaskCommands} come out. Confined to the statement's thread.
+ *
+ * <p>Invariants: the shares of a stage's tasks are disjoint and together are its input, so each
+ * split is in exactly one accepted attempt. All accepted consumers of a task have read the same
+ * attempt of it, or attempts that {@link Repeatability} holds interchangeable.
+ */
+final class QueryStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryStateMachine.class);
+
+  private final List<Stage> stages;
+  private final TaskFactory taskFactory;
+  private final TaskCommands commands;
+  private final NodeSelector nodes;
+  private final RetryPolicy retries;
+  private final HedgingPolicy hedging;
+  private final SplitStealer stealer;
+  private final Clock clock;
+  private int nextAttemptNumber;
+
+  QueryStateMachine(
+      List<Stage> stages,
+      TaskFactory taskFactory,
+      TaskCommands commands,
+      NodeSelector nodes,
+      HedgingPolicy hedging,
+      Clock clock) {
+    this.stages = stages;
+    this.taskFactory = taskFactory;
+    this.commands = commands;
+    this.nodes = nodes;
+    this.retries = new RetryPolicy(nodes, clock);
+    this.hedging = hedging;
+    this.stealer = new SplitStealer(nodes, commands);
+    this.clock = clock;
+  }
+
+  /** Starts the tasks that can run, and returns whether all final stages are complete. */
+  boolean advance() {
+    boolean complete = true;
+    for (Stage stage : stages) {
+      complete &= !stage.consumers.isEmpty() || advanceStage(stage);
+    }
+    return complete;
+  }
+
+  void handleEvent(TaskEvent event) {
+    switch (event) {
+      case TaskEvent.Replied replied -> handleReply(replied);
+      case TaskEvent.Merged(List<TaskEvent.Replied> replies) -> {
+        if (replies.stream().allMatch(replied -> replied.attempt().isRunning())) {
+          replies.forEach(this::handleReply);
+        } else {
+          replies.forEach(replied -> abandonAttempt(replied.attempt()));
+        }
+      }
+      case TaskEvent.Failed(Attempt attempt, WharfException failure) ->
+          handleFailure(attempt, failure);
+      case TaskEvent.RelayLost(Attempt attempt) -> abandonAttempt(attempt);
+      case TaskEvent.SplitsReleased(Attempt attempt, Map<Long, Integer> positions) -> {
+        if (attempt.isRunning()) {
+          moveReleasedSplits(attempt.task, positions);
+        }
+      }
+    }
+  }
+
+  /** Reacts to what sends no event: silent nodes and slow attempts. */
+  void checkTimeouts() {
+    long nowNanos = clock.getNanos();
+    for (Stage stage : stages) {
+      abandonSilentNodes(stage);
+    }
+    for (Stage stage : stages) {
+      if (!stage.tasks.isEmpty() && !stage.isComplete() && stage.hasCompleteInput()) {
+        hedging.planHedges(stage, nowNanos).forEach(this::startHedges);
+        stealer.requestSplits(stage, nowNanos);
+      }
+    }
+  }
+
+  /**
+   * Starts what {@code stage} waits for, and returns whether it is complete. Lost output that no
+   * stage needs stays lost.
+   */
+  private boolean advanceStage(Stage stage) {
+    if (stage.isComplete()) {
+      return true;
+    }
+    boolean ready = true;
+    for (Stage producer : stage.producers) {
+      ready &= advanceStage(producer);
+    }
+    // The rerun of one producer may have reset another.
+    if (!ready || !stage.hasCompleteInput()) {
+      return false;
+    }
+    if (stage.tasks.isEmpty()) {
+      taskFactory.createTasks(stage);
+      hedging.recordStart(stage);
+    }
+    List<Task> started = new ArrayList<>();
+    for (Task task : stage.listPendingTasks()) {
+      if (task.state.equals(new Task.Pending(true))
+          && !Repeatability.isRepeatable(stage.fragment)) {
+        stage.forgetKeySets();
+        stage.consumers.forEach(this::resetStage);
+      }
+      List<Task> placed = retries.placeTask(task);
+      stage.replaceTask(task, placed);
+      started.addAll(placed);
+    }
+    startAttempts(started);
+    return false;
+  }
+
+  private void resetStage(Stage stage) {
+    releaseTasks(stage.tasks);
+    stage.tasks.clear();
+    stage.forgetKeySets();
+    stage.consumers.forEach(this::resetStage);
+  }
+
+  private void startAttempts(List<Task> tasks) {
+    List<Attempt> attempts = new ArrayList<>();
+    for (Task task : tasks) {
+      RunTask request = taskFactory.createRequest(task, nextAttemptNumber++);
+      Attempt attempt =
+          new Attempt(
+              task, task.getShare().node(), request, clock.getNanos(), nodes.isNonLocal(task));
+      task.state = new Task.Running(attempt);
+      task.attemptCount++;
+      task.stage.attemptCount++;
+      attempts.add(attempt);
+    }
+    if (!attempts.isEmpty()) {
+      commands.startAttempts(attempts);
+    }
+  }
+
+  private void startHedges(Task task, List<Share> shares) {
+    task.hedgeCount++;
+    task.hedges = shares.stream().map(task::createSubtask).toList();
+    task.hedges.forEach(hedge -> hedge.hedgedTask = task);
+    startAttempts(task.hedges);
+  }
+
+  private void handleReply(TaskEvent.Replied replied) {
+    Attempt attempt = replied.attempt();
+    if (!attempt.isRunning()) {
+      return;
+    }
+    switch (replied.reply()) {
+      case TaskReply.Succeeded reply -> acceptAttempt(attempt, reply, replied.nanos());
+      case TaskReply.Unreachable(boolean isDisconnection) ->
+          handleFailure(
+              attempt,
+              new NodeUnreachableException(
+                  attempt.node, "relay " + attempt.relay + " got no reply", isDisconnection));
+      case TaskReply.InputLost(NodeAddress producer) when retries.isCoordinator(producer) ->
+          handleFailure(
+              attempt,
+              WharfException.format(
+                  SqlState.IO_ERROR,
+                  "node %s could not read exchange output from coordinator %s",
+                  attempt.node,
+                  producer));
+      case TaskReply.InputLost(NodeAddress producer) -> {
+        // A reader that loses input again may be the node that is cut off.
+        if (++attempt.task.inputLossCount > 1) {
+          attempt.task.failedNodes.add(attempt.node);
+        }
+        abandonAttempt(attempt);
+        attempt.task.stage.producers.forEach(stage -> discardOutput(stage, producer::equals));
+      }
+    }
+  }
+
+  private void acceptAttempt(Attempt attempt, TaskReply.Succeeded reply, long endNanos) {
+    Task task = attempt.task;
+    moveReleasedSplits(task, reply.releasedPositions());
+    cancelHedges(task);
+    task.state =
+        new Task.Result(attempt.node, attempt.getId(), reply, endNanos - attempt.startNanos);
+    task.rejectedRows = reply.rejectedRows();
+    if (reply.output() instanceof TaskOutput.Exchanged exchanged) {
+      task.keySets = exchanged.keySets();
+    }
+    Task hedged = task.hedgedTask;
+    if (hedged != null && hedged.hedges.stream().allMatch(Task::isFinished)) {
+      abandonAttempt(requireNonNull(hedged.findRunningAttempt()));
+    }
+    if (task.stage.isComplete()) {
+      hedging.recordEnd(task.stage);
+      StageReport.logIfSlow(task.stage, attempt.getId().statementId(), endNanos);
+    }
+  }
+
+  /** The hedges read the released splits too, so they can no longer replace the task. */
+  private void moveReleasedSplits(Task task, Map<Long, Integer> positions) {
+    List<Task> helpers = stealer.takeSplits(task, positions);
+    if (!helpers.isEmpty()) {
+      cancelHedges(task);
+      task.stage.tasks.addAll(helpers);
+    }
+  }
+
+  private void handleFailure(Attempt attempt, WharfException failure) {
+    if (attempt.isRunning()) {
+      retries.recordFailure(attempt, failure);
+      LOGGER.info(
+          "retrying a task of statement {} that failed on {}: {}",
+          attempt.getId().statementId(),
+          attempt.node,
+          failure.getMessage());
+      abandonAttempt(attempt);
+    }
+  }
+
+  /**
+   * Gives up {@code attempt}, if it runs. Its task's hedges take over, or the task becomes pending.
+   * A hedge is useless without its siblings, which are given up too.
+   */
+  private void abandonAttempt(Attempt attempt) {
+    if (!attempt.isRunning()) {
+      return;
+    }
+    Task task = attempt.task;
+    if (task.hedgedTask != null) {
+      task.hedgedTask.failedNodes.add(attempt.node);
+      task.hedgedTask.exitCount = task.exitCount;
+      cancelHedges(task.hedgedTask);
+      return;
+    }
+    List<Task> hedges = task.hedges;
+    task.hedges = List.of();
+    releaseTasks(List.of(task));
+    if (!hedges.isEmpty()) {
+      hedges.forEach(hedge -> hedge.hedgedTask = null);
+      task.stage.replaceTask(task, hedges);
+    }
+  }
+
+  private void cancelHedges(Task task) {
+    if (!task.hedges.isEmpty()) {
+      releaseTasks(task.hedges);
+      task.hedges = List.of();
+    }
+  }
+
+  /** A paused or cut-off node sends no error, so the failure detector has to reveal it. */
+  private void abandonSilentNodes(Stage stage) {
+    for (Attempt attempt : stage.listRunningAttempts()) {
+      if (retries.isLost(attempt.node)) {
+        attempt.task.failedNodes.add(attempt.node);
+        abandonAttempt(attempt);
+      } else if (attempt.relay != null && retries.isLost(attempt.relay)) {
+        abandonAttempt(attempt);
+      }
+    }
+    discardOutput(stage, retries::isLost);
+  }
+
+  /**
+   * Forgets the output that {@code stage} keeps on lost nodes. A running consumer that has already
+   * read its part may still be accepted, like one that had finished.
+   */
+  private void discardOutput(Stage stage, Predicate<NodeAddress> isLost) {
+    Set<NodeAddress> lostNodes = new LinkedHashSet<>();
+    for (Task task : stage.tasks) {
+      if (task.state instanceof Task.Result result
+          && result.reply().output().isRetained()
+          && isLost.test(result.node())) {
+        releaseTasks(List.of(task));
+        task.state = new Task.Pending(true);
+        task.failedNodes.add(result.node());
+        lostNodes.add(result.node());
+      }
+    }
+    for (NodeAddress node : lostNodes) {
+      for (Stage consumer : stage.consumers) {
+        consumer.listRunningAttempts().forEach(reader -> commands.abandonProducer(reader, node));
+      }
+    }
+  }
+
+  /** Cancels what still runs, and frees the output that nodes hold. */
+  void releaseAll() {
+    releaseTasks(stages.stream().flatMap(stage -> stage.tasks.stream()).toList());
+  }
+
+  /** Cancels the attempts of {@code tasks} and their hedges, and discards their results. */
+  private void releaseTasks(List<Task> tasks) {
+    Map<NodeAddress, List<AttemptId>> attemptIds = new LinkedHashMap<>();
+    for (Task task : tasks) {
+      cancelHedges(task);
+      switch (task.state) {
+        case Task.Pending _ -> {}
+        case Task.Running(Attempt attempt) ->
+            attemptIds.computeIfAbsent(attempt.node, _ -> new ArrayList<>()).add(attempt.getId());
+        case Task.Result result -> {
+          if (result.reply().output().isRetained()) {
+            attemptIds
+                .computeIfAbsent(result.node(), _ -> new ArrayList<>())
+                .add(result.attemptId());
+          }
+        }
+      }
+      task.state = new Task.Pending(false);
+    }
+    attemptIds.forEach(commands::releaseAttempts);
+  }
+}

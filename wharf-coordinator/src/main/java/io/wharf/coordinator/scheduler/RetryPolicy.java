@@ -1,0 +1,148 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.NodeUnreachableException;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides for one execution whether and where a failed task runs again. Confined to the statement's
+ * thread.
+ *
+ * <p>Invariant: a task that may itself make nodes exit is given to at most two workers, and a
+ * statement under which two workers have exited is never moved to the coordinator.
+ */
+final class RetryPolicy {
+  private static final int MAX_ATTEMPTS_PER_TASK = 12;
+
+  /** One exit is taken for a failure of the machine. */
+  private static final int MAX_EXIT_COUNT = 1;
+
+  /** A suspected node's work is kept for this fraction of the statement's age. */
+  private static final int GRACE_PERIOD_RATIO = 6;
+
+  private static final long MAX_GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** Errors of a node or its connections, which another node may not have. */
+  private static final Set<SqlState> RETRYABLE_STATES =
+      EnumSet.of(
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.IO_ERROR,
+          SqlState.DISK_FULL,
+          SqlState.QUERY_CANCELED);
+
+  private final NodeSelector nodes;
+  private final Clock clock;
+  private final long startNanos;
+  private final Map<NodeAddress, Long> suspicionStartNanos = new HashMap<>();
+  private final Set<NodeAddress> exitedNodes = new LinkedHashSet<>();
+
+  RetryPolicy(NodeSelector nodes, Clock clock) {
+    this.nodes = nodes;
+    this.clock = clock;
+    this.startNanos = clock.getNanos();
+  }
+
+  boolean isCoordinator(NodeAddress node) {
+    return node.equals(nodes.getCoordinator());
+  }
+
+  /** Throws unless the task of {@code attempt} may run again. */
+  void recordFailure(Attempt attempt, WharfException failure) {
+    Task task = attempt.task;
+    boolean hasOtherAttempt = task.hedgedTask != null || !task.hedges.isEmpty();
+    // The original attempt decides the outcome: a hedge's node may just be short of memory.
+    if (task.hedgedTask == null) {
+      requireRetryable(failure, isCoordinator(attempt.node) && !hasOtherAttempt);
+    }
+    task.failedNodes.add(attempt.node);
+    if (recordExit(attempt.node, failure)) {
+      requireFewExits(++task.exitCount);
+      task.hedges.forEach(hedge -> hedge.exitCount = task.exitCount);
+    }
+  }
+
+  /** Like {@link #recordFailure}, for the only request of this policy's owner. */
+  void recordRequestFailure(NodeAddress node, WharfException failure) {
+    requireRetryable(failure, isCoordinator(node));
+    if (recordExit(node, failure)) {
+      requireFewExits(exitedNodes.size());
+    }
+  }
+
+  /** Returns the tasks that run the share of the pending {@code task}: itself, if its node can. */
+  List<Task> placeTask(Task task) {
+    if (task.attemptCount >= MAX_ATTEMPTS_PER_TASK) {
+      throw WharfException.format(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "a task of fragment %d did not finish in %d attempts; failed nodes: %s",
+          task.stage.fragment.id(),
+          MAX_ATTEMPTS_PER_TASK,
+          task.failedNodes);
+    }
+    NodeAddress node = task.getShare().node();
+    if (nodes.isAvailable(node) && !task.failedNodes.contains(node)) {
+      return List.of(task);
+    }
+    List<Share> shares = nodes.moveShare(task.stage, task.getShare(), task.failedNodes);
+    if (shares.isEmpty()) {
+      requireFewExits(exitedNodes.size());
+      shares = List.of(task.getShare().withNode(nodes.getCoordinator()));
+    }
+    List<Task> subtasks = shares.stream().map(task::createSubtask).toList();
+    subtasks.getFirst().rejectedRows = task.rejectedRows;
+    return subtasks;
+  }
+
+  /**
+   * Returns whether the work of a suspected node is given up. A busy node can miss a probe, so the
+   * more work that would discard, the longer it is kept. A node that has exited fails its calls.
+   */
+  boolean isLost(NodeAddress node) {
+    if (nodes.isReachable(node)) {
+      suspicionStartNanos.remove(node);
+      return false;
+    }
+    long nowNanos = clock.getNanos();
+    long suspicionNanos = suspicionStartNanos.computeIfAbsent(node, _ -> nowNanos);
+    return nowNanos - suspicionNanos
+        >= Math.min(MAX_GRACE_PERIOD_NANOS, (suspicionNanos - startNanos) / GRACE_PERIOD_RATIO);
+  }
+
+  /**
+   * The coordinator is the last resort, and the only node that can read a local input, which cannot
+   * be read twice.
+   */
+  private static void requireRetryable(WharfException failure, boolean wasLastResort) {
+    if (wasLastResort || !RETRYABLE_STATES.contains(failure.getSqlState())) {
+      throw failure;
+    }
+  }
+
+  /** Returns whether {@code failure} suggests that the process of {@code node} has exited. */
+  private boolean recordExit(NodeAddress node, WharfException failure) {
+    boolean hasExited =
+        failure instanceof NodeUnreachableException unreachable && unreachable.isDisconnection();
+    if (hasExited) {
+      exitedNodes.add(node);
+    }
+    return hasExited;
+  }
+
+  private void requireFewExits(int exitCount) {
+    if (exitCount > MAX_EXIT_COUNT) {
+      throw WharfException.format(
+          SqlState.IO_ERROR,
+          "workers %s exited while they ran this statement; it is not retried, because it may be the cause",
+          exitedNodes);
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package io.wharf.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.exec.cache.FileBundler;
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Roster;
+import io.wharf.rpc.ShardAssignment;
+import io.wharf.rpc.WorkerState;
+import io.wharf.storage.FileVersion;
+import io.wharf.vector.Hashing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the worker that scans each file, among the holders of the file's shard. Thread-safe.
+ *
+ * <p>Invariant: a shard moves to the holders of a new {@link ShardAssignment} only after its
+ * available old holders have copied their hot files there. Suspicion and load change only which
+ * holder is asked. The assignment is computed in the background, so a lookup is an array access.
+ */
+final class Router implements AutoCloseable {
+  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(50);
+
+  /** A worker keeps all of its files up to this multiple of the mean load. */
+  private static final double MAX_RELATIVE_LOAD = 1.1;
+
+  /** The workers that cache a shard; null where there is none. */
+  private record Holders(@Nullable WorkerState primary, @Nullable WorkerState secondary) {
+    static final Holders NONE = new Holders(null, null);
+  }
+
+  /** The files of one scan that a worker is to read, and its load in rows. */
+  private static final class Load {
+    final List<FileVersion> files = new ArrayList<>();
+    double rowCount;
+  }
+
+  private final Membership membership;
+  private final Executor executor;
+  private final AtomicReferenceArray<Holders> holdersByShard =
+      new AtomicReferenceArray<>(
+          Collections.nCopies(ShardAssignment.SHARD_COUNT, Holders.NONE).toArray(Holders[]::new));
+  private final AtomicBoolean isUpdating = new AtomicBoolean();
+  private volatile boolean closed;
+
+  /** The roster version to which all shards have moved. */
+  private volatile long settledVersion;
+
+  /** Used only by the one running update. */
+  private ShardAssignment assignment = new ShardAssignment(List.of());
+
+  Router(Membership membership, Clock clock, Executor executor) {
+    this.membership = membership;
+    this.executor = executor;
+    clock.repeat(UPDATE_INTERVAL, this::startUpdateIfNeeded);
+  }
+
+  /**
+   * Divides {@code files} among the workers that are not {@code excluded}. Returns no share if
+   * there is no such worker. A worker with more than its share of this scan and of other running
+   * tasks leaves files to their second copies, if those are warm.
+   */
+  Map<NodeAddress, List<FileVersion>> divideFiles(
+      List<FileVersion> files, Set<NodeAddress> excluded) {
+    Map<WorkerState, Load> loads = groupByWorker(files, excluded);
+    balanceLoads(loads, excluded);
+    return toShares(loads);
+  }
+
+  /** Like {@link #divideFiles}, but whatever the load. */
+  Map<NodeAddress, List<FileVersion>> groupByOwner(List<FileVersion> files) {
+    return toShares(groupByWorker(files, Set.of()));
+  }
+
+  /** Returns for each available worker the {@code files} of which it holds a copy. */
+  Map<NodeAddress, List<FileVersion>> groupByHolder(List<FileVersion> files) {
+    Map<NodeAddress, List<FileVersion>> shares = groupByOwner(files);
+    for (FileVersion version : files) {
+      Holders holders = getHolders(version.file().id());
+      WorkerState secondary = selectIfEligible(holders.secondary(), Set.of());
+      if (secondary != null && selectIfEligible(holders.primary(), Set.of()) != null) {
+        shares.computeIfAbsent(secondary.getAddress(), _ -> new ArrayList<>()).add(version);
+      }
+    }
+    return shares;
+  }
+
+  /**
+   * Returns the first available holder of a file that is not {@code excluded}, or else a stable
+   * choice among the other workers, or else null.
+   */
+  @Nullable WorkerState findWorker(long fileId, Set<NodeAddress> excluded) {
+    Holders holders = getHolders(fileId);
+    WorkerState worker = selectIfEligible(holders.primary(), excluded);
+    worker = worker != null ? worker : selectIfEligible(holders.secondary(), excluded);
+    if (worker == null && holders.primary() != null) {
+      // The holder's successor process is as cold as any other worker, and will get the shard.
+      worker = selectIfEligible(membership.findWorker(holders.primary().getAddress()), excluded);
+    }
+    return worker != null ? worker : findSubstitute(ShardAssignment.getShard(fileId), excluded);
+  }
+
+  boolean isHolder(long fileId, NodeAddress node) {
+    Holders holders = getHolders(fileId);
+    return hasAddress(holders.primary(), node) || hasAddress(holders.secondary(), node);
+  }
+
+  /**
+   * Returns an available worker that is not {@code excluded}, or null if there is none. The choice
+   * for {@code key} changes only if that worker becomes unavailable, or the roster changes.
+   */
+  @Nullable WorkerState findSubstitute(long key, Set<NodeAddress> excluded) {
+    List<Membership.Member> reachable = membership.getReachableMembers();
+    List<Roster.Entry> roster = membership.getRoster().workers();
+    long hash = Hashing.mix(key + 1);
+    for (int probe = 0; probe < roster.size() + reachable.size(); probe++) {
+      NodeAddress address =
+          probe < roster.size()
+              ? roster.get(Hashing.toBucket(Hashing.mix(hash + probe), roster.size())).address()
+              : reachable.get(Math.floorMod(hash + probe, reachable.size())).address();
+      WorkerState worker = selectIfEligible(membership.findWorker(address), excluded);
+      if (worker != null) {
+        return worker;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private Holders getHolders(long fileId) {
+    return holdersByShard.getAcquire(ShardAssignment.getShard(fileId));
+  }
+
+  private static boolean hasAddress(@Nullable WorkerState worker, NodeAddress address) {
+    return worker != null && worker.getAddress().equals(address);
+  }
+
+  private static @Nullable WorkerState selectIfEligible(
+      @Nullable WorkerState worker, Set<NodeAddress> excluded) {
+    return worker != null
+            && worker.isAvailable()
+            && (excluded.isEmpty() || !excluded.contains(worker.getAddress()))
+        ? worker
+        : null;
+  }
+
+  private Map<WorkerState, Load> groupByWorker(List<FileVersion> files, Set<NodeAddress> excluded) {
+    Map<WorkerState, Load> loads = new LinkedHashMap<>();
+    for (FileVersion version : files) {
+      WorkerState worker = findWorker(version.file().id(), excluded);
+      if (worker == null) {
+        return new LinkedHashMap<>();
+      }
+      Load load = loads.computeIfAbsent(worker, _ -> new Load());
+      load.files.add(version);
+      load.rowCount += version.file().rowCount();
+    }
+    return loads;
+  }
+
+  private static Map<NodeAddress, List<FileVersion>> toShares(Map<WorkerState, Load> loads) {
+    Map<NodeAddress, List<FileVersion>> shares = new LinkedHashMap<>();
+    loads.forEach(
+        (worker, load) -> {
+          if (!load.files.isEmpty()) {
+            shares.put(worker.getAddress(), load.files);
+          }
+        });
+    return shares;
+  }
+
+  private void balanceLoads(Map<WorkerState, Load> loads, Set<NodeAddress> excluded) {
+    // A running task is taken to be half done, and as large as one of this scan.
+    double rowsPerRunningTask = computeMeanRowCount(loads) / 2;
+    loads.forEach(
+        (worker, load) -> load.rowCount += rowsPerRunningTask * worker.getRunningTaskCount());
+    double maxRowCount = MAX_RELATIVE_LOAD * 2 * rowsPerRunningTask;
+    for (WorkerState worker : List.copyOf(loads.keySet())) {
+      Load load = requireNonNull(loads.get(worker));
+      if (load.rowCount <= maxRowCount || !worker.hasWarmReplicas()) {
+        continue;
+      }
+      load.files.removeIf(
+          version -> {
+            WorkerState secondary =
+                selectIfEligible(getHolders(version.file().id()).secondary(), excluded);
+            int rowCount = version.file().rowCount();
+            // Small files are not replicated.
+            if (secondary == null
+                || secondary.equals(worker)
+                || load.rowCount <= maxRowCount
+                || FileBundler.isSmall(version.file())) {
+              return false;
+            }
+            Load other = loads.get(secondary);
+            if (other == null) {
+              other = new Load();
+              other.rowCount = rowsPerRunningTask * secondary.getRunningTaskCount();
+              loads.put(secondary, other);
+            }
+            if (other.rowCount + MAX_RELATIVE_LOAD * rowCount >= load.rowCount) {
+              return false;
+            }
+            other.files.add(version);
+            other.rowCount += rowCount;
+            load.rowCount -= rowCount;
+            return true;
+          });
+    }
+  }
+
+  private static double computeMeanRowCount(Map<WorkerState, Load> loads) {
+    return loads.values().stream().mapToDouble(load -> load.rowCount).average().orElse(0);
+  }
+
+  private boolean startUpdateIfNeeded() {
+    if (!closed
+        && membership.getRoster().version() != settledVersion
+        && isUpdating.compareAndSet(false, true)) {
+      executor.execute(
+          () -> {
+            try {
+              moveShards(membership.getRoster());
+            } finally {
+              isUpdating.set(false);
+            }
+          });
+    }
+    return !closed;
+  }
+
+  private void moveShards(Roster roster) {
+    if (!assignment.getWorkers().equals(roster.listAddresses())) {
+      assignment = new ShardAssignment(roster.listAddresses());
+    }
+    boolean isSettled = true;
+    Map<NodeAddress, WorkerState> workers = new HashMap<>();
+    for (Roster.Entry process : roster.workers()) {
+      WorkerState worker = membership.findWorker(process.address());
+      if (worker != null && worker.getProcess().equals(process)) {
+        workers.put(process.address(), worker);
+      } else {
+        isSettled = false;
+      }
+    }
+    for (int shard = 0; shard < ShardAssignment.SHARD_COUNT; shard++) {
+      List<NodeAddress> addresses = assignment.listHolders(shard);
+      Holders target =
+          new Holders(
+              addresses.isEmpty() ? null : workers.get(addresses.get(0)),
+              addresses.size() < 2 ? null : workers.get(addresses.get(1)));
+      Holders current = holdersByShard.get(shard);
+      if (hasHandedOver(current.primary(), roster) && hasHandedOver(current.secondary(), roster)) {
+        holdersByShard.set(shard, target);
+      } else {
+        isSettled &= current.equals(target);
+      }
+    }
+    if (isSettled) {
+      settledVersion = roster.version();
+    }
+  }
+
+  private static boolean hasHandedOver(@Nullable WorkerState holder, Roster roster) {
+    return holder == null
+        || !holder.isAvailable()
+        || holder.getReplicatedVersion() >= roster.version();
+  }
+}

@@ -1,0 +1,172 @@
+package io.wharf.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.scan.RowRange;
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.WorkerState;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.FileVersion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets idle workers take over the unread splits of a long scan. A scan starts as one task for each
+ * worker, and is divided further only where it is slow, so a balanced stage pays nothing. Confined
+ * to the statement's thread.
+ */
+final class SplitStealer {
+  private static final long REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int MAX_HELPERS_PER_TASK = 16;
+
+  /** A worker with more tasks of other statements is not idle. */
+  private static final int MAX_IDLE_TASK_COUNT = 4;
+
+  private final NodeSelector nodes;
+  private final TaskCommands commands;
+
+  SplitStealer(NodeSelector nodes, TaskCommands commands) {
+    this.nodes = nodes;
+    this.commands = commands;
+  }
+
+  /** Asks at most one attempt for each idle worker to release splits, the longest unasked first. */
+  void requestSplits(Stage stage, long nowNanos) {
+    if (stage.partitionedScan == null
+        || nowNanos - stage.startNanos < REQUEST_INTERVAL_NANOS
+        || nowNanos - stage.stealingRoundNanos < ROUND_INTERVAL_NANOS) {
+      return;
+    }
+    stage.stealingRoundNanos = nowNanos;
+    int idleCount = listIdleWorkers(stage).size();
+    int helperCount = countHelpers(stage, idleCount);
+    stage.listRunningAttempts().stream()
+        .filter(attempt -> attempt.task.hedgedTask == null)
+        .filter(attempt -> nowNanos - attempt.splitRequestNanos >= REQUEST_INTERVAL_NANOS)
+        .sorted(Comparator.comparingLong(attempt -> attempt.splitRequestNanos - nowNanos))
+        .limit(idleCount)
+        .forEachOrdered(
+            attempt -> {
+              attempt.splitRequestNanos = nowNanos;
+              commands.requestSplits(attempt, helperCount);
+            });
+  }
+
+  /**
+   * Removes from the share of {@code task} what its attempt has released, and returns new tasks for
+   * that. {@code positions} is cumulative, so a repeated call takes nothing.
+   */
+  List<Task> takeSplits(Task task, Map<Long, Integer> positions) {
+    if (positions.isEmpty()) {
+      return List.of();
+    }
+    PlanNode.Scan scan = requireNonNull(task.stage.partitionedScan);
+    Share share = task.getShare();
+    List<Share.Split> kept = new ArrayList<>();
+    List<Share.Split> released = new ArrayList<>();
+    for (FileVersion version : share.getFiles(scan)) {
+      RowRange range = share.getSplit(version).range();
+      int position =
+          Math.clamp(
+              positions.getOrDefault(version.file().id(), range.end()), range.start(), range.end());
+      if (position > range.start()) {
+        kept.add(new Share.Split(version, new RowRange(range.start(), position)));
+      }
+      if (position < range.end()) {
+        released.add(new Share.Split(version, new RowRange(position, range.end())));
+      }
+    }
+    if (released.isEmpty()) {
+      return List.of();
+    }
+    task.shrinkShare(share.withSplits(scan, kept));
+    List<NodeAddress> idleWorkers = listIdleWorkers(task.stage);
+    List<Task> helpers = new ArrayList<>();
+    for (List<Share.Split> part :
+        divideSplits(released, countHelpers(task.stage, idleWorkers.size()))) {
+      NodeAddress node = takeWorker(idleWorkers, part.getFirst().version().file().id(), share);
+      Task helper = new Task(task.stage, task.index, share.withNode(node).withSplits(scan, part));
+      helper.isStolen = true;
+      helpers.add(helper);
+    }
+    return helpers;
+  }
+
+  private static int countHelpers(Stage stage, int idleCount) {
+    long unfinishedCount = stage.tasks.stream().filter(task -> !task.isFinished()).count();
+    return Math.clamp(idleCount / Math.max(1, unfinishedCount), 1, MAX_HELPERS_PER_TASK);
+  }
+
+  private List<NodeAddress> listIdleWorkers(Stage stage) {
+    Set<NodeAddress> busyNodes = new HashSet<>();
+    for (Task task : stage.tasks) {
+      busyNodes.addAll(task.failedNodes);
+      if (!task.isFinished()) {
+        busyNodes.add(task.getShare().node());
+      }
+    }
+    List<NodeAddress> idleWorkers = new ArrayList<>();
+    for (Membership.Member member : nodes.listWorkers()) {
+      WorkerState worker = nodes.findWorker(member.address());
+      if (worker != null
+          && worker.getRunningTaskCount() <= MAX_IDLE_TASK_COUNT
+          && !busyNodes.contains(member.address())) {
+        idleWorkers.add(member.address());
+      }
+    }
+    return idleWorkers;
+  }
+
+  /** Removes and returns an idle worker, a holder of the file if possible. */
+  private NodeAddress takeWorker(List<NodeAddress> idleWorkers, long fileId, Share victim) {
+    if (idleWorkers.isEmpty()) {
+      WorkerState other = nodes.getRouter().findWorker(fileId, Set.of(victim.node()));
+      return other == null ? victim.node() : other.getAddress();
+    }
+    NodeAddress worker =
+        idleWorkers.stream()
+            .filter(node -> nodes.getRouter().isHolder(fileId, node))
+            .findFirst()
+            .orElse(idleWorkers.get(Math.floorMod(fileId, idleWorkers.size())));
+    idleWorkers.remove(worker);
+    return worker;
+  }
+
+  /** Divides {@code splits} into at most {@code partCount} parts with similar row counts. */
+  private static List<List<Share.Split>> divideSplits(List<Share.Split> splits, int partCount) {
+    long rowCount = splits.stream().mapToLong(Share.Split::getRowCount).sum();
+    long rowsPerPart = Math.max(1, Math.ceilDiv(rowCount, partCount));
+    List<List<Share.Split>> parts = new ArrayList<>();
+    long freeRowCount = 0;
+    for (Share.Split split : splits) {
+      Share.Split rest = split;
+      while (rest != null) {
+        if (freeRowCount <= 0) {
+          parts.add(new ArrayList<>());
+          freeRowCount = rowsPerPart;
+        }
+        long takenRowCount =
+            Math.ceilDiv(freeRowCount, CachedFile.MAX_SEGMENT_ROWS) * CachedFile.MAX_SEGMENT_ROWS;
+        Share.Split taken = rest;
+        if (takenRowCount < rest.getRowCount()) {
+          int position = (int) (rest.range().start() + takenRowCount);
+          taken = new Share.Split(rest.version(), new RowRange(rest.range().start(), position));
+          rest = new Share.Split(rest.version(), new RowRange(position, rest.range().end()));
+        } else {
+          rest = null;
+        }
+        parts.getLast().add(taken);
+        freeRowCount -= taken.getRowCount();
+      }
+    }
+    return parts;
+  }
+}

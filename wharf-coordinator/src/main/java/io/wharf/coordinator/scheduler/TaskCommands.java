@@ -1,0 +1,20 @@
+package io.wharf.coordinator.scheduler;
+
+import io.wharf.rpc.NodeAddress;
+import io.wharf.worker.protocol.AttemptId;
+import java.util.List;
+
+/** What a {@link QueryStateMachine} asks of the nodes. Outcomes return as {@link TaskEvent}s. */
+interface TaskCommands {
+  /** Starts attempts of one stage. */
+  void startAttempts(List<Attempt> attempts);
+
+  /** Cancels attempts on {@code node}, and frees their output. */
+  void releaseAttempts(NodeAddress node, List<AttemptId> attemptIds);
+
+  /** Tells {@code reader} that the exchange output on {@code producer} is lost. */
+  void abandonProducer(Attempt reader, NodeAddress producer);
+
+  /** Asks {@code attempt} to leave a part of its scan to {@code helperCount} other tasks. */
+  void requestSplits(Attempt attempt, int helperCount);
+}

@@ -1,0 +1,91 @@
+package io.wharf.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * A worker's side of {@link Membership}: it announces the worker to the coordinators that do not
+ * probe it, and keeps the newest roster, from which a restarted coordinator learns of the workers
+ * that are down. Thread-safe.
+ */
+public final class MembershipAgent implements AutoCloseable {
+  private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
+
+  private final Transport transport;
+  private final List<NodeAddress> coordinators;
+  private final Roster.Entry process;
+  private final AtomicReference<Roster> roster = new AtomicReference<>(Roster.EMPTY);
+  private final Set<NodeAddress> recentProbers = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  /** {@code incarnation} is a random number that identifies the process. */
+  public MembershipAgent(Transport transport, List<NodeAddress> coordinators, long incarnation) {
+    this.transport = transport;
+    this.coordinators = coordinators;
+    this.process = new Roster.Entry(transport.getAddress(), incarnation);
+  }
+
+  /** Answers probes and announces the worker, until {@link #close}. The functions never block. */
+  public void start(
+      Clock clock,
+      int threadCount,
+      BooleanSupplier isDraining,
+      Function<Roster, Membership.Replication> replication) {
+    transport.registerNonBlocking(
+        Membership.Probe.class,
+        probe ->
+            answerProbe(
+                probe,
+                new Membership.Member(
+                    process.address(),
+                    process.incarnation(),
+                    threadCount,
+                    isDraining.getAsBoolean()),
+                replication));
+    announce();
+    clock.repeat(ANNOUNCE_INTERVAL, this::announce);
+  }
+
+  public Roster getRoster() {
+    return requireNonNull(roster.get());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  /** Returns false once the agent is closed. */
+  private boolean announce() {
+    for (NodeAddress coordinator : coordinators) {
+      if (!closed && !recentProbers.remove(coordinator)) {
+        transport.notify(coordinator, new Membership.Announce(process));
+      }
+    }
+    return !closed;
+  }
+
+  private Membership.ProbeReply answerProbe(
+      Membership.Probe probe,
+      Membership.Member member,
+      Function<Roster, Membership.Replication> replication) {
+    recentProbers.add(probe.coordinator());
+    Roster offered = probe.roster();
+    if (offered != null) {
+      roster.updateAndGet(known -> offered.version() > known.version() ? offered : known);
+    }
+    Roster newest = getRoster();
+    return new Membership.ProbeReply(
+        member,
+        newest.version(),
+        newest.version() > probe.rosterVersion() ? newest : null,
+        replication.apply(newest));
+  }
+}

@@ -1,0 +1,35 @@
+package io.wharf.rpc;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The workers that own data. It changes when one joins, restarts, drains or has been absent for a
+ * long time, and never because of a missed probe. Any coordinator may publish the next version, and
+ * probes carry the highest one to all nodes. It is a hint for placement: no result depends on it.
+ *
+ * @param version a counter in the high half, and a hash of {@code workers} in the low half, which
+ *     orders the versions that two coordinators publish concurrently
+ * @param workers in the order of their addresses
+ */
+public record Roster(long version, List<Roster.Entry> workers) {
+  public static final Roster EMPTY = new Roster(0, List.of());
+
+  /** A worker's process. {@code incarnation} changes when it restarts, and loses its caches. */
+  public record Entry(NodeAddress address, long incarnation) {}
+
+  public List<NodeAddress> listAddresses() {
+    return workers.stream().map(Entry::address).toList();
+  }
+
+  /** Returns this roster if it has {@code newWorkers}, and otherwise its successor with them. */
+  Roster withWorkers(List<Entry> newWorkers) {
+    List<Entry> sorted = newWorkers.stream().sorted(Comparator.comparing(Entry::address)).toList();
+    return sorted.equals(workers)
+        ? this
+        : new Roster(
+            (((version >>> Integer.SIZE) + 1) << Integer.SIZE)
+                | Integer.toUnsignedLong(sorted.hashCode()),
+            sorted);
+  }
+}

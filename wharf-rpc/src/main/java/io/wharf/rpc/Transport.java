@@ -1,0 +1,36 @@
+package io.wharf.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Calls between nodes: {@link RpcNode} over sockets, or a simulated network. Thread-safe. */
+public interface Transport {
+  NodeAddress getAddress();
+
+  /** Registers a handler that may block. */
+  <Q extends Request<R>, R> void register(Class<Q> requestClass, Function<Q, R> handler);
+
+  /**
+   * Registers a short handler that never blocks. It runs on the network thread, so it answers while
+   * other handlers occupy the carriers of all virtual threads.
+   */
+  <Q extends Request<R>, R> void registerNonBlocking(Class<Q> requestClass, Function<Q, R> handler);
+
+  /**
+   * Sends a request, which is delivered at most once. The future fails with the handler's {@link
+   * io.wharf.error.WharfException}, or with {@link NodeUnreachableException} if the connection
+   * breaks or is silent for 10 s. Its dependent actions may block.
+   */
+  <R> CompletableFuture<R> call(NodeAddress target, Request<R> request);
+
+  /**
+   * Like {@link #call}, but the future may complete on a network thread, so its dependent actions
+   * must not block.
+   */
+  <R> CompletableFuture<R> callNonBlocking(NodeAddress target, Request<R> request);
+
+  /** Sends a request whose loss is harmless, and ignores its outcome. */
+  default void notify(NodeAddress target, Request<?> request) {
+    var _ = callNonBlocking(target, request);
+  }
+}

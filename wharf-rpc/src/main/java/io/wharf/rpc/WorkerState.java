@@ -1,0 +1,93 @@
+package io.wharf.rpc;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator knows of one worker's process. A restart replaces the object, so whatever is
+ * derived from the process's caches ends with it. Thread-safe: {@link Membership} changes it under
+ * its lock, and any thread reads it.
+ */
+public final class WorkerState {
+  private final Roster.Entry process;
+  private final AtomicInteger runningTaskCount = new AtomicInteger();
+
+  /** Null until the worker has answered a probe. */
+  volatile Membership.@Nullable ProbeReply lastReply;
+
+  volatile boolean suspected;
+
+  /** The detector's ticks since the last reply of any kind. */
+  final AtomicInteger silentTickCount = new AtomicInteger();
+
+  /** The tick at which the last probe was sent, and whether that is unanswered. */
+  long probeTick;
+
+  boolean hasPendingProbe;
+
+  WorkerState(Roster.Entry process) {
+    this.process = process;
+  }
+
+  public NodeAddress getAddress() {
+    return process.address();
+  }
+
+  public Roster.Entry getProcess() {
+    return process;
+  }
+
+  /** Returns whether the worker has stopped answering. */
+  public boolean isSuspected() {
+    return suspected;
+  }
+
+  /** Returns whether the worker should get new tasks. */
+  public boolean isAvailable() {
+    return !suspected && !isDraining();
+  }
+
+  /** Returns the roster version whose holders have received this worker's hot files. */
+  public long getReplicatedVersion() {
+    Membership.ProbeReply reply = lastReply;
+    return reply == null ? 0 : reply.replication().rosterVersion();
+  }
+
+  /** Returns whether nearly all that this worker scans is also in another worker's cache. */
+  public boolean hasWarmReplicas() {
+    Membership.ProbeReply reply = lastReply;
+    return reply != null && reply.replication().isComplete();
+  }
+
+  /** Returns the tasks of this coordinator that the worker has not answered. */
+  public int getRunningTaskCount() {
+    return runningTaskCount.get();
+  }
+
+  public void addRunningTasks(int count) {
+    runningTaskCount.addAndGet(count);
+  }
+
+  /** Records a reply to any request, which shows as well as a probe that the worker is alive. */
+  public void recordReply() {
+    silentTickCount.set(0);
+  }
+
+  @Override
+  public String toString() {
+    return getAddress().toString();
+  }
+
+  boolean isDraining() {
+    Membership.ProbeReply reply = lastReply;
+    return reply != null && reply.member().draining();
+  }
+
+  Membership.MemberStatus getStatus() {
+    Membership.ProbeReply reply = lastReply;
+    return reply == null
+        ? new Membership.MemberStatus(
+            new Membership.Member(getAddress(), process.incarnation(), 0, false), false)
+        : new Membership.MemberStatus(reply.member(), !suspected);
+  }
+}

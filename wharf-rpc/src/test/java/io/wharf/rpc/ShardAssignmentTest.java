@@ -1,0 +1,66 @@
+package io.wharf.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShardAssignmentTest {
+  private static final int WORKER_COUNT = 300;
+  private static final ShardAssignment ASSIGNMENT = createAssignment(WORKER_COUNT);
+
+  /** Plain hashing gives some worker 4 to 7 of 230 files, and 9 to 13 of 1,000. */
+  @ParameterizedTest
+  @CsvSource({"230, 2", "1000, 5"})
+  void spreadsConsecutiveShardsEvenly(int shardCount, int maxShardsPerWorker) {
+    for (int start = 0; start + shardCount <= ShardAssignment.SHARD_COUNT; start += 101) {
+      Map<NodeAddress, Long> counts =
+          IntStream.range(start, start + shardCount)
+              .mapToObj(shard -> ASSIGNMENT.listHolders(shard).getFirst())
+              .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+      assertThat(Collections.max(counts.values())).isLessThanOrEqualTo(maxShardsPerWorker);
+    }
+  }
+
+  @Test
+  void spreadsSecondCopiesOfOneWorkerOverManyOthers() {
+    NodeAddress worker = ASSIGNMENT.getWorkers().getFirst();
+    Set<NodeAddress> secondaries =
+        IntStream.range(0, ShardAssignment.SHARD_COUNT)
+            .mapToObj(ASSIGNMENT::listHolders)
+            .filter(holders -> holders.getFirst().equals(worker))
+            .map(List::getLast)
+            .collect(Collectors.toSet());
+    assertThat(secondaries).hasSizeGreaterThan(30).doesNotContain(worker);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 4", "30, 33", "300, 301", "300, 330"})
+  void movesFewMoreShardsThanNewWorkersTake(int oldCount, int newCount) {
+    ShardAssignment before = createAssignment(oldCount);
+    ShardAssignment after = createAssignment(newCount);
+    long movedCount =
+        IntStream.range(0, ShardAssignment.SHARD_COUNT)
+            .filter(
+                shard -> !before.listHolders(shard).contains(after.listHolders(shard).getFirst()))
+            .count();
+    long minimumCount = (long) ShardAssignment.SHARD_COUNT * (newCount - oldCount) / newCount;
+
+    assertThat(movedCount).isBetween(minimumCount / 2, 5 * minimumCount);
+  }
+
+  private static ShardAssignment createAssignment(int workerCount) {
+    return new ShardAssignment(
+        IntStream.range(0, workerCount)
+            .mapToObj(index -> new NodeAddress("w" + index, 1))
+            .toList());
+  }
+}

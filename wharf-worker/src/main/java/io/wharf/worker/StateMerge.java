@@ -1,0 +1,54 @@
+package io.wharf.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.vector.BatchCodec;
+import io.wharf.vector.BatchSource;
+import io.wharf.worker.protocol.TaskOutput;
+import java.io.Reader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The partial states of {@code aggregate} in the replies of several attempts, as one source. */
+record StateMerge(PlanNode.Aggregate aggregate, List<byte[]> pages) implements BatchSource {
+  /** Larger outputs have many groups, which seldom repeat within a few attempts. */
+  private static final int MAX_BYTES = 2 << 20;
+
+  /** Returns null unless all that {@code fragment} outputs is the states of an aggregation. */
+  static @Nullable StateMerge tryCreate(Fragment fragment, List<TaskOutput.Exchanged> outputs) {
+    if (!(fragment.root() instanceof PlanNode.Aggregate aggregate
+        && aggregate.step() == PlanNode.Step.PARTIAL
+        && fragment.destination() instanceof Fragment.ToExchanges destination
+        && destination.exchanges().size() == 1
+        && destination.keySources().isEmpty())) {
+      return null;
+    }
+    Exchange exchange = destination.exchanges().getFirst();
+    List<byte[]> pages =
+        outputs.stream()
+            .flatMap(
+                output ->
+                    requireNonNull(output.exchanges().get(exchange.id())).inlinePages().stream())
+            .toList();
+    return exchange.filter().equals(Expression.TRUE)
+            && exchange.columns().equals(aggregate.outputs())
+            && pages.stream().mapToLong(page -> page.length).sum() <= MAX_BYTES
+        ? new StateMerge(aggregate, pages)
+        : null;
+  }
+
+  @Override
+  public int getMorselCount() {
+    return pages.size();
+  }
+
+  @Override
+  public Reader openReader() {
+    BatchCodec codec = new BatchCodec();
+    return (index, sink) -> sink.accept(codec.decodeTransient(pages.get(index)));
+  }
+}

@@ -65,6 +65,8 @@ final class PlanCompiler {
       case PlanNode.Window window -> new WindowOperator(runtime, window, compile(window.input()));
       case PlanNode.UnionAll union ->
           Producer.concatenate(union.inputs().stream().map(this::compile).toList());
+      case PlanNode.Barrier _ ->
+          throw new IllegalArgumentException("a barrier was not removed by the optimizer");
       case PlanNode.CteReference reference ->
           throw new IllegalArgumentException(
               "reference to CTE " + reference.cteId() + " was not removed by the optimizer");

@@ -29,7 +29,12 @@ public record Query(
    * @param recursive whether the clause is WITH RECURSIVE
    */
   public record CommonTable(
-      String name, List<String> columnNames, Query query, boolean recursive, int position) {}
+      String name,
+      List<String> columnNames,
+      Query query,
+      boolean recursive,
+      boolean materialized,
+      int position) {}
 
   /** What produces a query's rows. */
   public sealed interface Body {}

@@ -105,7 +105,9 @@ final class ArrayBinder {
         joinElements(element, false, null, ordering).createCall(joined, inputs::define);
     Expression text =
         ExpressionBinder.createScalar(
-            new PlanNode.Aggregate(inputs.build(), List.of(), List.of(call), PlanNode.Step.SINGLE));
+            scope.internSubquery(
+                new PlanNode.Aggregate(
+                    inputs.build(), List.of(), List.of(call), PlanNode.Step.SINGLE)));
     return encloseElements(
         new Expression.Coalesce(List.of(text, Plans.createText("")), Type.TEXT), element.type());
   }

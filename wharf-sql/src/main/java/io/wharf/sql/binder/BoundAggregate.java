@@ -45,6 +45,15 @@ record BoundAggregate(
         resultType);
   }
 
+  /** A sort key that is an argument is replaced with it. */
+  BoundAggregate withArguments(List<Expression> newArguments) {
+    List<SortExpression> newOrdering =
+        SortExpression.mapAll(
+            ordering,
+            key -> arguments.contains(key) ? newArguments.get(arguments.indexOf(key)) : key);
+    return new BoundAggregate(function, newArguments, distinct, filter, newOrdering, resultType);
+  }
+
   BoundAggregate withFilter(Expression newFilter) {
     return new BoundAggregate(function, arguments, distinct, newFilter, ordering, resultType);
   }

@@ -82,6 +82,17 @@ record BoundWindowCall(
     return plan;
   }
 
+  BoundWindowCall mapArguments(UnaryOperator<List<Expression>> mapper) {
+    Target mapped =
+        switch (target) {
+          case Builtin(var function, var arguments) ->
+              new Builtin(function, mapper.apply(arguments));
+          case Aggregated(var call) ->
+              new Aggregated(call.withArguments(mapper.apply(call.arguments())));
+        };
+    return new BoundWindowCall(mapped, partitioning, unit, start, end, exclusion);
+  }
+
   private WindowCall createCall(Variable output, Function<Expression, Variable> definer) {
     WindowCall.Frame frame =
         new WindowCall.Frame(unit, start.createBound(definer), end.createBound(definer), exclusion);

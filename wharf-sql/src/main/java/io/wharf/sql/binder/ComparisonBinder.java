@@ -87,7 +87,7 @@ final class ComparisonBinder {
   /** ALL is the negation of ANY with the negated test, also in three-valued logic. */
   Expression bindQuantified(Expr.QuantifiedSubquery quantified) {
     List<Expression> operand = shareFields(bindFields(quantified.operand()), 1);
-    PlanNode plan = bindRowSubquery(quantified.query(), operand.size());
+    PlanNode plan = scope.internSubquery(bindRowSubquery(quantified.query(), operand.size()));
     List<Expression> columns = List.copyOf(plan.outputs());
     boolean notIn = quantified.all() && quantified.symbol().equals("<>");
     Expression test =

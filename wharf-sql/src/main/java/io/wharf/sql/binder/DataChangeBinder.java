@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import static io.wharf.sql.optimizer.Plans.containsVolatileCall;
+
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.DataChange;
@@ -100,11 +102,16 @@ final class DataChangeBinder {
     Expression condition = outer.createChild(names, Clause.WHERE).bindCondition(where, "WHERE");
     List<Expression> row =
         columns.bindAssignments(assignments, target.row(), outer.createChild(names, Clause.UPDATE));
+    PlanNode matches = Plans.createFilter(source.plan(), condition, state);
     PlanNode plan;
     if (from.isEmpty()) {
       plan = Plans.createFilter(target.scan(), condition, state);
-    } else if (statement.returning().isEmpty() && !mayUseSource(row, source.namespace())) {
-      PlanNode matches = Plans.createFilter(source.plan(), condition, state);
+    } else if (statement.returning().isEmpty()
+        && !mayUseSource(row, source.namespace())
+        && !containsVolatileCall(matches)) {
+      // EXISTS needs no deduplication, but would make volatile calls more or less often than a
+      // join.
+
       plan =
           new PlanNode.Filter(
               target.scan(),

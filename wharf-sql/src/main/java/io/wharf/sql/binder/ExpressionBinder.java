@@ -102,10 +102,14 @@ final class ExpressionBinder {
       case Expr.QuantifiedArray quantified ->
           new ComparisonBinder(scope).bindQuantified(quantified);
       case Expr.Case conditional -> bindCase(conditional, scope);
-      case Expr.ScalarSubquery subquery -> createScalar(bindSubquery(subquery.query(), scope));
+      case Expr.ScalarSubquery subquery ->
+          createScalar(scope.internSubquery(bindSubquery(subquery.query(), scope)));
       case Expr.Exists exists ->
           new Expression.Subquery(
-              SubqueryKind.EXISTS, bindSubquery(exists.query(), scope), null, Type.BOOLEAN);
+              SubqueryKind.EXISTS,
+              scope.internSubquery(bindSubquery(exists.query(), scope)),
+              null,
+              Type.BOOLEAN);
       case Expr.Default _ ->
           throw new WharfException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
       case Expr.Row _, Expr.Star _ ->

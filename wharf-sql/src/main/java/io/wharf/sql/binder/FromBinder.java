@@ -90,7 +90,7 @@ final class FromBinder {
       value = state.allocateVariable(name, series.start().type());
       plan = series.createPlan(Plans.ONE_ROW, value, state);
     } else if (ArrayBinder.returnsSet(call)) {
-      SelectCalls calls = new SelectCalls(state, Map.of());
+      SelectCalls calls = new SelectCalls(state, Map.of(), /* matchesExpressions= */ false);
       Expression element = ArrayBinder.bindSetReturning(call, scope, calls::addArraySubscripts);
       Map.Entry<SeriesCall, Variable> subscripts = calls.getSeries().entrySet().iterator().next();
       Projection projection =

@@ -14,6 +14,7 @@ import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import java.util.Collections;
 import java.util.List;
 
 /** Builds the plan fragments and constants that several binders need. */
@@ -45,6 +46,19 @@ final class Plans {
     return branches.isEmpty()
         ? otherwise
         : new Expression.Case(branches, otherwise, otherwise.type());
+  }
+
+  /**
+   * Returns an equivalent of {@code expression} that equals no other variant, so that a projection
+   * gives it its own column. The optimizer removes the COALESCE with NULL.
+   */
+  static Expression createVariant(Expression expression, int variant) {
+    return variant == 0
+        ? expression
+        : new Expression.Coalesce(
+            concatenate(
+                List.of(expression), Collections.nCopies(variant, createNull(expression.type()))),
+            expression.type());
   }
 
   static PlanNode createFilter(PlanNode input, Expression predicate, BindState state) {

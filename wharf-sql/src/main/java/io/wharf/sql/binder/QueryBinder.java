@@ -59,7 +59,10 @@ final class QueryBinder {
               NamedValue.rename(query.columns(), table.columnNames(), table.name()));
       Scope.CommonTable defined =
           new Scope.DefinedTable(
-              state.allocateCteId(), query.plan(), names, state.getRelationCount() - previousCount);
+              state.allocateCteId(),
+              table.materialized() ? new PlanNode.Barrier(query.plan()) : query.plan(),
+              names,
+              state.getRelationCount() - previousCount);
       if (tables.put(table.name(), defined) instanceof Scope.DefinedTable) {
         throw WharfException.format(
                 SqlState.DUPLICATE_ALIAS,

@@ -75,6 +75,11 @@ record Scope(
     return ExpressionBinder.bind(expression, this);
   }
 
+  /** Returns {@code plan}, or the equivalent plan of an earlier subquery of this SELECT. */
+  PlanNode internSubquery(PlanNode plan) {
+    return calls == null ? plan : calls.internSubquery(plan);
+  }
+
   List<Expression> bindAll(List<Expr> expressions) {
     return Lists.mapAll(expressions, this::bind);
   }

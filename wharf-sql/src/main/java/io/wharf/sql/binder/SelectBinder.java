@@ -13,9 +13,13 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -30,7 +34,11 @@ final class SelectBinder {
   SelectBinder(Query.Select select, Scope outer) {
     this.select = select;
     this.state = outer.state();
-    this.calls = new SelectCalls(state, select.windows());
+    this.calls =
+        new SelectCalls(
+            state,
+            select.windows(),
+            select.groupBy() != null || select.distinct() || !select.distinctOn().isEmpty());
     FromBinder.Source from = new FromBinder(outer).bindAll(select.from());
     this.source = from.plan();
     this.scope = outer.createSelectChild(from.namespace(), calls);
@@ -81,6 +89,8 @@ final class SelectBinder {
     Expression where = scope.withClause(Clause.WHERE).bindCondition(select.where(), "WHERE");
     Expression having = scope.withClause(Clause.HAVING).bindCondition(select.having(), "HAVING");
     checkColumnCount(Math.max(query.orderBy().size(), select.distinctOn().size()));
+    separateEqualGroupingKeys(outputs);
+    calls.reuseVolatileCalls();
     List<SortExpression> ordering =
         SortExpression.bindAll(
             query.orderBy(), key -> OutputReferences.bindSortKey(key, outputs, scope, "ORDER BY"));
@@ -115,6 +125,38 @@ final class SelectBinder {
               SortExpression.mapAll(ordering, rewriter));
     }
     return new BoundQuery(LimitBinder.bind(result.plan(), query, scope), result.columns());
+  }
+
+  /**
+   * Equal outputs are different keys if grouping sets refer to each, so that one can be NULL where
+   * the other is not. A key that is an expression is the first equal output.
+   */
+  private void separateEqualGroupingKeys(List<NamedValue> outputs) {
+    List<List<Expr>> sets = select.groupBy();
+    if (sets == null || sets.size() == 1) {
+      return;
+    }
+    List<Expression> values = NamedValue.getValues(outputs);
+    if (new HashSet<>(values).size() == values.size()) {
+      return;
+    }
+    Set<Integer> keyIndexes = new TreeSet<>();
+    for (Expr key : sets.stream().flatMap(List::stream).distinct().toList()) {
+      int index = OutputReferences.findGroupingOutputIndex(key, outputs, scope);
+      keyIndexes.add(
+          index >= 0 ? index : values.indexOf(scope.withClause(Clause.GROUP_BY).bind(key)));
+    }
+    keyIndexes.remove(-1);
+    List<Expression> keys = new ArrayList<>();
+    for (int index : keyIndexes) {
+      Expression key = state.resolveUnknown(values.get(index));
+      outputs.set(
+          index,
+          new NamedValue(
+              outputs.get(index).name(),
+              Plans.createVariant(key, Collections.frequency(keys, key))));
+      keys.add(key);
+    }
   }
 
   /** Without GROUP BY there is one empty set. An unknown output that is a key becomes text. */

@@ -3,11 +3,16 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.WindowSpecification;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.optimizer.ExpressionAnalysis;
+import io.wharf.sql.optimizer.PlanCopier;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.type.Type;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,11 +31,24 @@ final class SelectCalls {
   private final Map<List<Expression>, Variable> groupings = new LinkedHashMap<>();
   private final Map<BoundWindowCall, Variable> windowCalls = new LinkedHashMap<>();
   private final Map<SeriesCall, Variable> series = new LinkedHashMap<>();
+  private final Map<PlanNode, PlanNode> subqueriesByCanonicalPlan = new HashMap<>();
+
+  /** The calls with a volatile argument, with one element for each occurrence. */
+  private final List<Object> volatileCalls = new ArrayList<>();
+
+  private boolean reusesVolatileCalls;
+
+  /** Whether an expression in one clause may have to match an expression in another. */
+  private final boolean matchesExpressions;
 
   /** The series of array subscripts; null if no call expands an array. */
   private @Nullable SeriesCall arraySubscripts;
 
-  SelectCalls(BindState state, Map<String, WindowSpecification> windowDefinitions) {
+  SelectCalls(
+      BindState state,
+      Map<String, WindowSpecification> windowDefinitions,
+      boolean matchesExpressions) {
+    this.matchesExpressions = matchesExpressions;
     this.state = state;
     this.namedWindows = new HashMap<>();
     windowDefinitions.forEach(
@@ -45,7 +63,41 @@ final class SelectCalls {
       throw Clause.AGGREGATE.createMisplacedError(SqlState.GROUPING_ERROR, "aggregate functions");
     }
     return aggregates.computeIfAbsent(
-        call, _ -> state.allocateVariable(call.function().getSqlName(), call.resultType()));
+        call.withArguments(separateVolatileArguments(call, call.arguments())),
+        _ -> state.allocateVariable(call.function().getSqlName(), call.resultType()));
+  }
+
+  /** Returns the first equivalent of {@code plan}, so that repeated subqueries compare as equal. */
+  PlanNode internSubquery(PlanNode plan) {
+    return matchesExpressions
+        ? subqueriesByCanonicalPlan.computeIfAbsent(PlanCopier.canonicalizePlan(plan), _ -> plan)
+        : plan;
+  }
+
+  /**
+   * Makes later calls, those of ORDER BY, share the variable of an equal call even if it is
+   * volatile.
+   */
+  void reuseVolatileCalls() {
+    reusesVolatileCalls = true;
+  }
+
+  /** Makes each occurrence of {@code call} evaluate its volatile {@code arguments} by itself. */
+  private List<Expression> separateVolatileArguments(Object call, List<Expression> arguments) {
+    if (arguments.stream().noneMatch(ExpressionAnalysis::isVolatile)) {
+      return arguments;
+    }
+    int index = reusesVolatileCalls ? volatileCalls.indexOf(call) : -1;
+    if (index < 0) {
+      volatileCalls.add(call);
+    }
+    int variant = index < 0 ? volatileCalls.size() - 1 : index;
+    return Lists.mapAll(
+        arguments,
+        argument ->
+            ExpressionAnalysis.isVolatile(argument)
+                ? Plans.createVariant(argument, variant)
+                : argument);
   }
 
   Variable addGrouping(List<Expression> arguments) {
@@ -54,7 +106,9 @@ final class SelectCalls {
   }
 
   Variable addWindowCall(BoundWindowCall call, String name, Type type) {
-    return windowCalls.computeIfAbsent(call, _ -> state.allocateVariable(name, type));
+    return windowCalls.computeIfAbsent(
+        call.mapArguments(arguments -> separateVolatileArguments(call, arguments)),
+        _ -> state.allocateVariable(name, type));
   }
 
   Variable addSeries(SeriesCall call) {

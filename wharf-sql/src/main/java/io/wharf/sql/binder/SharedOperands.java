@@ -10,6 +10,7 @@ import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.VariableAllocator;
 import io.wharf.sql.optimizer.PlanVariables;
+import io.wharf.sql.optimizer.TieBreaker;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import java.util.HashMap;
@@ -38,6 +39,12 @@ final class SharedOperands {
   Expression share(Expression operand, int useCount) {
     if (operand instanceof Variable || operand instanceof Expression.Constant) {
       return operand;
+    }
+    // A subquery that stays in its expression is evaluated only for the rows that reach it.
+    Subquery repeatable =
+        operand instanceof Subquery subquery ? TieBreaker.findRepeatableForm(subquery) : null;
+    if (repeatable != null) {
+      return repeatable;
     }
     if (operand instanceof Subquery
         || (operand instanceof Expression.Call call && call.function().isVolatile())) {

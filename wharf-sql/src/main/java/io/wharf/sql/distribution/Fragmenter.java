@@ -13,6 +13,7 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment.Distribution;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -97,8 +98,8 @@ final class Fragmenter {
       case Window window -> distributeFiltered(window, Expression.TRUE);
       case UnionAll union -> distributeUnion(union);
       case CteReference reference -> List.of(readSharedPlan(reference));
-      case ExchangeInput _ ->
-          throw new IllegalArgumentException("the plan is already distributed: " + node);
+      case Barrier _, ExchangeInput _ ->
+          throw new IllegalArgumentException("not a node of an optimized plan: " + node);
     };
   }
 

@@ -10,6 +10,7 @@ import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.Fragment.KeySource;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -168,7 +169,13 @@ final class KeyFilterPlanner {
               candidates);
         }
       }
-      case Limit _, Expand _, Values _, ExternalInput _, CteReference _, ExchangeInput _ -> {}
+      case Barrier _,
+          Limit _,
+          Expand _,
+          Values _,
+          ExternalInput _,
+          CteReference _,
+          ExchangeInput _ -> {}
     }
   }
 

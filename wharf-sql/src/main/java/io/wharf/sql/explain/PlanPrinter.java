@@ -12,6 +12,7 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -166,6 +167,7 @@ public final class PlanPrinter {
                   ? "rank <= " + window.rankLimit()
                   : join(window.calls(), this::describeWindowCall));
       case UnionAll union -> "UnionAll" + formatClause(": ", expressions.printAll(union.outputs()));
+      case Barrier _ -> "Barrier";
       case CteReference reference -> "CteReference " + reference.cteId();
       case ExchangeInput input ->
           "Exchange "

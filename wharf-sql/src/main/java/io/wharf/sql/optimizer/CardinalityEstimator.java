@@ -19,6 +19,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -174,7 +175,7 @@ public final class CardinalityEstimator {
       case Expand expand -> inputRowCount * expand.projections().size();
       case Join join -> estimateJoin(join);
       case Limit limit -> Math.min(inputRowCount, (double) RowLimit.of(limit).count());
-      case Sort _, Window _ -> inputRowCount;
+      case Barrier _, Sort _, Window _ -> inputRowCount;
       case UnionAll union -> {
         defineColumns(Plans.assignAll(union.outputs(), union.inputs().getFirst().outputs()));
         yield inputRowCount;

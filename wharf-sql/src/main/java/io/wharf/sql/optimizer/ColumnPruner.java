@@ -8,6 +8,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -134,7 +135,7 @@ final class ColumnPruner {
       }
       // No projection may come between a Limit and its Sort.
       case Limit _ -> PlanNodes.mapChildren(node, child -> pruneNode(child, required));
-      case Series _, Filter _, Sort _ -> pruneChildren(node, required);
+      case Series _, Filter _, Barrier _, Sort _ -> pruneChildren(node, required);
     };
   }
 

@@ -6,7 +6,9 @@ import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,9 @@ final class CteResolver {
   private final UnaryOperator<PlanNode> normalizer;
   private final Map<Integer, Integer> useCounts = new HashMap<>();
   private final Map<Integer, PlanNode> resolvedPlans = new HashMap<>();
+
+  /** The nodes from the one being resolved up to the root. */
+  private final Deque<PlanNode> ancestors = new ArrayDeque<>();
 
   private CteResolver(OptimizerContext context, UnaryOperator<PlanNode> normalizer) {
     this.context = context;
@@ -49,22 +54,41 @@ final class CteResolver {
 
   private PlanNode resolve(PlanNode node) {
     if (!(node instanceof CteReference reference)) {
-      return PlanVariables.mapSubplans(node, this::resolve);
+      ancestors.push(node);
+      PlanNode resolved = PlanVariables.mapSubplans(node, this::resolve);
+      ancestors.pop();
+      return resolved;
     }
     PlanNode plan = resolvedPlans.get(reference.cteId());
     if (plan == null) {
-      plan = resolve(reference.plan());
-      if (useCounts.getOrDefault(reference.cteId(), 0) > 1 && !isCheap(plan)) {
-        if (PlanVariables.collectFree(plan).isEmpty()) {
-          plan = context.share(normalizer.apply(plan));
-        } else {
-          plan = TieBreaker.rewrite(plan);
-        }
-      }
+      plan =
+          prepareForUses(resolve(reference.plan()), useCounts.getOrDefault(reference.cteId(), 0));
       resolvedPlans.put(reference.cteId(), plan);
     }
     PlanNode copy = new PlanCopier(plan, context).getCopy();
     return new Project(copy, Plans.assignAll(reference.outputs(), copy.outputs()));
+  }
+
+  private PlanNode prepareForUses(PlanNode plan, int useCount) {
+    if (useCount == 1) {
+      // A correlated subquery would evaluate an inlined volatile plan again for each outer row.
+      boolean isRepeated =
+          Plans.containsVolatileCall(plan)
+              && !isCorrelated(plan)
+              && ancestors.stream().anyMatch(CteResolver::isCorrelated);
+      return isRepeated ? context.share(normalizer.apply(plan)) : plan;
+    }
+    // PostgreSQL materializes it, so the rows that it drops raise no error in its consumers.
+    if (isCheap(plan)) {
+      return Plans.containsSubquery(plan) ? Plans.addBarrier(plan) : plan;
+    }
+    return isCorrelated(plan)
+        ? Plans.addBarrier(TieBreaker.rewrite(plan))
+        : context.share(normalizer.apply(plan));
+  }
+
+  private static boolean isCorrelated(PlanNode plan) {
+    return !PlanVariables.collectFree(plan).isEmpty();
   }
 
   private static boolean isCheap(PlanNode plan) {

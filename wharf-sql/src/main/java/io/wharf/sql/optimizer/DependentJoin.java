@@ -6,6 +6,7 @@ import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.expression.Expressions.combineConjuncts;
 import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesAny;
 import static io.wharf.sql.optimizer.Plans.addFilter;
@@ -19,11 +20,11 @@ import io.wharf.sql.expression.Expression.Coalesce;
 import io.wharf.sql.expression.Expression.Comparison;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -42,7 +43,6 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
-import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -61,12 +61,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Correlated predicates are pulled up into the join condition for as long as that is valid. Only
  * where it is not, the inner plan is joined with the domain: the distinct values of the correlated
  * variables, from a copy of the outer plan.
+ *
+ * <p>The result is that of evaluating the inner plan for each outer row: a volatile call is made
+ * again for each, and an inner row that no outer row selects raises no error.
  */
 final class DependentJoin {
   private final OptimizerContext context;
   private final PlanNode inner;
-  private final List<Variable> correlatedVariables;
-  private PlanNode outer;
+  private final OuterRows outer;
 
   /**
    * An uncorrelated form of a subplan. For any outer row, the rows of the subplan are those of
@@ -75,18 +77,20 @@ final class DependentJoin {
    * @param domain the column of {@code plan} that holds each correlated variable; empty if the plan
    *     has not been joined with the domain
    * @param ordering the order that a Limit above would observe
+   * @param restricted whether {@code plan} has only rows that some outer row selects
    */
   private record Unnested(
       PlanNode plan,
       List<Expression> predicates,
       Map<Variable, Variable> domain,
-      List<SortKey> ordering) {
+      List<SortKey> ordering,
+      boolean restricted) {
     Unnested withPlan(PlanNode newPlan) {
-      return new Unnested(newPlan, predicates, domain, ordering);
+      return new Unnested(newPlan, predicates, domain, ordering, restricted);
     }
 
     Unnested withOrdering(List<SortKey> newOrdering) {
-      return new Unnested(plan, predicates, domain, newOrdering);
+      return new Unnested(plan, predicates, domain, newOrdering, restricted);
     }
 
     /** Returns the columns of the plan that the predicates use. */
@@ -98,12 +102,30 @@ final class DependentJoin {
   }
 
   DependentJoin(PlanNode outer, PlanNode inner, OptimizerContext context) {
+    this(outer, inner, findCorrelatedVariables(outer, inner), context);
+  }
+
+  private DependentJoin(
+      PlanNode outer, PlanNode inner, List<Variable> variables, OptimizerContext context) {
     this.context = context;
-    this.outer = outer;
     this.inner = inner;
+    this.outer =
+        new OuterRows(
+            outer, variables, !variables.isEmpty() && Plans.containsVolatileCall(inner), context);
+  }
+
+  static List<Variable> findCorrelatedVariables(PlanNode outer, PlanNode inner) {
     Set<Variable> free = PlanVariables.collectFree(inner);
-    this.correlatedVariables =
-        free.isEmpty() ? List.of() : free.stream().filter(outer.outputs()::contains).toList();
+    return free.isEmpty() ? List.of() : free.stream().filter(outer.outputs()::contains).toList();
+  }
+
+  /**
+   * A volatile {@code part} of the inner plan depends on the outer row even if it reads none of it.
+   */
+  private DependentJoin withInner(PlanNode part) {
+    return Plans.containsVolatileCall(part)
+        ? new DependentJoin(outer.getPlan(), part, outer.getVariables(), context)
+        : new DependentJoin(outer.getPlan(), part, context);
   }
 
   static boolean hasExactlyOneRow(PlanNode node) {
@@ -115,30 +137,31 @@ final class DependentJoin {
     };
   }
 
-  boolean isCorrelated() {
-    return !correlatedVariables.isEmpty();
+  private boolean isCorrelated() {
+    return !outer.getVariables().isEmpty();
   }
 
   /** Returns the inner join. Its outputs include those of both plans. */
   PlanNode joinInner(Expression condition) {
     if (!isCorrelated()) {
-      return createJoin(JoinKind.INNER, outer, inner, condition);
+      return createJoin(JoinKind.INNER, outer.getPlan(), inner, condition);
     }
     PlanNode joined =
         switch (inner) {
           case Project(var input, var assignments) -> {
-            PlanNode source = new DependentJoin(outer, input, context).joinInner(Expression.TRUE);
-            yield new Project(source, concatenate(Plans.passThrough(outer.outputs()), assignments));
+            PlanNode source = withInner(input).joinInner(Expression.TRUE);
+            yield new Project(
+                Plans.hasExpression(inner, ExpressionAnalysis::isPartial)
+                    ? Plans.addBarrier(source)
+                    : source,
+                concatenate(Plans.passThrough(outer.getPlan().outputs()), assignments));
           }
-          case Filter(var input, var predicate) ->
-              new DependentJoin(outer, input, context).joinInner(predicate);
+          case Filter(var input, var predicate) -> withInner(input).joinInner(predicate);
           case Series series ->
-              PlanNodes.mapChildren(
-                  series,
-                  input -> new DependentJoin(outer, input, context).joinInner(Expression.TRUE));
+              PlanNodes.mapChildren(series, input -> withInner(input).joinInner(Expression.TRUE));
           case Aggregate aggregate when aggregate.keys().isEmpty() -> {
             Unnested input = unnestByKeys(aggregate.input());
-            yield joinGlobalAggregate(outer, Map.of(), aggregate, input);
+            yield joinGlobalAggregate(outer.getPlan(), Map.of(), aggregate, input);
           }
           default -> join(JoinKind.INNER, Expression.TRUE, null);
         };
@@ -150,26 +173,83 @@ final class DependentJoin {
    */
   PlanNode join(JoinKind kind, Expression condition, @Nullable Variable mark) {
     if (!isCorrelated()) {
-      return createJoin(kind, outer, inner, condition, mark);
+      return createJoin(kind, outer.getPlan(), inner, condition, mark);
     }
-    Unnested unnested = unnest(inner);
+    if (kind == JoinKind.LEFT || kind == JoinKind.SINGLE) {
+      Set<Variable> used = collectVariables(condition);
+      ProjectionPullup.Split split =
+          ProjectionPullup.splitProjection(
+              inner,
+              assignment ->
+                  mayFail(assignment.expression()) && !used.contains(assignment.variable()),
+              true,
+              context);
+      if (!split.deferred().isEmpty()) {
+        return appendColumns(
+            Plans.addBarrier(withInner(split.plan()).join(kind, condition, mark)),
+            split.deferred());
+      }
+    }
+    if (inner instanceof Filter filter && mayFail(filter.predicate())) {
+      PlanNode joined = tryJoinOnFilter(filter, kind, condition, mark);
+      if (joined != null) {
+        return joined;
+      }
+    }
+    // PostgreSQL too filters all inner rows of a simple EXISTS or IN, which narrows the scan.
+    Unnested unnested =
+        (kind == JoinKind.SEMI || kind == JoinKind.ANTI)
+                && inner instanceof Filter filter
+                && !(filter.input() instanceof Aggregate)
+                && !withInner(filter.input()).isCorrelated()
+            ? applyPredicate(unnest(filter.input()), filter.predicate(), false)
+            : unnest(inner);
     return createJoin(
         kind,
-        outer,
+        outer.getPlan(),
         unnested.plan(),
         Connectives.conjoin(concatenate(unnested.predicates(), List.of(condition))),
         mark);
   }
 
+  /**
+   * Moves the volatile conjuncts of {@code filter} into the join condition, which is evaluated for
+   * each pair of rows and needs no domain. Returns null if there is none, or one guards a conjunct.
+   */
+  private @Nullable PlanNode tryJoinOnFilter(
+      Filter filter, JoinKind kind, Expression condition, @Nullable Variable mark) {
+    List<Expression> kept = new ArrayList<>();
+    List<Expression> moved = new ArrayList<>();
+    for (Expression conjunct : splitConjuncts(filter.predicate())) {
+      if (isVolatile(conjunct)) {
+        moved.add(conjunct);
+      } else if (!moved.isEmpty() && ExpressionAnalysis.isPartial(conjunct)) {
+        return null;
+      } else {
+        kept.add(conjunct);
+      }
+    }
+    return moved.isEmpty()
+        ? null
+        : withInner(addFilter(filter.input(), kept))
+            .join(kind, Connectives.conjoin(concatenate(List.of(condition), moved)), mark);
+  }
+
   private Unnested unnest(PlanNode node) {
+    context.checkCancellation();
     boolean carriesOrder =
         node instanceof Sort || node instanceof Project || node instanceof Filter;
     if (!carriesOrder
-        && Collections.disjoint(PlanVariables.collectFree(node), correlatedVariables)) {
-      return new Unnested(node, List.of(), Map.of(), Plans.findOrdering(node));
+        && Collections.disjoint(PlanVariables.collectFree(node), outer.getVariables())
+        && !Plans.containsVolatileCall(node)) {
+      return new Unnested(node, List.of(), Map.of(), Plans.findOrdering(node), false);
     }
     return switch (node) {
-      case Filter filter -> applyPredicate(unnest(filter.input()), filter.predicate());
+      case Filter filter -> unnestFilter(filter);
+      case Barrier barrier -> {
+        Unnested input = unnest(barrier.input());
+        yield input.withPlan(Plans.addBarrier(input.plan()));
+      }
       case Project project -> unnestProject(project);
       case Sort sort -> unnest(sort.input()).withOrdering(sort.keys());
       case Limit limit -> unnestLimit(limit);
@@ -198,17 +278,88 @@ final class DependentJoin {
     };
   }
 
-  private Unnested applyPredicate(Unnested unnested, Expression predicate) {
-    boolean isRowDependent =
-        isVolatile(predicate)
-            && (usesAny(predicate, correlatedVariables) || !unnested.predicates().isEmpty());
-    Unnested input = isRowDependent ? bindDomain(unnested) : unnested;
+  private Unnested unnestFilter(Filter filter) {
+    Set<Variable> used = collectVariables(filter.predicate());
+    ProjectionPullup.Split split =
+        ProjectionPullup.splitProjection(
+            filter.input(),
+            assignment ->
+                !Collections.disjoint(used, outer.getVariables())
+                    && !used.contains(assignment.variable())
+                    && mayFail(assignment.expression()),
+            false,
+            context);
+    return split.deferred().isEmpty()
+        ? applyPredicate(unnest(filter.input()), filter.predicate(), true)
+        : unnest(appendColumns(new Filter(split.plan(), filter.predicate()), split.deferred()));
+  }
+
+  /** With {@code defersErrors}, a conjunct fails only on a row that some outer row selects. */
+  private Unnested applyPredicate(Unnested unnested, Expression predicate, boolean defersErrors) {
+    Unnested input = isVolatile(predicate) ? bindDomain(unnested) : unnested;
     List<Expression> local = new ArrayList<>();
+    List<Expression> deferred = new ArrayList<>();
+    List<Expression> partial = new ArrayList<>();
     List<Expression> pulled = new ArrayList<>(input.predicates());
+    boolean mayDefer =
+        defersErrors && (!pulled.isEmpty() || usesAny(predicate, outer.getVariables()));
     for (Expression conjunct : splitConjuncts(substitute(predicate, input.domain()))) {
-      (usesAny(conjunct, correlatedVariables) ? pulled : local).add(conjunct);
+      if (usesAny(conjunct, outer.getVariables())) {
+        (defersErrors && ExpressionAnalysis.isPartial(conjunct) ? partial : pulled).add(conjunct);
+      } else if (!mayDefer || !mayFail(conjunct)) {
+        local.add(conjunct);
+      } else if (ExpressionAnalysis.mayBeJoinKey(conjunct, input.plan())) {
+        local.addAll(deferred);
+        deferred.clear();
+        local.add(conjunct);
+      } else {
+        deferred.add(conjunct);
+      }
     }
-    return new Unnested(addFilter(input.plan(), local), pulled, input.domain(), input.ordering());
+    if (!partial.isEmpty()) {
+      // Behind a guard, it is neither a hash key nor a filter on one input.
+      pulled.add(ExpressionAnalysis.addGuard(conjoinNonPartial(pulled), combineConjuncts(partial)));
+    }
+    pulled = splitConjuncts(Connectives.conjoin(pulled));
+    Unnested filtered =
+        new Unnested(
+            addFilter(input.plan(), local),
+            pulled,
+            input.domain(),
+            input.ordering(),
+            input.restricted() && pulled.equals(input.predicates()));
+    if (deferred.isEmpty()) {
+      return filtered;
+    }
+    Unnested restricted = restrictRows(filtered);
+    return restricted.withPlan(addFilter(restricted.plan(), deferred));
+  }
+
+  /** Drops the rows that no outer row selects, ahead of an operator that could fail on them. */
+  private Unnested restrictRows(Unnested input) {
+    Expression condition = conjoinNonPartial(input.predicates());
+    if (condition.equals(Expression.TRUE)) {
+      return input;
+    }
+    if (input.restricted()) {
+      return input.withPlan(Plans.addBarrier(input.plan()));
+    }
+    if (PlanVariables.collectFree(outer.getPlan()).isEmpty()) {
+      // Unlike the domain, this keeps the predicates, through which filters reach the inner scans.
+      return new Unnested(
+          new Barrier(outer.retainMatches(input.plan(), condition)),
+          input.predicates(),
+          input.domain(),
+          input.ordering(),
+          true);
+    }
+    // The enclosing DependentJoin could not pull predicates out of a semi-join's right input.
+    return OptimizerContext.canMakeRepeatable(outer.getPlan()) ? bindDomain(input) : input;
+  }
+
+  private static Expression conjoinNonPartial(List<Expression> predicates) {
+    return combineConjuncts(
+        predicates.stream().filter(predicate -> !ExpressionAnalysis.isPartial(predicate)).toList());
   }
 
   private Unnested unnestProject(Project project) {
@@ -238,16 +389,19 @@ final class DependentJoin {
         .withOrdering(List.of());
   }
 
-  /** Unnests {@code input}, with the domain if the expressions of {@code parent} are correlated. */
+  /**
+   * Unnests {@code input} to a form on which the expressions of {@code parent} can be evaluated.
+   */
   private Unnested unnestInput(PlanNode parent, PlanNode input) {
     Unnested unnested = unnest(input);
-    boolean isRowDependent =
-        !unnested.predicates().isEmpty()
-            && PlanNodes.getExpressions(parent).stream().anyMatch(ExpressionAnalysis::isVolatile);
-    return !isRowDependent
-            && Collections.disjoint(PlanVariables.collectUsed(parent), correlatedVariables)
-        ? unnested
-        : bindDomain(unnested);
+    if (Plans.hasExpression(parent, this::dependsOnOuterRow)) {
+      unnested = bindDomain(unnested);
+    }
+    return Plans.mayFail(parent) ? restrictRows(unnested) : unnested;
+  }
+
+  private boolean dependsOnOuterRow(Expression expression) {
+    return isVolatile(expression) || usesAny(expression, outer.getVariables());
   }
 
   private Unnested unnestAggregate(Aggregate aggregate) {
@@ -302,9 +456,7 @@ final class DependentJoin {
     Unnested input = unnestByKeys(limit.input());
     RowLimit bounds = RowLimit.of(limit);
     Variable rowNumber = context.allocate("row_number", Type.BIGINT);
-    WindowCall call =
-        new WindowCall.Builtin(
-            rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
+
     List<Expression> inRange =
         List.of(
             new Comparison(
@@ -317,14 +469,7 @@ final class DependentJoin {
                 new Constant(Type.BIGINT, Value.of(bounds.getInputRowCount()))));
     return input.withPlan(
         addFilter(
-            new Window(
-                input.plan(),
-                input.getKeys(),
-                input.ordering(),
-                /* tieBreakers= */ List.of(),
-                List.of(call),
-                /* rankLimit= */ 0),
-            inRange));
+            Plans.numberRows(input.plan(), input.getKeys(), input.ordering(), rowNumber), inRange));
   }
 
   private Unnested unnestJoin(Join join) {
@@ -338,9 +483,13 @@ final class DependentJoin {
     if (join.kind() == JoinKind.INNER) {
       return applyPredicate(
           left.withPlan(createJoin(JoinKind.INNER, left.plan(), right.plan(), Expression.TRUE)),
-          condition);
+          condition,
+          true);
     }
-    Unnested preserved = usesAny(condition, correlatedVariables) ? bindDomain(left) : left;
+    Unnested preserved = dependsOnOuterRow(condition) ? bindDomain(left) : left;
+    if (Plans.mayFail(join)) {
+      preserved = restrictRows(preserved);
+    }
     return preserved.withPlan(
         createJoin(
             join.kind(),
@@ -357,7 +506,7 @@ final class DependentJoin {
             left.domain());
     List<Assignment> columns =
         mapAll(
-            correlatedVariables,
+            outer.getVariables(),
             variable ->
                 new Assignment(
                     context.duplicate(variable),
@@ -379,7 +528,7 @@ final class DependentJoin {
           selectColumns(
               bound.plan(), concatenate(input.outputs(), List.copyOf(bound.domain().values()))));
     }
-    List<Variable> columns = mapAll(correlatedVariables, context::duplicate);
+    List<Variable> columns = mapAll(outer.getVariables(), context::duplicate);
     return withDomain(new UnionAll(inputs, concatenate(union.outputs(), columns)), columns);
   }
 
@@ -409,7 +558,11 @@ final class DependentJoin {
       }
     }
     return new Unnested(
-        appendColumns(input.plan(), computedKeys), predicates, input.domain(), input.ordering());
+        appendColumns(input.plan(), computedKeys),
+        predicates,
+        input.domain(),
+        input.ordering(),
+        input.restricted());
   }
 
   private Unnested bindDomain(Unnested input) {
@@ -418,17 +571,15 @@ final class DependentJoin {
     }
     Unnested domain = createDomain();
     Expression condition = substitute(combineConjuncts(input.predicates()), domain.domain());
+    PlanNode joined = createJoin(JoinKind.INNER, input.plan(), domain.plan(), condition);
     return domain
-        .withPlan(createJoin(JoinKind.INNER, input.plan(), domain.plan(), condition))
+        .withPlan(input.predicates().isEmpty() ? joined : new Barrier(joined))
         .withOrdering(input.ordering());
   }
 
   private Unnested createDomain() {
-    outer = context.makeRepeatable(outer);
-    PlanCopier copier = new PlanCopier(outer, context);
-    List<Variable> columns =
-        mapAll(correlatedVariables, variable -> (Variable) copier.translate(variable));
-    return withDomain(new Aggregate(copier.getCopy(), columns, List.of(), Step.SINGLE), columns);
+    PlanNode domain = outer.createDomain();
+    return withDomain(domain, domain.outputs());
   }
 
   /** {@code columns} of {@code plan} hold the correlated variables, in order. */
@@ -436,12 +587,14 @@ final class DependentJoin {
     Map<Variable, Variable> domain = new LinkedHashMap<>();
     List<Expression> predicates = new ArrayList<>();
     for (int index = 0; index < columns.size(); index++) {
-      domain.put(correlatedVariables.get(index), columns.get(index));
+      domain.put(outer.getVariables().get(index), columns.get(index));
       predicates.add(
           new Comparison(
-              ComparisonOperator.NOT_DISTINCT, correlatedVariables.get(index), columns.get(index)));
+              ComparisonOperator.NOT_DISTINCT,
+              outer.getVariables().get(index),
+              columns.get(index)));
     }
-    return new Unnested(plan, predicates, domain, List.of());
+    return new Unnested(plan, predicates, domain, List.of(), true);
   }
 
   private static List<Variable> unite(List<Variable> first, List<Variable> second) {

@@ -75,10 +75,7 @@ final class EmptyInputGuard {
     if (consumerMayFail && !isMonotonic(node)) {
       return node;
     }
-    boolean mayFail =
-        consumerMayFail
-            || (node instanceof Join single && single.kind() == JoinKind.SINGLE)
-            || PlanNodes.getExpressions(node).stream().anyMatch(ExpressionAnalysis::mayFail);
+    boolean mayFail = consumerMayFail || Plans.mayFail(node);
     if (!(node instanceof Join join
         && multipliesRows(join)
         && estimator.estimateRowCount(join) >= minRowCount)) {

@@ -12,6 +12,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;
@@ -91,7 +92,8 @@ final class EqualityInference {
       case Join join when join.kind() != JoinKind.FULL -> collectFacts(join.left(), facts);
       case Aggregate aggregate when !aggregate.keys().isEmpty() ->
           collectFacts(aggregate.input(), facts);
-      case Sort _, Limit _, Window _ -> collectFacts(PlanNodes.getChildren(node).getFirst(), facts);
+      case Barrier _, Sort _, Limit _, Window _ ->
+          collectFacts(PlanNodes.getChildren(node).getFirst(), facts);
       default -> {}
     }
   }

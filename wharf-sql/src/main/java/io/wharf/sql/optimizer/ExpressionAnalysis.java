@@ -16,11 +16,18 @@ import io.wharf.sql.expression.Expression.IsNull;
 import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expression.Or;
 import io.wharf.sql.expression.Expression.Subquery;
+import io.wharf.sql.expression.Expression.When;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +43,40 @@ public final class ExpressionAnalysis {
           ScalarFunction.UPPER,
           ScalarFunction.LENGTH,
           ScalarFunction.GREATEST,
-          ScalarFunction.LEAST);
+          ScalarFunction.LEAST,
+          ScalarFunction.CONCATENATE,
+          ScalarFunction.CONCAT,
+          ScalarFunction.MD5,
+          ScalarFunction.BTRIM,
+          ScalarFunction.LTRIM,
+          ScalarFunction.RTRIM,
+          ScalarFunction.LEFT,
+          ScalarFunction.RIGHT,
+          ScalarFunction.STRPOS);
+
+  private static final Set<ScalarFunction> DIVISIONS =
+      EnumSet.of(ScalarFunction.DIVIDE, ScalarFunction.MODULO, ScalarFunction.DIV);
+
+  private static final Set<ScalarFunction> PARTIAL_FUNCTIONS =
+      EnumSet.of(
+          ScalarFunction.POWER,
+          ScalarFunction.SQRT,
+          ScalarFunction.EXP,
+          ScalarFunction.LN,
+          ScalarFunction.LOG10,
+          ScalarFunction.LOG,
+          ScalarFunction.ASIN,
+          ScalarFunction.ACOS,
+          ScalarFunction.WIDTH_BUCKET,
+          ScalarFunction.CHR,
+          ScalarFunction.DECODE,
+          ScalarFunction.MAKE_DATE,
+          ScalarFunction.MAKE_TIME,
+          ScalarFunction.MAKE_TIMESTAMP,
+          ScalarFunction.MAKE_TIMESTAMPTZ,
+          ScalarFunction.TO_DATE,
+          ScalarFunction.TO_TIMESTAMP,
+          ScalarFunction.PARSE_IDENT);
 
   private ExpressionAnalysis() {}
 
@@ -52,10 +92,64 @@ public final class ExpressionAnalysis {
         node ->
             switch (node) {
               case Call call -> !TOTAL_FUNCTIONS.contains(call.function());
-              case Cast cast -> !CastUnwrapper.isWidening(cast);
+              case Cast cast -> !cast.type().equals(Type.TEXT) && !CastUnwrapper.isWidening(cast);
               case Fail _, Subquery _ -> true;
               default -> false;
             });
+  }
+
+  /**
+   * Returns whether {@code expression} is undefined for ordinary values, as a division or a cast
+   * from text is. It implies {@link #mayFail}, which also covers an overflow. The optimizer gives
+   * up a hash key or a join order only to protect a partial expression.
+   */
+  static boolean isPartial(Expression expression) {
+    return Expressions.containsMatch(
+        expression,
+        node ->
+            switch (node) {
+              case Call call when DIVISIONS.contains(call.function()) ->
+                  !(call.arguments().getLast() instanceof Constant divisor)
+                      || divisor.value().equals(Value.of(0));
+              case Call call -> PARTIAL_FUNCTIONS.contains(call.function());
+              case Cast cast ->
+                  (cast.operand().type().isString() || cast.type().isInteger())
+                      && !cast.type().isString()
+                      && !CastUnwrapper.isWidening(cast);
+              default -> node instanceof Fail;
+            });
+  }
+
+  /** Returns whether {@code expression} may differ for equal values, such as 0 and -0. */
+  static boolean distinguishesEqualValues(Expression expression) {
+    if (expression instanceof Variable variable) {
+      return variable.type().hasUnequalEquivalents();
+    }
+    boolean onlyCompares =
+        expression instanceof Comparison
+            || expression instanceof InList
+            || expression instanceof IsNull;
+    return Expressions.getChildren(expression).stream()
+        .anyMatch(
+            child ->
+                !(onlyCompares && child instanceof Variable) && distinguishesEqualValues(child));
+  }
+
+  /**
+   * Returns whether {@code conjunct}, a filter on {@code input}, could be the key of a join in it.
+   */
+  static boolean mayBeJoinKey(Expression conjunct, PlanNode input) {
+    return conjunct instanceof Comparison comparison
+        && findEquality(comparison, collectVariables(comparison.left())) != null
+        && PlanNodes.containsMatch(input, Join.class::isInstance);
+  }
+
+  /** Returns {@code value} where {@code guard} is true. Elsewhere it is NULL, and not evaluated. */
+  static Expression addGuard(Expression guard, Expression value) {
+    return guard.equals(Expression.TRUE)
+        ? value
+        : new Case(
+            List.of(new When(guard, value)), new Constant(value.type(), Value.NULL), value.type());
   }
 
   static boolean containsSubquery(Expression expression) {

@@ -5,6 +5,7 @@ import static io.wharf.sql.collection.Lists.mapAll;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;
@@ -33,7 +34,7 @@ final class LimitPushdown {
           ordered
               ? new Sort(rewrite(sort.input(), false), sort.keys())
               : rewrite(sort.input(), false);
-      case Project _, Filter _, Series _, UnionAll _ ->
+      case Project _, Filter _, Barrier _, Series _, UnionAll _ ->
           PlanNodes.mapChildren(node, child -> rewrite(child, ordered));
       case Aggregate aggregate ->
           PlanNodes.mapChildren(
@@ -61,10 +62,12 @@ final class LimitPushdown {
       return Plans.createEmpty(input.outputs());
     }
     if (bounds.count() == RowLimit.UNLIMITED && bounds.offset() == 0) {
-      return input;
+      // As in PostgreSQL, OFFSET 0 keeps the expressions of a query out of its subquery.
+      return Plans.addBarrier(input);
     }
     long rowCount = bounds.getInputRowCount();
     return switch (input) {
+      case Barrier barrier -> new Barrier(pushLimit(barrier.input(), limit));
       case Project project -> new Project(pushLimit(project.input(), limit), project.assignments());
       case Sort sort ->
           new Limit(

@@ -16,6 +16,7 @@ import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.Limit;
@@ -62,7 +63,7 @@ final class Nullability {
           isNeverNull(
               requireNonNull(Plans.indexByVariable(project.assignments()).get(column)),
               project.input());
-      case Aggregate _, Sort _, Limit _, Window _ ->
+      case Aggregate _, Barrier _, Sort _, Limit _, Window _ ->
           isNeverNull(column, PlanNodes.getChildren(node).getFirst());
       case Series series -> column.equals(series.value()) || isNeverNull(column, series.input());
       case Join join ->

@@ -70,7 +70,8 @@ public final class Optimizer {
 
   private PlanNode restructure(PlanNode normalized, boolean ordered, OptionalInt targetScanId) {
     PlanNode root =
-        runPass("AggregateRewriter", normalized, plan -> AggregateRewriter.rewrite(plan, context));
+        runPass("ProjectionPullup", normalized, plan -> ProjectionPullup.rewrite(plan, context));
+    root = runPass("AggregateRewriter", root, plan -> AggregateRewriter.rewrite(plan, context));
     root = runPass("PredicatePushdown", root, plan -> PredicatePushdown.rewrite(plan, context));
     root = mergeProjections(root);
     root = runPass("LimitPushdown", root, plan -> LimitPushdown.rewrite(plan, ordered));
@@ -80,6 +81,7 @@ public final class Optimizer {
             root,
             plan -> SemiJoinPushdown.rewrite(plan, context.getEstimator()));
     root = runPass("JoinOrderer", root, plan -> JoinOrderer.rewrite(plan, context));
+    root = runPass("BarrierRemoval", root, Plans::removeBarriers);
     // The target of a modification must be scanned exactly once.
     if (targetScanId.isEmpty()) {
       root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));

@@ -110,19 +110,36 @@ public final class OptimizerContext {
   }
 
   /**
+   * Shares {@code plan} if it is volatile and uncorrelated, so that a correlated subquery around it
+   * does not evaluate it again for each outer row.
+   */
+  PlanNode shareIfVolatile(PlanNode plan) {
+    return Plans.containsVolatileCall(plan) && PlanVariables.collectFree(plan).isEmpty()
+        ? share(plan)
+        : plan;
+  }
+
+  /** Returns whether {@link #makeRepeatable} accepts {@code plan}. */
+  static boolean canMakeRepeatable(PlanNode plan) {
+    return PlanVariables.collectFree(plan).isEmpty() || TieBreaker.isApplicable(plan);
+  }
+
+  /**
    * Returns a plan with the outputs of {@code plan} whose copies all produce the same rows. A large
    * plan is shared too, because copies of copies would grow exponentially.
    */
   PlanNode makeRepeatable(PlanNode plan) {
-    boolean copyable =
-        Plans.isRepeatable(plan)
-            && PlanNodes.collect(plan, PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
-    if (copyable) {
+    if (isCopyable(plan)) {
       return plan;
     }
     if (PlanVariables.collectFree(plan).isEmpty()) {
       return share(plan);
     }
     return TieBreaker.rewrite(plan);
+  }
+
+  static boolean isCopyable(PlanNode plan) {
+    return Plans.isRepeatable(plan)
+        && PlanNodes.collect(plan, PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
   }
 }

@@ -6,10 +6,12 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.expression.VariableAllocator;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -33,14 +35,16 @@ import io.wharf.sql.plan.WindowCall;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a plan with new variables and scan ids, so that each stays unique in the statement.
  * Variables of enclosing queries keep their identity.
  */
-final class PlanCopier {
-  private final OptimizerContext context;
+public final class PlanCopier {
+  private final IntSupplier scanIdAllocator;
   private final Map<Variable, Variable> copies = new HashMap<>();
   private final PlanNode copy;
 
@@ -53,12 +57,28 @@ final class PlanCopier {
    * variables.
    */
   PlanCopier(PlanNode original, Map<Variable, Variable> replacements, OptimizerContext context) {
-    this.context = context;
+    this(original, replacements, context::duplicate, context::allocateScanId);
+  }
+
+  private PlanCopier(
+      PlanNode original,
+      Map<Variable, Variable> replacements,
+      UnaryOperator<Variable> duplicator,
+      IntSupplier scanIdAllocator) {
+    this.scanIdAllocator = scanIdAllocator;
     copies.putAll(replacements);
     for (Variable variable : PlanVariables.collectDefined(original)) {
-      copies.put(variable, context.duplicate(variable));
+      copies.put(variable, duplicator.apply(variable));
     }
     this.copy = copyNode(original);
+  }
+
+  /** Returns equal results for plans that differ only in their own variables and scan ids. */
+  public static PlanNode canonicalizePlan(PlanNode plan) {
+    VariableAllocator variables = new VariableAllocator(Integer.MIN_VALUE);
+    return new PlanCopier(
+            plan, Map.of(), variable -> variables.allocate("", variable.type()), () -> 0)
+        .getCopy();
   }
 
   PlanNode getCopy() {
@@ -84,7 +104,7 @@ final class PlanCopier {
     return switch (node) {
       case Scan scan ->
           new Scan(
-              context.allocateScanId(),
+              scanIdAllocator.getAsInt(),
               scan.tableId(),
               scan.tableName(),
               scan.version(),
@@ -143,7 +163,7 @@ final class PlanCopier {
               mapAll(calls, this::copyWindowCall),
               rankLimit);
       case UnionAll(var inputs, var outputs) -> new UnionAll(inputs, renameAll(outputs));
-      case Filter _, Limit _, CteReference _, ExchangeInput _ -> node;
+      case Filter _, Barrier _, Limit _, CteReference _, ExchangeInput _ -> node;
     };
   }
 

@@ -15,6 +15,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -92,7 +93,7 @@ final class PlanValidator {
         addAvailable(inputs.getFirst());
         PlanVariables.collectUsed(node).forEach(this::checkAvailable);
       }
-      case ExternalInput _, ExchangeInput _ -> {}
+      case Barrier _, ExternalInput _, ExchangeInput _ -> {}
     }
     return outputs;
   }

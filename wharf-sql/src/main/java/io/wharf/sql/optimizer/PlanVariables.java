@@ -10,6 +10,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -77,7 +78,7 @@ public final class PlanVariables {
         node -> {
           switch (node) {
             case Scan scan -> scan.columns().forEach(column -> defined.add(column.variable()));
-            case Filter _, Sort _, Limit _, ExchangeInput _ -> {}
+            case Filter _, Barrier _, Sort _, Limit _, ExchangeInput _ -> {}
             default -> defined.addAll(node.outputs());
           }
         });

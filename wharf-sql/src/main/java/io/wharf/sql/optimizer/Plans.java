@@ -8,10 +8,12 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -25,6 +27,7 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -34,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and classifies plan nodes. */
@@ -127,6 +131,31 @@ public final class Plans {
     return conjuncts.isEmpty() ? input : new Filter(input, combineConjuncts(conjuncts));
   }
 
+  /** Appends {@code row_number()} as the column {@code rowNumber}. */
+  static PlanNode numberRows(
+      PlanNode input, List<Variable> partitionKeys, List<SortKey> ordering, Variable rowNumber) {
+    WindowCall call =
+        new WindowCall.Builtin(
+            rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
+    return new Window(
+        input,
+        partitionKeys,
+        ordering,
+        /* tieBreakers= */ List.of(),
+        List.of(call),
+        /* rankLimit= */ 0);
+  }
+
+  static PlanNode addBarrier(PlanNode input) {
+    return input instanceof Barrier ? input : new Barrier(input);
+  }
+
+  static PlanNode removeBarriers(PlanNode node) {
+    return node instanceof Barrier barrier
+        ? removeBarriers(barrier.input())
+        : PlanNodes.mapChildren(node, Plans::removeBarriers);
+  }
+
   /** Returns a plan whose outputs are exactly {@code columns}. */
   public static PlanNode selectColumns(PlanNode input, List<Variable> columns) {
     return input.outputs().equals(columns) ? input : new Project(input, passThrough(columns));
@@ -172,6 +201,29 @@ public final class Plans {
         root, node -> node instanceof Scan scan && scan.scanId() == scanId);
   }
 
+  /** Returns whether the tree of {@code root}, with its subqueries, calls a volatile function. */
+  public static boolean containsVolatileCall(PlanNode root) {
+    return PlanVariables.containsMatch(
+        root, node -> hasExpression(node, ExpressionAnalysis::isVolatile));
+  }
+
+  /** Returns whether an expression of {@code node} itself satisfies {@code predicate}. */
+  static boolean hasExpression(PlanNode node, Predicate<Expression> predicate) {
+    return PlanNodes.getExpressions(node).stream().anyMatch(predicate);
+  }
+
+  /** Returns whether a node in the tree of {@code root} has a subquery. */
+  static boolean containsSubquery(PlanNode root) {
+    return PlanNodes.containsMatch(
+        root, node -> hasExpression(node, ExpressionAnalysis::containsSubquery));
+  }
+
+  /** Returns whether some input row could make {@code node} itself raise an error. */
+  static boolean mayFail(PlanNode node) {
+    return (node instanceof Join join && join.kind() == JoinKind.SINGLE)
+        || hasExpression(node, ExpressionAnalysis::mayFail);
+  }
+
   /** Returns whether every evaluation of {@code root} in one statement gives the same rows. */
   public static boolean isRepeatable(PlanNode root) {
     return !PlanVariables.containsMatch(
@@ -184,8 +236,7 @@ public final class Plans {
                   !aggregate.calls().stream().allMatch(Plans::isOrderIndependent)
                       || aggregate.input().outputs().stream()
                           .anyMatch(variable -> variable.type().hasUnequalEquivalents());
-              default ->
-                  PlanNodes.getExpressions(node).stream().anyMatch(ExpressionAnalysis::isVolatile);
+              default -> hasExpression(node, ExpressionAnalysis::isVolatile);
             });
   }
 
@@ -193,7 +244,7 @@ public final class Plans {
   static List<SortKey> findOrdering(PlanNode node) {
     return switch (node) {
       case Sort sort -> sort.keys();
-      case Limit _, Project _ ->
+      case Limit _, Project _, Barrier _ ->
           findOrdering(PlanNodes.getChildren(node).getFirst()).stream()
               .takeWhile(key -> node.outputs().contains(key.variable()))
               .toList();

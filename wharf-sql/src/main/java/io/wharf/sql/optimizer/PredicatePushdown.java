@@ -18,6 +18,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -66,6 +67,7 @@ final class PredicatePushdown {
           scan.withFilter(Connectives.conjoin(concatenate(List.of(scan.filter()), conjuncts)));
       case Filter filter -> pushThroughFilter(filter, conjuncts);
       case Project project -> pushThroughProject(project, conjuncts);
+      case Barrier barrier -> pushThroughBarrier(barrier, conjuncts);
       case Join join -> pushThroughJoin(join, conjuncts);
       case UnionAll union -> pushThroughUnion(union, conjuncts);
       case Sort sort -> pushThroughUnary(node, Plans.passThrough(sort.outputs()), conjuncts);
@@ -93,6 +95,13 @@ final class PredicatePushdown {
     return addFilter(push(filter.input(), pushed), kept);
   }
 
+  private PlanNode pushThroughBarrier(Barrier barrier, List<Expression> conjuncts) {
+    List<Expression> pushed = new ArrayList<>();
+    List<Expression> kept = new ArrayList<>();
+    conjuncts.forEach(conjunct -> (mayFail(conjunct) ? kept : pushed).add(conjunct));
+    return addFilter(new Barrier(push(barrier.input(), pushed)), kept);
+  }
+
   private PlanNode pushThroughProject(Project project, List<Expression> conjuncts) {
     List<Assignment> deterministic =
         conjuncts.isEmpty()
@@ -110,11 +119,15 @@ final class PredicatePushdown {
   private PlanNode pushThroughUnary(
       PlanNode node, List<Assignment> definitions, List<Expression> conjuncts) {
     Map<Variable, Expression> replacements = Plans.indexByVariable(definitions);
+    // A conjunct must keep or drop each group whole.
+    boolean groupsRows = node instanceof Aggregate || node instanceof Window;
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       boolean movable =
-          usesOnly(conjunct, replacements.keySet()) && (kept.isEmpty() || !mayFail(conjunct));
+          usesOnly(conjunct, replacements.keySet())
+              && (kept.isEmpty() || !mayFail(conjunct))
+              && !(groupsRows && ExpressionAnalysis.distinguishesEqualValues(conjunct));
       Expression inlined = movable ? substitute(conjunct, replacements) : conjunct;
       if (!movable || isTooLarge(inlined, conjunct)) {
         kept.add(conjunct);

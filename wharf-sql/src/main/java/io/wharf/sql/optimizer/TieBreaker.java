@@ -4,11 +4,13 @@ import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Project;
@@ -18,17 +20,52 @@ import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes all copies of a plan produce the same rows, by extending each order that the plan observes
  * to every column. A correlated plan needs this, because it cannot be evaluated once and shared.
  */
-final class TieBreaker {
+public final class TieBreaker {
   private TieBreaker() {}
+
+  /**
+   * Returns a form of {@code subquery} that an expression may repeat, or null if it must be
+   * computed once, ahead of the expression. Ties are broken only to keep a partial expression
+   * behind its guards.
+   */
+  public static @Nullable Subquery findRepeatableForm(Subquery subquery) {
+    PlanNode plan = subquery.plan();
+    // Repetitions of nested subqueries would multiply.
+    if (subquery.test() != null || Plans.containsSubquery(plan)) {
+      return null;
+    }
+    if (Plans.isRepeatable(plan)) {
+      return subquery;
+    }
+    return isApplicable(plan)
+            && PlanNodes.containsMatch(
+                plan, node -> Plans.hasExpression(node, ExpressionAnalysis::isPartial))
+        ? new Subquery(subquery.kind(), rewrite(plan), null, subquery.type())
+        : null;
+  }
+
+  static boolean isApplicable(PlanNode root) {
+    return !Plans.containsVolatileCall(root)
+        && !PlanVariables.containsMatch(
+            root,
+            node ->
+                node instanceof Aggregate aggregate
+                    && !aggregate.calls().stream().allMatch(TieBreaker::isOrderable));
+  }
+
+  private static boolean isOrderable(AggregateCall call) {
+    return Plans.isOrderIndependent(call) || call.function() == AggregateFunction.STRING_AGG;
+  }
 
   /** Throws 0A000 if no order would make the copies of {@code original} agree. */
   static PlanNode rewrite(PlanNode original) {
-    if (PlanNodes.getExpressions(original).stream().anyMatch(ExpressionAnalysis::isVolatile)) {
+    if (Plans.hasExpression(original, ExpressionAnalysis::isVolatile)) {
       throw createRefusal("a volatile function");
     }
     return switch (PlanVariables.mapSubplans(original, TieBreaker::rewrite)) {
@@ -52,7 +89,7 @@ final class TieBreaker {
   private static boolean isOrdered(PlanNode node) {
     return switch (node) {
       case Sort _ -> true;
-      case Project _, Filter _ -> isOrdered(PlanNodes.getChildren(node).getFirst());
+      case Project _, Filter _, Barrier _ -> isOrdered(PlanNodes.getChildren(node).getFirst());
       default -> false;
     };
   }
@@ -67,7 +104,7 @@ final class TieBreaker {
     if (Plans.isOrderIndependent(call)) {
       return call;
     }
-    if (call.function() != AggregateFunction.STRING_AGG) {
+    if (!isOrderable(call)) {
       throw createRefusal(
           "%s, whose result depends on the order of its input,"
               .formatted(call.function().getSqlName()));
@@ -96,7 +133,7 @@ final class TieBreaker {
     return WharfException.format(
         SqlState.FEATURE_NOT_SUPPORTED,
         "%s is not supported in a correlated subquery that is evaluated twice:"
-            + " for NOT IN, for nested correlation, or as a WITH query with several references",
+            + " for nested correlation, or as a WITH query with several references",
         feature);
   }
 }

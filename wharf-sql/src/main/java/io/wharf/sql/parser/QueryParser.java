@@ -87,10 +87,12 @@ final class QueryParser {
     String name = tokens.expectIdentifier();
     List<String> columnNames = tokens.parseColumnNames();
     tokens.expect("as");
-    if (!tokens.accept("materialized")) {
+    boolean materialized = tokens.accept("materialized");
+    if (!materialized) {
       tokens.accept("not", "materialized");
     }
-    return new CommonTable(name, columnNames, parseParenthesizedQuery(), recursive, position);
+    return new CommonTable(
+        name, columnNames, parseParenthesizedQuery(), recursive, materialized, position);
   }
 
   Query parseQueryAfter(List<CommonTable> with) {

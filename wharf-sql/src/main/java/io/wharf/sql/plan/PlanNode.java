@@ -101,6 +101,18 @@ public sealed interface PlanNode {
     }
   }
 
+  /**
+   * The rows of {@code input}. The optimizer moves no expression that can fail below it and
+   * reorders no join across it, so a row that {@code input} drops raises no error above it. No
+   * distributed plan has one.
+   */
+  record Barrier(PlanNode input) implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return input.outputs();
+    }
+  }
+
   /** Computes columns from the input's columns. */
   record Project(PlanNode input, List<Assignment> assignments) implements PlanNode {
     @Override

@@ -4,6 +4,7 @@ import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -33,6 +34,7 @@ public final class PlanNodes {
       case Scan _, ExternalInput _, Values _, ExchangeInput _ -> List.of();
       case Series series -> List.of(series.input());
       case Filter filter -> List.of(filter.input());
+      case Barrier barrier -> List.of(barrier.input());
       case Project project -> List.of(project.input());
       case Aggregate aggregate -> List.of(aggregate.input());
       case Expand expand -> List.of(expand.input());
@@ -52,6 +54,7 @@ public final class PlanNodes {
       case Series(var input, var start, var stop, var step, var value, var partitioned) ->
           new Series(mapper.apply(input), start, stop, step, value, partitioned);
       case Filter(var input, var predicate) -> new Filter(mapper.apply(input), predicate);
+      case Barrier(var input) -> new Barrier(mapper.apply(input));
       case Project(var input, var assignments) -> new Project(mapper.apply(input), assignments);
       case Aggregate(var input, var keys, var calls, var step) ->
           new Aggregate(mapper.apply(input), keys, calls, step);
@@ -86,6 +89,7 @@ public final class PlanNodes {
       case Limit limit -> List.of(limit.count(), limit.offset());
       case ExternalInput _,
           Series _,
+          Barrier _,
           Aggregate _,
           Sort _,
           Window _,
@@ -116,6 +120,7 @@ public final class PlanNodes {
           new Limit(input, mapper.apply(count), mapper.apply(offset));
       case ExternalInput _,
           Series _,
+          Barrier _,
           Aggregate _,
           Sort _,
           Window _,

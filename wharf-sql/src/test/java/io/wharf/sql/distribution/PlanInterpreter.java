@@ -15,6 +15,7 @@ import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
@@ -118,6 +119,7 @@ final class PlanInterpreter {
               partition -> computeWindow(window, partition));
       case UnionAll(var inputs, var outputs) ->
           flatMap(inputs, input -> bindAll(outer, outputs, collectValues(input, outer)));
+      case Barrier barrier -> run(barrier.input(), outer);
       case CteReference reference ->
           bindAll(outer, reference.outputs(), collectValues(reference.plan(), outer));
     };

@@ -181,7 +181,7 @@ class PlannerTest {
   @Test
   void refusesToCopyCorrelatedSubqueryWhoseCopiesCouldDiffer() {
     String template =
-        "SELECT 1 FROM hubs h WHERE region NOT IN (SELECT %s FROM customers WHERE region = h.hub_id)";
+        "SELECT (WITH w(x) AS (SELECT %s FROM customers WHERE region = h.hub_id) SELECT count(*) FROM w a JOIN w b USING (x)) FROM hubs h";
     for (String value : List.of("region * random()", "sum(region::float8)", "any_value(region)")) {
       assertRejected(template.formatted(value), SqlState.FEATURE_NOT_SUPPORTED);
     }

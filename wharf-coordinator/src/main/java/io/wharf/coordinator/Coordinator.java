@@ -3,6 +3,11 @@ package io.wharf.coordinator;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.adopt.TableImporter;
+import io.wharf.coordinator.catalog.CatalogSources;
+import io.wharf.coordinator.catalog.TemporarySchemas;
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.SessionService;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.Indexer;
@@ -11,12 +16,15 @@ import io.wharf.coordinator.maintenance.Purger;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
-import io.wharf.coordinator.session.ClientChannel;
-import io.wharf.coordinator.session.ClientSession;
-import io.wharf.coordinator.session.Session;
-import io.wharf.coordinator.session.SessionService;
-import io.wharf.coordinator.session.SessionServices;
-import io.wharf.coordinator.session.TemporarySchemas;
+import io.wharf.coordinator.session.SessionFactory;
+import io.wharf.coordinator.statement.DefinitionRunner;
+import io.wharf.coordinator.statement.EraseRunner;
+import io.wharf.coordinator.statement.KeyConstraints;
+import io.wharf.coordinator.statement.MaintenanceRunner;
+import io.wharf.coordinator.statement.ModificationRunner;
+import io.wharf.coordinator.statement.QueryRunner;
+import io.wharf.coordinator.statement.StatementExecutor;
+import io.wharf.coordinator.statement.StatementRunner;
 import io.wharf.coordinator.system.SystemTables;
 import io.wharf.coordinator.validation.ReadPredicates;
 import io.wharf.coordinator.workload.AdmissionLimits;
@@ -48,7 +56,10 @@ public final class Coordinator implements SessionService, AutoCloseable {
   private final CommitService commits;
   private final List<PeriodicTask> maintenance;
   private final PeriodicTask temporaryTableSweep;
-  private final SessionServices services;
+  private final Monitoring monitoring;
+  private final Purger purger;
+  private final SessionDirectory sessions;
+  private final SessionFactory sessionFactory;
 
   private Coordinator(
       NodeConfiguration configuration,
@@ -76,9 +87,9 @@ public final class Coordinator implements SessionService, AutoCloseable {
             previousListIsStopped,
             readPredicates);
     Compactor compactor = new Compactor(commits, scheduler);
-    Monitoring monitoring =
+    this.monitoring =
         Monitoring.create(configuration.coordinators(), node, membership, commits);
-    Purger purger = new Purger(commits, compactor, node, membership, monitoring);
+    this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.store());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
     this.maintenance =
@@ -86,31 +97,41 @@ public final class Coordinator implements SessionService, AutoCloseable {
                 MaintenanceLoop.start(commits, compactor, indexer).stream(),
                 purger.startTasks().stream())
             .toList();
-    SessionDirectory sessions = new SessionDirectory(node.rpc(), configuration.coordinators());
+    this.sessions = new SessionDirectory(node.rpc(), configuration.coordinators());
     SystemTables systemTables = new SystemTables(commits, monitoring, sessions);
     TemporarySchemas temporarySchemas = new TemporarySchemas(commits, node.rpc().getAddress());
     this.temporaryTableSweep = temporarySchemas.startSweeping();
-    this.services =
-        new SessionServices(
-            commits,
+    StatementExecutor executor =
+        new StatementExecutor(scheduler, fileFinder, readPredicates, systemTables);
+    KeyConstraints keyConstraints = new KeyConstraints(executor);
+    ModificationRunner modifications =
+        new ModificationRunner(executor, keyConstraints, scheduler, node.externalFiles());
+    AdoptionService adoptions =
+        new AdoptionService(
             scheduler,
-            readPredicates,
-            fileFinder,
-            compactor,
-            new AdoptionService(
-                scheduler,
-                node.externalFiles(),
-                ObjectStores.getLocation(configuration.storeUri()),
-                importer),
-            purger,
             node.externalFiles(),
-            new ExportFiles(node.externalFiles(), configuration.storeUri()),
-            systemTables,
+            ObjectStores.getLocation(configuration.storeUri()),
+            importer);
+    StatementRunner runner =
+        new StatementRunner(
+            new QueryRunner(
+                executor,
+                new ExportFiles(node.externalFiles(), configuration.storeUri()),
+                node.tasks().getMemoryPool()),
+            modifications,
+            new EraseRunner(executor, modifications),
+            new DefinitionRunner(adoptions, keyConstraints),
+            new MaintenanceRunner(compactor, purger),
+            sessions);
+    this.sessionFactory =
+        new SessionFactory(
+            commits,
+            new CatalogSources(commits, systemTables, scheduler),
             temporarySchemas,
-            monitoring,
+            runner,
+            new AdmissionQueue(admissionLimits, System::nanoTime),
             sessions,
-            new AdmissionQueue(admissionLimits),
-            node.tasks().getMemoryPool());
+            monitoring);
   }
 
   /**
@@ -150,13 +171,13 @@ public final class Coordinator implements SessionService, AutoCloseable {
 
   @Override
   public void cancelStatement(int processId, int cancelSecret) {
-    services.sessions().cancel(new SessionDirectory.Key(processId, cancelSecret));
+    sessions.cancel(new SessionDirectory.Key(processId, cancelSecret));
   }
 
   @Override
   public ClientSession openSession(
       String user, Map<String, String> startupParameters, ClientChannel channel) {
-    return new Session(services, user, startupParameters, channel);
+    return sessionFactory.openSession(user, startupParameters, channel);
   }
 
   /** Returns the privileges of a user who has just logged in over HTTP. */
@@ -165,7 +186,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
   }
 
   public Monitoring getMonitoring() {
-    return services.monitoring();
+    return monitoring;
   }
 
   /** Stops reporting readiness, and hands over the committer role. Sessions are still served. */
@@ -175,7 +196,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
   }
 
   public Purger getPurger() {
-    return services.purger();
+    return purger;
   }
 
   @Override

@@ -29,7 +29,7 @@ public record IdempotencyKey(String name, String digest, boolean aborted) {
     return prefix.lookingAt() ? prefix.group() : "";
   }
 
-  String getUnqualifiedName() {
+  public String getUnqualifiedName() {
     return name.substring(getOwnerPrefix().length());
   }
 }

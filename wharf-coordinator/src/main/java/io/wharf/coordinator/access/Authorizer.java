@@ -9,6 +9,7 @@ import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.binder.AccessPolicy;
 import io.wharf.sql.binder.BuiltinCatalog;
 import io.wharf.table.Change;
+import io.wharf.table.IdempotencyKey;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.access.AccessControl;
@@ -69,6 +70,12 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
 
   public boolean canAuditErasures(TableDefinition table) {
     return canSelect(table) || hasPrivilege(table, Privilege.ERASE);
+  }
+
+  /** Returns whether the role may see {@code key}: its own, or any if it may monitor. */
+  public boolean canSeeKey(IdempotencyKey key, String loginName) {
+    Role login = getAccess().findRole(loginName);
+    return canMonitor() || (login != null && key.isOwnedBy(login));
   }
 
   /** Returns false if {@code change} is to a table whose figures the role may not see. */

@@ -12,6 +12,7 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,10 @@ final class ReservationKeeper {
   private final CommitRouter router;
   private final ReservationWaiters waiters;
   private final Set<UUID> renewedOwnerIds = ConcurrentHashMap.newKeySet();
+
+  /** The owners that were active since the last tick, which may have missed a short statement. */
+  private final Set<UUID> recentOwnerIds = ConcurrentHashMap.newKeySet();
+
   private final Map<UUID, Integer> ticksSinceRenewal = new ConcurrentHashMap<>();
 
   ReservationKeeper(
@@ -78,13 +83,13 @@ final class ReservationKeeper {
   void setRenewed(UUID ownerId, boolean renewed) {
     if (renewed) {
       renewedOwnerIds.add(ownerId);
-    } else {
-      renewedOwnerIds.remove(ownerId);
+    } else if (renewedOwnerIds.remove(ownerId)) {
+      recentOwnerIds.add(ownerId);
     }
   }
 
   void release(UUID ownerId) {
-    setRenewed(ownerId, false);
+    renewedOwnerIds.remove(ownerId);
     if (log.getLatest().findReservation(ownerId) != null) {
       Thread.startVirtualThread(
           () -> {
@@ -104,7 +109,10 @@ final class ReservationKeeper {
 
   void renewAndExpire() {
     Snapshot known = log.getLatest();
-    RenewReservations renewal = new RenewReservations(List.copyOf(renewedOwnerIds));
+    Set<UUID> activeOwnerIds = new HashSet<>(recentOwnerIds);
+    recentOwnerIds.removeAll(activeOwnerIds);
+    activeOwnerIds.addAll(renewedOwnerIds);
+    RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
     if (!renewal.ownerIds().isEmpty()) {
       handleRenewal(renewal);
       follower.getPeers(known).forEach(peer -> rpc.notify(NodeAddress.parse(peer), renewal));

@@ -15,6 +15,7 @@ public final class Cancellation {
   private final long timeoutNanos;
   private volatile long startNanos = System.nanoTime();
   private volatile boolean requested;
+  private volatile boolean preempted;
 
   /** Creates a cancellation that also fires after {@code timeout}, unless that is zero. */
   public Cancellation(Duration timeout) {
@@ -30,7 +31,19 @@ public final class Cancellation {
     requested = true;
   }
 
+  /** While it is set, the statement's current run ends. Unlike a request, it can be cleared. */
+  public void setPreempted(boolean preempted) {
+    this.preempted = preempted;
+  }
+
+  public boolean isPreempted() {
+    return preempted;
+  }
+
   public void throwIfRequested() {
+    if (preempted) {
+      throw new WharfException(SqlState.QUERY_CANCELED, "the query lost its admission slot");
+    }
     if (requested) {
       throw new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }

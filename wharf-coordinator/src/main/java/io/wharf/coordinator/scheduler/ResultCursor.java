@@ -20,6 +20,7 @@ public final class ResultCursor {
   private final Transport rpc;
   private final Iterator<Task.Result> remainingResults;
   private final Cancellation cancellation;
+  private final long maxRetainedBytes;
   private Iterator<byte[]> pages = Collections.emptyIterator();
 
   /**
@@ -34,6 +35,19 @@ public final class ResultCursor {
     this.rpc = rpc;
     this.remainingResults = results.iterator();
     this.cancellation = cancellation;
+    this.maxRetainedBytes = results.stream().mapToLong(ResultCursor::estimateRetainedBytes).sum();
+  }
+
+  /** Estimates the most bytes of pages that the cursor holds while its client does not read. */
+  public long getMaxRetainedBytes() {
+    return maxRetainedBytes;
+  }
+
+  /** An attempt with more rows buffers as much again. */
+  private static long estimateRetainedBytes(Task.Result result) {
+    TaskOutput.Results output = (TaskOutput.Results) result.reply().output();
+    return output.pages().stream().mapToLong(page -> page.length).sum()
+        * (output.finished() ? 1 : 2);
   }
 
   /** Returns null after the last rows. */

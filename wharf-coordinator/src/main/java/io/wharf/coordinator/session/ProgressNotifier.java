@@ -1,5 +1,6 @@
 package io.wharf.coordinator.session;
 
+import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.monitoring.Query;
 import io.wharf.coordinator.monitoring.QueryMonitor;
 import io.wharf.error.WharfException;

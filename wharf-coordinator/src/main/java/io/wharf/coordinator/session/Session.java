@@ -1,89 +1,53 @@
 package io.wharf.coordinator.session;
 
-import io.wharf.coordinator.access.StatementPrivileges;
-import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.StatementResult;
+import io.wharf.coordinator.statement.SessionContext;
+import io.wharf.coordinator.statement.StatementLifecycle;
+import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.copy.RejectedRow;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
-import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.ScanVersion;
-import io.wharf.table.Snapshot;
+import io.wharf.sql.parser.SourceStatement;
 import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
 import java.time.Duration;
 import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's session: gives each statement a snapshot, binds it, and passes it to {@link
- * StatementRunner}.
+ * One client's session: passes session commands to {@link SessionCommandRunner}, and all other
+ * statements to {@link StatementLifecycle}.
  */
-public final class Session implements ClientSession {
-  final SessionServices services;
-  final String user;
-  final SessionUser login;
-  final ClientChannel channel;
-  final SessionState state;
-
-  /** DISCARD ALL replaces it. */
-  String temporarySchemaName;
-
-  /** The rows that the last COPY FROM skipped. */
-  List<RejectedRow> rejectedRows = List.of();
-
-  final Map<String, BoundStatement.Prepare> preparedStatements = new HashMap<>();
-
-  private final SessionDirectory.Key key;
-  private final SessionWorkload workload;
+final class Session implements ClientSession, SessionDirectory.Member {
+  private final SessionContext context;
+  private final TransactionController transactions;
+  private final StatementLifecycle statements;
   private final SessionCommandRunner commands;
   private final SessionActivity activity;
-  private volatile Cancellation cancellation = new Cancellation(Duration.ZERO);
+  private final SessionDirectory directory;
+  private final SessionDirectory.Key key;
 
-  /**
-   * Whether the current message arrived before the last proof of freshness was requested, so that
-   * the proof holds for it too (P1). Drivers send Parse and Execute together. Null once a statement
-   * has executed, because the next one reads the newest snapshot however long that one took.
-   */
-  private @Nullable BooleanSupplier isMessageProven;
-
-  public Session(
-      SessionServices services,
-      String user,
-      Map<String, String> startupParameters,
-      ClientChannel channel) {
-    this.services = services;
-    this.user = user;
-    this.channel = channel;
-    this.login = new SessionUser(services.commits(), user);
-    this.key = services.sessions().createKey();
-    this.state =
-        new SessionState(
-            services.commits(),
-            channel,
-            login,
-            login.createSettings(startupParameters),
-            () -> cancellation.throwIfRequested());
-    this.commands = new SessionCommandRunner(state, channel, preparedStatements);
-    this.activity =
-        new SessionActivity(services.monitoring(), state, channel, key.processId(), user);
-    this.workload = new SessionWorkload(this);
-    services.sessions().register(key, login.getRole(), workload);
-    this.temporarySchemaName = services.temporarySchemas().allocateSchemaName();
+  Session(
+      SessionContext context,
+      StatementLifecycle statements,
+      SessionActivity activity,
+      SessionDirectory directory,
+      SessionDirectory.Key key) {
+    this.context = context;
+    this.transactions = context.transactions();
+    this.statements = statements;
+    this.commands = new SessionCommandRunner(transactions, context.channel(), context.objects());
+    this.activity = activity;
+    this.directory = directory;
+    this.key = key;
   }
 
   @Override
@@ -94,12 +58,15 @@ public final class Session implements ClientSession {
     }
     BoundStatement bound;
     try {
-      bound = bindOnAvailableSnapshot(statement, declaredTypes, List.of()).statement();
+      bound =
+          activity.runActive(
+              () ->
+                  statements.describeStatement(
+                      new SourceStatement(statement, text), declaredTypes));
     } catch (WharfException e) {
       activity.recordFailure(statement, text, e);
       throw e;
     }
-    state.endStatement();
     return new Prepared(
         statement,
         text,
@@ -111,186 +78,40 @@ public final class Session implements ClientSession {
 
   @Override
   public StatementResult execute(Prepared prepared, List<Expression.Constant> parameters) {
-    return execute(prepared.statement(), prepared.text(), parameters, prepared.resultColumns());
+    return execute(
+        new SourceStatement(prepared.statement(), prepared.text()),
+        prepared.text(),
+        parameters,
+        prepared.resultColumns(),
+        parameters.isEmpty()
+            ? WriteIntent.Delivery.PREPARED
+            : WriteIntent.Delivery.PREPARED_WITH_PARAMETERS);
   }
 
   @Override
-  public StatementResult execute(Statement statement, String text) {
-    return execute(statement, text, List.of(), null);
+  public StatementResult execute(SourceStatement statement, String displayedText) {
+    return execute(statement, displayedText, List.of(), null, WriteIntent.Delivery.SIMPLE_QUERY);
   }
 
   private StatementResult execute(
-      Statement statement,
-      String text,
+      SourceStatement source,
+      String displayedText,
       List<Expression.Constant> parameters,
-      @Nullable List<ResultColumn> expectedColumns) {
-    requireUsableTransaction(statement);
-    cancellation = new Cancellation(state.getSettings().statementTimeout);
-    if (statement instanceof SessionCommand command) {
-      if (command instanceof SessionCommand.DiscardAll) {
-        rejectedRows = List.of();
-        services.temporarySchemas().releaseSchemaName(temporarySchemaName);
-        temporarySchemaName = services.temporarySchemas().allocateSchemaName();
-      }
-      isMessageProven = null;
-      return activity.runCommand(command, text, () -> commands.run(command));
+      @Nullable List<ResultColumn> expectedColumns,
+      WriteIntent.Delivery delivery) {
+    requireUsableTransaction(source.statement());
+    if (source.statement() instanceof SessionCommand command) {
+      return activity.runCommand(
+          command, displayedText, () -> commands.run(command, statements.beginSessionCommand()));
     }
-    Cancellation statementCancellation = cancellation;
-    return activity
-        .runStatement(statement, text, () -> bindAndRun(statement, parameters, expectedColumns))
-        .onResume(
-            () -> {
-              statementCancellation.restartTimeout();
-              cancellation = statementCancellation;
-            });
-  }
-
-  private Results bindAndRun(
-      Statement statement,
-      List<Expression.Constant> parameters,
-      @Nullable List<ResultColumn> expectedColumns) {
-    try {
-      ScopedStatement first = bindForExecution(statement, parameters, expectedColumns);
-      SessionWorkload.Slot slot =
-          workload.admitStatement(() -> isAdministrative(first.statement()), cancellation);
-      try {
-        ScopedStatement bound =
-            slot.hasWaited() ? bindForExecution(statement, parameters, expectedColumns) : first;
-        Results results = new StatementRunner(bound.scope()).run(bound.statement());
-        state.reportSnapshot();
-        return results.onClose(slot.releaseAction());
-      } catch (RuntimeException | Error e) {
-        slot.releaseAction().run();
-        throw e;
-      }
-    } finally {
-      isMessageProven = null;
-      state.endStatement();
-    }
-  }
-
-  /** An administrator must be able to find and end an overload, so these are never queued. */
-  private boolean isAdministrative(BoundStatement bound) {
-    if (!login.getAuthorizer().role().isAdministrator()) {
-      return false;
-    }
-    List<PlanNode> leaves = new ArrayList<>();
-    if (bound instanceof BoundStatement.Select select) {
-      collectLeaves(select.query().root(), leaves);
-    }
-    return bound instanceof BoundStatement.SignalSessions
-        || bound instanceof BoundStatement.ChangeAccess
-        || (!leaves.isEmpty() && leaves.stream().noneMatch(PlanNode.Scan.class::isInstance));
-  }
-
-  private ScopedStatement bindForExecution(
-      Statement statement,
-      List<Expression.Constant> parameters,
-      @Nullable List<ResultColumn> expectedColumns) {
-    ScopedStatement bound =
-        bindOnAvailableSnapshot(
-            statement,
-            Expressions.getTypes(parameters),
-            parameters.stream().map(Expression.Constant::value).toList());
-    if (bound.statement().parameterTypes().size() > parameters.size()) {
-      throw WharfException.format(
-          SqlState.UNDEFINED_PARAMETER,
-          "there is no parameter $%d",
-          bound.statement().parameterTypes().size());
-    }
-    if (expectedColumns != null
-        && !getKinds(expectedColumns).equals(getKinds(bound.statement().resultColumns()))) {
-      throw new WharfException(
-          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-    }
-    StatementPrivileges.check(bound.statement(), login.getAuthorizer());
-    return bound;
-  }
-
-  private record ScopedStatement(StatementScope scope, BoundStatement statement) {}
-
-  /**
-   * Without a proof of freshness, only a query that reads no current snapshot of a table can be
-   * answered.
-   */
-  private ScopedStatement bindOnAvailableSnapshot(
-      Statement statement, List<Type> parameterTypes, List<Value> parameters) {
-    Snapshot snapshot;
-    WharfException freshnessFailure = null;
-    try {
-      snapshot = beginFreshStatement();
-    } catch (WharfException e) {
-      if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW || state.getTransaction().pinsSnapshot()) {
-        throw e;
-      }
-      freshnessFailure = e;
-      snapshot = state.beginStatement(false);
-    }
-    login.beginStatement(snapshot, state, temporarySchemaName);
-    StatementScope scope =
-        new StatementScope(this, new SnapshotCatalog(services, snapshot), parameters, cancellation);
-    try {
-      BoundStatement bound = Binder.bind(statement, parameterTypes, scope);
-      if (freshnessFailure != null && !readsOnlyExplicitVersions(bound)) {
-        throw freshnessFailure;
-      }
-      return new ScopedStatement(scope, bound);
-    } catch (WharfException e) {
-      throw freshnessFailure == null ? e : freshnessFailure;
-    }
-  }
-
-  private Snapshot beginFreshStatement() {
-    if (isMessageProven != null && isMessageProven.getAsBoolean()) {
-      return state.beginStatement(false);
-    }
-    BooleanSupplier precedesProof = channel.markReceivedMessages();
-    Snapshot snapshot = state.beginStatement(true);
-    isMessageProven =
-        state.getSettings().get(Setting.READ_MODE).equals("fresh") ? precedesProof : null;
-    return snapshot;
-  }
-
-  /** A statement that names no table is refused too, so that a driver's health check fails over. */
-  private static boolean readsOnlyExplicitVersions(BoundStatement bound) {
-    if (!(bound instanceof BoundStatement.Select select)) {
-      return false;
-    }
-    List<PlanNode> leaves = new ArrayList<>();
-    collectLeaves(select.query().root(), leaves);
-    return !leaves.isEmpty()
-        && leaves.stream()
-            .allMatch(
-                leaf ->
-                    leaf instanceof PlanNode.Scan scan
-                        && !(scan.version() instanceof ScanVersion.Current));
-  }
-
-  private static void collectLeaves(PlanNode root, List<PlanNode> leaves) {
-    PlanNodes.visitAll(
-        root,
-        node -> {
-          if (node instanceof PlanNode.Scan || node instanceof PlanNode.ExternalInput) {
-            leaves.add(node);
-          }
-          PlanNodes.getExpressions(node)
-              .forEach(expression -> collectSubqueryLeaves(expression, leaves));
-        });
-  }
-
-  private static void collectSubqueryLeaves(Expression expression, List<PlanNode> leaves) {
-    if (expression instanceof Expression.Subquery subquery) {
-      collectLeaves(subquery.plan(), leaves);
-    }
-    Expressions.getChildren(expression).forEach(child -> collectSubqueryLeaves(child, leaves));
-  }
-
-  private static List<TypeKind> getKinds(List<ResultColumn> columns) {
-    return columns.stream().map(column -> column.type().kind()).toList();
+    return activity.runStatement(
+        source.statement(),
+        displayedText,
+        () -> statements.runStatement(source, parameters, expectedColumns, delivery));
   }
 
   private void requireUsableTransaction(Statement statement) {
-    if (state.getStatus() == TransactionStatus.FAILED
+    if (transactions.getStatus() == TransactionStatus.FAILED
         && !SessionCommandRunner.endsFailedTransaction(statement)) {
       throw new WharfException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
@@ -300,30 +121,35 @@ public final class Session implements ClientSession {
 
   @Override
   public void commitImplicitTransaction() {
-    if (!state.isExplicit()) {
-      activity.commitImplicitTransaction();
+    if (!transactions.isExplicit()) {
+      activity.commitImplicitTransaction(statements.getCancellation());
     }
   }
 
   @Override
   public void abortStatement() {
     activity.finishUncommitted();
-    state.abort();
+    transactions.abortStatement();
   }
 
   @Override
   public TransactionStatus getTransactionStatus() {
-    return state.getStatus();
+    return transactions.getStatus();
   }
 
   @Override
   public Map<String, String> getReportedSettings() {
-    return state.getSettings().reportedValues;
+    return transactions.getSettings().reportedValues;
   }
 
   @Override
   public ZoneId getTimeZone() {
-    return state.getSettings().timeZone;
+    return transactions.getSettings().timeZone;
+  }
+
+  @Override
+  public Duration getIdleInTransactionTimeout() {
+    return transactions.getSettings().idleInTransactionTimeout;
   }
 
   @Override
@@ -337,16 +163,36 @@ public final class Session implements ClientSession {
   }
 
   @Override
+  public String getState() {
+    return activity.getState();
+  }
+
+  @Override
+  public String getApplicationName() {
+    return getReportedSettings().getOrDefault("application_name", "");
+  }
+
+  @Override
   public void cancel() {
-    cancellation.request();
-    channel.abortCopyIn();
+    statements.getCancellation().request();
+    context.channel().abortCopyIn();
+  }
+
+  @Override
+  public void terminate() {
+    context
+        .channel()
+        .terminate(
+            new WharfException(
+                SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    cancel();
   }
 
   @Override
   public void close() {
-    services.sessions().unregister(key);
+    directory.unregister(key);
     activity.finishUncommitted();
-    state.rollBack();
-    services.temporarySchemas().releaseSchemaName(temporarySchemaName);
+    transactions.rollBack();
+    context.objects().close();
   }
 }

@@ -1,7 +1,13 @@
 package io.wharf.coordinator.session;
 
+import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.monitoring.Query;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.statement.Results;
+import io.wharf.coordinator.statement.SessionContext;
+import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.coordinator.workload.SessionAdmission;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
@@ -9,7 +15,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records one session's statements in the {@link QueryRegistry}. Confined to the session's thread.
+ * Records one session's statements in the {@link QueryRegistry}. Confined to the session's thread,
+ * except for {@link #getState}.
  *
  * <p>A write outside BEGIN and COMMIT stays running until its commit ends, because it may still
  * wait for a reservation or lose a conflict.
@@ -17,39 +24,59 @@ import org.jspecify.annotations.Nullable;
 final class SessionActivity {
 
   private final Monitoring monitoring;
-  private final SessionState state;
-  private final ClientChannel channel;
-  private final int processId;
-  private final String user;
+  private final SessionContext session;
+  private final TransactionController transactions;
+  private final SessionAdmission admission;
+  private volatile boolean isActive;
 
   /** The statement whose implicit transaction has changes to commit, or null. */
   private @Nullable Query uncommittedQuery;
 
-  SessionActivity(
-      Monitoring monitoring,
-      SessionState state,
-      ClientChannel channel,
-      int processId,
-      String user) {
+  SessionActivity(Monitoring monitoring, SessionContext session, SessionAdmission admission) {
     this.monitoring = monitoring;
-    this.state = state;
-    this.channel = channel;
-    this.processId = processId;
-    this.user = user;
+    this.session = session;
+    this.transactions = session.transactions();
+    this.admission = admission;
+  }
+
+  /** See {@link io.wharf.coordinator.workload.SessionDirectory.Member#getState}. */
+  String getState() {
+    if (admission.isQueued()) {
+      return "queued";
+    }
+    if (isActive) {
+      return "active";
+    }
+    return transactions.isExplicit() ? "idle in transaction" : "idle";
+  }
+
+  /** Runs {@code action}, during which the session is active and keeps its reservation. */
+  <T> T runActive(Supplier<T> action) {
+    setActive(true);
+    try {
+      return action.get();
+    } finally {
+      setActive(false);
+    }
   }
 
   /** Runs a statement that is not a session command. */
   Results runStatement(Statement statement, String text, Supplier<Results> body) {
     Query query = startQuery(statement, text);
-    Results results = runObserved(query, body);
-    return results.onClose(() -> handleClose(query, results.getFailure()));
+    Results results = runActive(() -> runObserved(query, body));
+    setActive(true);
+    return results
+        .onSuspend(() -> setActive(false))
+        .onResume(() -> setActive(true))
+        .onClose(() -> setActive(false))
+        .onClose(() -> handleClose(query, results.getFailure()));
   }
 
   /** Runs a session command. Only a COMMIT of changes is recorded. */
   StatementResult runCommand(SessionCommand command, String text, Supplier<StatementResult> body) {
     finishUncommitted();
-    if (!(command instanceof SessionCommand.Commit) || !hasChanges()) {
-      return body.get();
+    if (!(command instanceof SessionCommand.Commit) || !transactions.hasChanges()) {
+      return runActive(body);
     }
     return runCommit(startQuery(command, text), body);
   }
@@ -59,17 +86,17 @@ final class SessionActivity {
     monitoring.registry().finish(startQuery(statement, text), failure);
   }
 
-  void commitImplicitTransaction() {
+  void commitImplicitTransaction(Cancellation cancellation) {
     Query query = uncommittedQuery;
     uncommittedQuery = null;
     if (query == null) {
-      state.commit();
+      transactions.commit(cancellation);
       return;
     }
     runCommit(
         query,
         () -> {
-          state.commit();
+          transactions.commit(cancellation);
           return true;
         });
   }
@@ -82,16 +109,26 @@ final class SessionActivity {
     }
   }
 
+  private void setActive(boolean active) {
+    isActive = active;
+    transactions.setIdle(!active);
+  }
+
   private Query startQuery(Statement statement, String text) {
     finishUncommitted();
     return monitoring
         .registry()
-        .start(processId, user, state.getTransaction().getId(), statement, text);
+        .start(
+            session.processId(),
+            session.user().getRole().name(),
+            transactions.getTransaction().getId(),
+            statement,
+            text);
   }
 
   private <T> T runCommit(Query query, Supplier<T> commit) {
     query.markCommitting();
-    T result = runObserved(query, commit);
+    T result = runActive(() -> runObserved(query, commit));
     monitoring.registry().finish(query, null);
     return result;
   }
@@ -100,7 +137,10 @@ final class SessionActivity {
   private <T> T runObserved(Query query, Supplier<T> action) {
     try (ProgressNotifier _ =
         ProgressNotifier.start(
-            query, state.getSettings().progressInterval, monitoring.queries(), channel)) {
+            query,
+            transactions.getSettings().progressInterval,
+            monitoring.queries(),
+            session.channel())) {
       return query.getProgress().bindAndRun(action);
     } catch (RuntimeException | StackOverflowError e) {
       WharfException failure = WharfException.from(e);
@@ -110,15 +150,11 @@ final class SessionActivity {
   }
 
   private void handleClose(Query query, @Nullable RuntimeException failure) {
-    if (failure == null && !state.isExplicit() && hasChanges()) {
+    if (failure == null && !transactions.isExplicit() && transactions.hasChanges()) {
       finishUncommitted();
       uncommittedQuery = query;
     } else {
       monitoring.registry().finish(query, failure == null ? null : WharfException.from(failure));
     }
-  }
-
-  private boolean hasChanges() {
-    return state.hasTransactionStarted() && state.getTransaction().hasChanges();
   }
 }

@@ -2,18 +2,25 @@ package io.wharf.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.StatementResult;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.settings.Settings;
+import io.wharf.coordinator.statement.Results;
+import io.wharf.coordinator.statement.SessionObjects;
+import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
-import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.table.CommitOutcome;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +34,15 @@ final class SessionCommandRunner {
           new ResultColumn("command", Type.TEXT),
           new ResultColumn("row_count", Type.BIGINT));
 
-  private final SessionState state;
+  private final TransactionController transactions;
   private final ClientChannel channel;
-  private final Map<String, BoundStatement.Prepare> preparedStatements;
+  private final SessionObjects objects;
 
   SessionCommandRunner(
-      SessionState state,
-      ClientChannel channel,
-      Map<String, BoundStatement.Prepare> preparedStatements) {
-    this.state = state;
+      TransactionController transactions, ClientChannel channel, SessionObjects objects) {
+    this.transactions = transactions;
     this.channel = channel;
-    this.preparedStatements = preparedStatements;
+    this.objects = objects;
   }
 
   static boolean endsFailedTransaction(Statement statement) {
@@ -61,9 +66,10 @@ final class SessionCommandRunner {
     return names.map(name -> new ResultColumn(name, Type.TEXT)).toList();
   }
 
-  StatementResult run(SessionCommand command) {
+  StatementResult run(SessionCommand command, Cancellation cancellation) {
     if (command instanceof SessionCommand.ShowVariable show) {
-      Settings settings = state.getSettingsOfTransaction();
+      transactions.beginImplicit();
+      Settings settings = transactions.getSettings();
       List<List<Value>> rows =
           show.name() == null
               ? Setting.ALL.stream()
@@ -76,11 +82,11 @@ final class SessionCommandRunner {
     if (command instanceof SessionCommand.ResolveIdempotencyKey(String key)) {
       return resolveIdempotencyKey(key);
     }
-    return Results.ofTag(apply(command));
+    return Results.ofTag(apply(command, cancellation));
   }
 
   private Results resolveIdempotencyKey(String key) {
-    CommitOutcome.Committed result = state.resolveIdempotencyKey(key);
+    CommitOutcome.Committed result = transactions.resolveIdempotencyKey(key);
     List<Value> row =
         result == null
             ? List.of(Value.of(false), Value.NULL, Value.NULL, Value.NULL, Value.NULL)
@@ -93,35 +99,35 @@ final class SessionCommandRunner {
     return Results.ofRows(RESOLUTION_COLUMNS, List.of(row), "RESOLVE");
   }
 
-  private String apply(SessionCommand command) {
+  private String apply(SessionCommand command, Cancellation cancellation) {
     switch (command) {
       case SessionCommand.Begin begin -> {
-        if (state.isExplicit()) {
+        if (transactions.isExplicit()) {
           channel.sendNotice("there is already a transaction in progress");
         }
-        state.beginExplicit();
+        transactions.beginExplicit();
         setModes(begin.modes(), false);
         return begin.commandTag();
       }
       case SessionCommand.Commit _
-          when state.getStatus() != ClientSession.TransactionStatus.FAILED -> {
-        state.commit();
+          when transactions.getStatus() != ClientSession.TransactionStatus.FAILED -> {
+        transactions.commit(cancellation);
         return "COMMIT";
       }
       case SessionCommand.Commit _, SessionCommand.Rollback _ -> {
-        state.rollBack();
+        transactions.rollBack();
         return "ROLLBACK";
       }
       case SessionCommand.Savepoint savepoint -> {
-        state.createSavepoint(savepoint.name());
+        transactions.createSavepoint(savepoint.name());
         return "SAVEPOINT";
       }
       case SessionCommand.ReleaseSavepoint release -> {
-        state.releaseSavepoint(release.name());
+        transactions.releaseSavepoint(release.name());
         return "RELEASE";
       }
       case SessionCommand.RollbackToSavepoint rollback -> {
-        state.rollBackToSavepoint(rollback.name());
+        transactions.rollBackToSavepoint(rollback.name());
         return "ROLLBACK";
       }
       case SessionCommand.SetTransaction set -> {
@@ -130,20 +136,35 @@ final class SessionCommandRunner {
       }
       case SessionCommand.SetVariable set -> {
         Setting setting = Setting.get(set.name());
-        state.set(
+        transactions.changeSetting(
             setting,
             set.values().isEmpty() ? null : setting.normalize(String.join(", ", set.values())),
             set.local());
         return "SET";
       }
       case SessionCommand.ResetVariable reset -> {
-        resetSettings(reset.name() == null ? Setting.ALL : List.of(Setting.get(reset.name())));
+        resetSettings(
+            reset.name() == null
+                ? Setting.ALL.stream().filter(setting -> !setting.equals(Setting.ROLE)).toList()
+                : List.of(Setting.get(reset.name())));
         return "RESET";
       }
       case SessionCommand.DiscardAll _ -> {
+        transactions.requireNoTransactionBlock("DISCARD ALL");
         resetSettings(Setting.ALL);
+        objects.discardTemporaryData();
         deallocate(null);
         return "DISCARD ALL";
+      }
+      case SessionCommand.Close(String name) -> {
+        if (!channel.closePortals(name) && name != null) {
+          throw WharfException.format(
+              SqlState.INVALID_CURSOR_NAME, "cursor \"%s\" does not exist", name);
+        }
+        return name == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
+      }
+      case SessionCommand.Unlisten _ -> {
+        return "UNLISTEN";
       }
       case SessionCommand.Deallocate deallocate -> {
         deallocate(deallocate.name());
@@ -156,17 +177,25 @@ final class SessionCommandRunner {
 
   private void setModes(SessionCommand.TransactionModes modes, boolean sessionDefault) {
     if (modes.isolationLevel() != null) {
-      if (!sessionDefault && state.hasTransactionStarted()) {
+      if (!sessionDefault && transactions.hasStarted()) {
         throw new WharfException(
             SqlState.ACTIVE_SQL_TRANSACTION,
             "SET TRANSACTION ISOLATION LEVEL must be called before any query");
       }
       String level = modes.isolationLevel().name().toLowerCase(Locale.ROOT).replace('_', ' ');
-      state.set(
+      transactions.changeSetting(
           sessionDefault ? Setting.DEFAULT_ISOLATION : Setting.ISOLATION, level, !sessionDefault);
     }
     if (modes.readOnly() != null) {
-      state.set(
+      if (!sessionDefault
+          && !modes.readOnly()
+          && transactions.hasStarted()
+          && transactions.getSettings().isOn(Setting.READ_ONLY)) {
+        throw new WharfException(
+            SqlState.ACTIVE_SQL_TRANSACTION,
+            "transaction read-write mode must be set before any query");
+      }
+      transactions.changeSetting(
           sessionDefault ? Setting.DEFAULT_READ_ONLY : Setting.READ_ONLY,
           modes.readOnly() ? "on" : "off",
           !sessionDefault);
@@ -176,14 +205,12 @@ final class SessionCommandRunner {
   private void resetSettings(List<Setting> settings) {
     settings.stream()
         .filter(setting -> setting.normalizer() != null)
-        .forEach(setting -> state.set(setting, null, false));
+        .forEach(setting -> transactions.changeSetting(setting, null, false));
   }
 
   private void deallocate(@Nullable String name) {
     boolean existedInProtocol = channel.deallocate(name);
-    if (name == null) {
-      preparedStatements.clear();
-    } else if (preparedStatements.remove(name) == null && !existedInProtocol) {
+    if (!objects.removePrepared(name) && !existedInProtocol && name != null) {
       throw WharfException.format(
           SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist", name);
     }

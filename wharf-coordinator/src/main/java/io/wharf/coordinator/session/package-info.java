@@ -1,4 +1,6 @@
-/** Client sessions: statement dispatch, settings and transactions. */
+/**
+ * Client sessions, which connect settings, a transaction and statements, and record their activity.
+ */
 @NullMarked
 package io.wharf.coordinator.session;
 

@@ -11,6 +11,7 @@ import io.wharf.storage.DataFile;
 import io.wharf.storage.FileVersion;
 import io.wharf.table.Change;
 import io.wharf.table.CommitRecord;
+import io.wharf.table.IdempotencyKey;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The tables of the schema {@code system}. */
 public final class SystemTables {
   private record FileRow(TableDefinition table, FileVersion version, boolean showsLocation) {}
+
+  private record CommitRow(CommitRecord commit, @Nullable String visibleKey) {}
 
   private record RewriteRow(
       CommitRecord commit, Change.Rewrite rewrite, @Nullable TableState table) {}
@@ -63,7 +66,7 @@ public final class SystemTables {
     return tablesByName.get(qualifiedName);
   }
 
-  private static SystemTable<CommitRecord> createCommits(CommitService commits) {
+  private static SystemTable<CommitRow> createCommits(CommitService commits) {
     return new SystemTable<>(
         "system.commits",
         session ->
@@ -71,19 +74,24 @@ public final class SystemTables {
                 .filter(commit -> commit.refusal() == null)
                 .filter(
                     commit -> commit.changes().stream().allMatch(session.getAccessPolicy()::canSee))
+                .map(commit -> new CommitRow(commit, findVisibleKey(commit, session)))
                 .toList(),
         List.of(
-            Column.ofBigint("sequence", CommitRecord::sequence),
-            Column.ofTimestamp("committed_at", CommitRecord::timestampMillis),
-            Column.ofText("statement_id", commit -> commit.summary().id()),
-            Column.ofText("command", commit -> commit.summary().commandTag()),
-            Column.ofBigint("row_count", commit -> commit.summary().rowCount()),
-            Column.ofText(
-                "idempotency_key",
-                commit ->
-                    commit.summary().idempotencyKey() == null
-                        ? null
-                        : commit.summary().idempotencyKey().name())));
+            Column.ofBigint("sequence", row -> row.commit().sequence()),
+            Column.ofTimestamp("committed_at", row -> row.commit().timestampMillis()),
+            Column.ofText("statement_id", row -> row.commit().summary().id()),
+            Column.ofText("command", row -> row.commit().summary().commandTag()),
+            Column.ofBigint("row_count", row -> row.commit().summary().rowCount()),
+            Column.ofText("idempotency_key", CommitRow::visibleKey)));
+  }
+
+  private static @Nullable String findVisibleKey(CommitRecord commit, SessionView session) {
+    IdempotencyKey key = commit.summary().idempotencyKey();
+    return key != null
+            && !key.aborted()
+            && session.getAccessPolicy().canSeeKey(key, session.getSessionUserName())
+        ? key.name()
+        : null;
   }
 
   private static SystemTable<RejectedRow> createRejectedRows() {

@@ -29,4 +29,14 @@ public record AdmissionLimits(int maxRunningCount, int maxQueuedCount, Duration 
           maxQueuedCount);
     }
   }
+
+  /** Returns how many of the slots are kept for short queries. */
+  int getShortSlotCount() {
+    return maxRunningCount / 4;
+  }
+
+  /** Returns the bytes that cursors without a slot may retain together. */
+  long getMaxIdleBytes() {
+    return maxRunningCount * HEAP_BYTES_PER_STATEMENT / 4;
+  }
 }

@@ -1,123 +1,279 @@
 package io.wharf.coordinator.workload;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.access.Role;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the statements that run on one coordinator, in total and for each user. Thread-safe.
+ * Bounds the statements that run on one coordinator, and the memory of its idle cursors.
+ * Thread-safe.
  *
- * <p>A free slot goes to the waiting user with the fewest running statements, and among that user's
- * to the oldest, so a user with a long backlog does not delay another by the whole backlog.
+ * <p>A free general slot goes to the waiting user with the fewest running statements, and among
+ * that user's to the oldest. No user takes the last ones: see {@link #SHARE_FACTOR}.
  *
- * <p>Invariant: no ticket waits while both its user and the coordinator are below their limits.
+ * <p>A query that gets no general slot may run in a short slot while it waits for one. No estimate
+ * decides what is short: once the query has run for {@link #SHORT_RUN_TIME}, another may preempt
+ * it, and it then needs a general slot. Short slots go to the newest query, so that a backlog of
+ * heavy queries does not delay a short one.
  */
 public final class AdmissionQueue {
-  private static final Comparator<UserQueue> ADMISSION_ORDER =
-      Comparator.<UserQueue>comparingInt(user -> user.runningCount)
-          .thenComparingLong(user -> user.waitingTickets.getFirst().arrivalNumber);
+  static final Duration SHORT_RUN_TIME = Duration.ofSeconds(1);
+
+  /** A user gets more of a resource only while holding less than this multiple of what is free. */
+  private static final int SHARE_FACTOR = 4;
+
+  /** What an idle cursor retains besides its rows: its plan and its tasks. */
+  private static final long CURSOR_OVERHEAD_BYTES = 128 << 10;
+
+  private enum State {
+    IDLE,
+    QUEUED,
+    IN_SHORT_SLOT,
+    IN_GENERAL_SLOT,
+    CLOSED
+  }
 
   private static final class UserQueue {
+    /** The tickets that wait for a general slot, including those in a short slot. */
     final SequencedSet<Ticket> waitingTickets = new LinkedHashSet<>();
-    int runningCount;
+
+    /** The queued tickets that may take a short slot. */
+    final SequencedSet<Ticket> shortCandidates = new LinkedHashSet<>();
+
+    int generalCount;
+    int shortCount;
+    int ticketCount;
+    long idleBytes;
 
     /** As of the user's latest statement. */
     int maxRunningCount;
+
+    int getRunningCount() {
+      return generalCount + shortCount;
+    }
+
+    boolean isBelowLimit() {
+      return getRunningCount() < maxRunningCount;
+    }
   }
 
   private final AdmissionLimits limits;
+  private final LongSupplier clockNanos;
 
   /** Only the users with a ticket. */
+  @GuardedBy("this")
   private final Map<String, UserQueue> queuesByUser = new HashMap<>();
 
-  private int runningCount;
-  private int waitingCount;
+  /** In the order of their admission. */
+  @GuardedBy("this")
+  private final SequencedSet<Ticket> shortTickets = new LinkedHashSet<>();
+
+  @GuardedBy("this")
+  private int generalCount;
+
+  @GuardedBy("this")
+  private long idleBytes;
+
+  @GuardedBy("this")
   private long nextArrivalNumber;
 
-  public AdmissionQueue(AdmissionLimits limits) {
+  public AdmissionQueue(AdmissionLimits limits, LongSupplier clockNanos) {
     this.limits = limits;
+    this.clockNanos = clockNanos;
   }
 
   /**
-   * Returns a ticket, which the caller closes, or throws 53000 or 53400 if the queue is full.
+   * Returns a ticket without a slot, which the caller closes.
    *
-   * @param mayWait asked at a limit; false admits the statement above it
+   * @param isQuery whether the statement has no effects, so that it can be preempted and run again
    */
-  public synchronized Ticket enter(Role role, BooleanSupplier mayWait) {
+  synchronized Ticket createTicket(Role role, boolean isQuery, Cancellation cancellation) {
     UserQueue user = queuesByUser.computeIfAbsent(role.name(), _ -> new UserQueue());
     user.maxRunningCount = RoleLimits.getMaxRunningCount(role);
-    admitWaitingTickets();
-    Ticket ticket = new Ticket(role.name(), user, nextArrivalNumber++);
-    if ((runningCount < limits.maxRunningCount() && user.runningCount < user.maxRunningCount)
-        || !mayWait.getAsBoolean()) {
-      ticket.admit();
-    } else if (user.waitingTickets.size() < limits.maxQueuedCount()) {
-      user.waitingTickets.add(ticket);
-      ticket.wasQueued = true;
-      waitingCount++;
-    } else {
-      ticket.close();
-      throw ticket.createRefusal(
-          "%d more are queued (--max-queued-statements)".formatted(user.waitingTickets.size()));
-    }
-    return ticket;
+    user.ticketCount++;
+    return new Ticket(role.name(), user, isQuery, cancellation);
   }
 
-  private void admitWaitingTickets() {
-    while (waitingCount > 0 && runningCount < limits.maxRunningCount()) {
-      UserQueue next =
-          queuesByUser.values().stream()
-              .filter(
-                  user ->
-                      !user.waitingTickets.isEmpty() && user.runningCount < user.maxRunningCount)
-              .min(ADMISSION_ORDER)
-              .orElse(null);
-      if (next == null) {
-        return;
+  private synchronized void assignSlots() {
+    for (Ticket next = findGeneralCandidate(); next != null; next = findGeneralCandidate()) {
+      changeState(next, State.IN_GENERAL_SLOT);
+    }
+    for (Ticket next = findShortCandidate();
+        next != null
+            && (shortTickets.size() < limits.getShortSlotCount() || preemptOverdueTicket());
+        next = findShortCandidate()) {
+      changeState(next, State.IN_SHORT_SLOT);
+    }
+  }
+
+  private synchronized @Nullable Ticket findGeneralCandidate() {
+    int freeCount = limits.maxRunningCount() - limits.getShortSlotCount() - generalCount;
+    return queuesByUser.values().stream()
+        .filter(
+            user ->
+                !user.waitingTickets.isEmpty()
+                    && user.generalCount < (long) SHARE_FACTOR * freeCount)
+        .map(user -> user.waitingTickets.getFirst())
+        .filter(ticket -> ticket.hasSlot() || ticket.user.isBelowLimit())
+        .min(
+            Comparator.<Ticket>comparingInt(ticket -> ticket.user.generalCount)
+                .thenComparingLong(ticket -> ticket.arrivalNumber))
+        .orElse(null);
+  }
+
+  private synchronized @Nullable Ticket findShortCandidate() {
+    return queuesByUser.values().stream()
+        .filter(user -> !user.shortCandidates.isEmpty() && user.isBelowLimit())
+        .min(Comparator.comparingInt(UserQueue::getRunningCount))
+        .map(user -> user.shortCandidates.getLast())
+        .orElse(null);
+  }
+
+  /** A query that has sent rows cannot run again, so it pauses like an idle cursor. */
+  private synchronized boolean preemptOverdueTicket() {
+    for (Ticket ticket : List.copyOf(shortTickets)) {
+      if (clockNanos.getAsLong() - ticket.admissionNanos < SHORT_RUN_TIME.toNanos()) {
+        break;
       }
-      waitingCount--;
-      next.waitingTickets.removeFirst().admit();
+      if (ticket.retainedBytes == 0) {
+        ticket.mayUseShortSlot = false;
+        ticket.cancellation.setPreempted(true);
+        changeState(ticket, State.QUEUED);
+        return true;
+      }
+      if (fitsIdleMemory(ticket)) {
+        ticket.mayUseShortSlot = false;
+        changeState(ticket, State.IDLE);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private synchronized boolean fitsIdleMemory(Ticket ticket) {
+    long freeBytes = limits.getMaxIdleBytes() - idleBytes - ticket.retainedBytes;
+    return ticket.user.idleBytes < SHARE_FACTOR * freeBytes;
+  }
+
+  /** Releases what the ticket's state holds, and takes what {@code next} holds. */
+  private synchronized void changeState(Ticket ticket, State next) {
+    UserQueue user = ticket.user;
+    addUsage(ticket, -1);
+    ticket.state = next;
+    addUsage(ticket, 1);
+    setMembership(shortTickets, ticket, next == State.IN_SHORT_SLOT);
+    setMembership(user.shortCandidates, ticket, next == State.QUEUED && ticket.mayUseShortSlot);
+    setMembership(user.waitingTickets, ticket, next == State.QUEUED || next == State.IN_SHORT_SLOT);
+    if (ticket.hasSlot()) {
+      ticket.admissionNanos = clockNanos.getAsLong();
+      ticket.admitted.complete(true);
+    } else if (next == State.QUEUED) {
+      ticket.admitted = new CompletableFuture<>();
     }
   }
 
-  /** One statement's position in the queue, and then its slot. */
+  private synchronized void addUsage(Ticket ticket, int sign) {
+    switch (ticket.state) {
+      case IN_GENERAL_SLOT -> {
+        generalCount += sign;
+        ticket.user.generalCount += sign;
+      }
+      case IN_SHORT_SLOT -> ticket.user.shortCount += sign;
+      case IDLE, QUEUED -> {
+        idleBytes += sign * ticket.retainedBytes;
+        ticket.user.idleBytes += sign * ticket.retainedBytes;
+      }
+      case CLOSED -> {}
+    }
+  }
+
+  private static void setMembership(Set<Ticket> tickets, Ticket ticket, boolean isMember) {
+    if (isMember) {
+      tickets.add(ticket);
+    } else {
+      tickets.remove(ticket);
+    }
+  }
+
+  /**
+   * One statement's position in the queue, and then its slot. The queue's lock guards its fields.
+   */
   public final class Ticket implements AutoCloseable {
     private final String userName;
     private final UserQueue user;
-    private final long arrivalNumber;
-    private final CompletableFuture<Boolean> admitted = new CompletableFuture<>();
-    private boolean wasQueued;
-    private boolean isClosed;
+    private final Cancellation cancellation;
+    private volatile State state = State.IDLE;
+    private CompletableFuture<Boolean> admitted = new CompletableFuture<>();
+    private boolean mayUseShortSlot;
+    private long arrivalNumber;
+    private long admissionNanos;
 
-    private Ticket(String userName, UserQueue user, long arrivalNumber) {
+    /** Zero until the statement has rows for its client. */
+    private long retainedBytes;
+
+    private Ticket(String userName, UserQueue user, boolean isQuery, Cancellation cancellation) {
       this.userName = userName;
       this.user = user;
-      this.arrivalNumber = arrivalNumber;
+      this.mayUseShortSlot = isQuery;
+      this.cancellation = cancellation;
     }
 
-    public boolean wasQueued() {
-      return wasQueued;
+    boolean hasSlot() {
+      State current = state;
+      return current == State.IN_SHORT_SLOT || current == State.IN_GENERAL_SLOT;
     }
 
-    boolean isAdmitted() {
-      return admitted.isDone();
+    boolean isClosed() {
+      return state == State.CLOSED;
     }
 
-    /** Returns once the statement may run, or throws 53000 or 53400 at the queue's timeout. */
-    public void awaitAdmission(Cancellation cancellation) {
-      long startNanos = System.nanoTime();
+    /** Takes a slot if one is available, and otherwise joins the queue. */
+    void requestSlot() {
+      synchronized (AdmissionQueue.this) {
+        if (state == State.IDLE) {
+          arrivalNumber = nextArrivalNumber++;
+          changeState(this, State.QUEUED);
+        }
+        assignSlots();
+      }
+    }
+
+    void takeSlotAboveLimit() {
+      changeState(this, State.IN_GENERAL_SLOT);
+    }
+
+    /**
+     * Waits for the requested slot. Throws 53000 or 53400 if the queue is full, or at its timeout.
+     */
+    void awaitSlot() {
+      CompletableFuture<Boolean> admission;
+      synchronized (AdmissionQueue.this) {
+        int otherCount = user.waitingTickets.size() - user.shortCount - 1;
+        if (!hasSlot() && otherCount >= limits.maxQueuedCount()) {
+          throw createRefusal("%d more are queued (--max-queued-statements)".formatted(otherCount));
+        }
+        admission = admitted;
+      }
+      long startNanos = clockNanos.getAsLong();
       cancellation.await(
-          admitted,
+          admission,
           () -> {
-            if (System.nanoTime() - startNanos > limits.queueTimeout().toNanos()) {
+            assignSlots();
+            if (!hasSlot()
+                && clockNanos.getAsLong() - startNanos > limits.queueTimeout().toNanos()) {
               throw createRefusal(
                   "this one was queued for %d s (--queue-timeout)"
                       .formatted(limits.queueTimeout().toSeconds()));
@@ -125,46 +281,63 @@ public final class AdmissionQueue {
           });
     }
 
-    @Override
-    public void close() {
+    /** Returns whether the query's run was ended by a preemption, and lets it run again. */
+    public boolean clearPreemption() {
       synchronized (AdmissionQueue.this) {
-        if (isClosed) {
-          return;
-        }
-        isClosed = true;
-        if (isAdmitted()) {
-          runningCount--;
-          user.runningCount--;
-        } else if (user.waitingTickets.remove(this)) {
-          waitingCount--;
-        }
-        admitWaitingTickets();
-        if (user.runningCount == 0 && user.waitingTickets.isEmpty()) {
-          queuesByUser.remove(userName);
+        boolean wasPreempted = cancellation.isPreempted();
+        cancellation.setPreempted(false);
+        return wasPreempted;
+      }
+    }
+
+    /** Tells that the statement has a result, which buffers up to {@code resultBytes}. */
+    public void beginResult(long resultBytes) {
+      synchronized (AdmissionQueue.this) {
+        cancellation.setPreempted(false);
+        addUsage(this, -1);
+        retainedBytes = resultBytes + CURSOR_OVERHEAD_BYTES;
+        addUsage(this, 1);
+      }
+    }
+
+    /** Frees the slot of an idle cursor, unless the memory for idle cursors is exhausted. */
+    public void releaseSlot() {
+      synchronized (AdmissionQueue.this) {
+        if (hasSlot() && fitsIdleMemory(this)) {
+          changeState(this, State.IDLE);
+          assignSlots();
         }
       }
     }
 
-    private void admit() {
-      runningCount++;
-      user.runningCount++;
-      admitted.complete(true);
+    @Override
+    public void close() {
+      synchronized (AdmissionQueue.this) {
+        if (state != State.CLOSED) {
+          changeState(this, State.CLOSED);
+          user.ticketCount--;
+          if (user.ticketCount == 0) {
+            queuesByUser.remove(userName);
+          }
+          assignSlots();
+        }
+      }
     }
 
     private WharfException createRefusal(String reason) {
       synchronized (AdmissionQueue.this) {
-        return user.runningCount >= user.maxRunningCount
+        return user.isBelowLimit()
             ? WharfException.format(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "coordinator is overloaded: %d statements are running (--max-running-statements), and %s",
+                generalCount + shortTickets.size(),
+                reason)
+            : WharfException.format(
                 SqlState.CONFIGURATION_LIMIT_EXCEEDED,
                 "too many statements for role \"%s\": %d are running (%s), and %s",
                 userName,
-                user.runningCount,
+                user.getRunningCount(),
                 RoleLimits.MAX_RUNNING_STATEMENTS,
-                reason)
-            : WharfException.format(
-                SqlState.INSUFFICIENT_RESOURCES,
-                "coordinator is overloaded: %d statements are running (--max-running-statements), and %s",
-                runningCount,
                 reason);
       }
     }

@@ -9,8 +9,12 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.access.Role;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -18,8 +22,9 @@ class AdmissionQueueTest {
   private static final Role ANALYST = Role.BUILT_IN;
   private static final Role DASHBOARD = Role.MONITOR;
 
-  private final AdmissionQueue queue =
-      new AdmissionQueue(new AdmissionLimits(2, 2, Duration.ofMillis(1)));
+  private final AtomicLong clockNanos = new AtomicLong();
+  private AdmissionQueue queue =
+      new AdmissionQueue(new AdmissionLimits(2, 2, Duration.ofMillis(1)), System::nanoTime);
 
   @Test
   void freeSlotGoesToTheUserWithFewestRunningStatements() {
@@ -31,12 +36,12 @@ class AdmissionQueueTest {
 
     running.close();
     running.close();
-    assertThat(dashboard.isAdmitted()).isTrue();
-    assertThat(older.isAdmitted()).isFalse();
+    assertThat(dashboard.hasSlot()).isTrue();
+    assertThat(older.hasSlot()).isFalse();
 
     dashboard.close();
-    assertThat(older.isAdmitted()).isTrue();
-    assertThat(newer.isAdmitted()).isFalse();
+    assertThat(older.hasSlot()).isTrue();
+    assertThat(newer.hasSlot()).isFalse();
   }
 
   @Test
@@ -45,13 +50,16 @@ class AdmissionQueueTest {
     enter(ANALYST);
     enter(ANALYST);
     try (Ticket waiting = enter(ANALYST)) {
-      assertRefused(() -> enter(ANALYST), SqlState.INSUFFICIENT_RESOURCES);
-      assertRefused(
-          () -> waiting.awaitAdmission(new Cancellation(Duration.ZERO)),
-          SqlState.INSUFFICIENT_RESOURCES);
+      assertRefused(() -> enterAndWait(ANALYST), SqlState.INSUFFICIENT_RESOURCES);
+      assertThatThrownBy(() -> enterAndWait(ANALYST))
+          .hasMessageContaining("--max-queued-statements");
+      assertRefused(waiting::awaitSlot, SqlState.INSUFFICIENT_RESOURCES);
     }
-    assertThat(enter(ANALYST).wasQueued()).isTrue();
-    assertThat(queue.enter(ANALYST, () -> false).isAdmitted()).isTrue();
+    assertThatThrownBy(() -> enterAndWait(ANALYST)).hasMessageContaining("--queue-timeout");
+    SessionAdmission reserving = new SessionAdmission(queue, () -> true);
+    Ticket exempt = reserving.createTicket(ANALYST, false, new Cancellation(Duration.ZERO));
+    assertThat(reserving.acquireSlot(exempt, () -> false)).isFalse();
+    assertThat(exempt.hasSlot()).isTrue();
   }
 
   @Test
@@ -61,16 +69,102 @@ class AdmissionQueueTest {
     Ticket running = enter(limited);
     Ticket waiting = enter(limited);
     enter(limited);
-    assertRefused(() -> enter(limited), SqlState.CONFIGURATION_LIMIT_EXCEEDED);
-    assertThat(enter(DASHBOARD).isAdmitted()).isTrue();
-    assertThat(waiting.isAdmitted()).isFalse();
+    assertRefused(() -> enterAndWait(limited), SqlState.CONFIGURATION_LIMIT_EXCEEDED);
+    assertThat(enter(DASHBOARD).hasSlot()).isTrue();
+    assertThat(waiting.hasSlot()).isFalse();
 
     running.close();
-    assertThat(waiting.isAdmitted()).isTrue();
+    assertThat(waiting.hasSlot()).isTrue();
+  }
+
+  @Test
+  void oneUserLeavesGeneralSlotsToOthers() {
+    createQueue(64);
+    assertThat(Stream.generate(() -> enter(ANALYST)).limit(100).filter(Ticket::hasSlot))
+        .hasSize(39);
+    assertThat(enter(DASHBOARD).hasSlot()).isTrue();
+  }
+
+  @Test
+  void newestQueryPreemptsHeavyQueryOfTheSameUser() {
+    createQueue(4);
+    List<Ticket> writes = List.of(enter(ANALYST), enter(ANALYST), enter(ANALYST));
+    Ticket heavy = enterQuery();
+    Ticket backlog = enterQuery();
+    Ticket quick = enterQuery();
+    assertThat(List.of(heavy, backlog, quick))
+        .map(Ticket::hasSlot)
+        .containsExactly(true, false, false);
+
+    clockNanos.addAndGet(AdmissionQueue.SHORT_RUN_TIME.toNanos());
+    quick.requestSlot();
+    assertThat(List.of(heavy, backlog, quick))
+        .map(Ticket::hasSlot)
+        .containsExactly(false, false, true);
+    assertThat(heavy.clearPreemption()).isTrue();
+
+    quick.close();
+    backlog.close();
+    assertThat(heavy.hasSlot()).isFalse();
+    writes.getFirst().close();
+    assertThat(heavy.hasSlot()).isTrue();
+  }
+
+  @Test
+  void queryThatHasSentRowsIsPausedInsteadOfRestarted() {
+    createQueue(4);
+    for (int index = 0; index < 3; index++) {
+      enter(ANALYST);
+    }
+    Ticket streaming = enterQuery();
+    streaming.beginResult(1 << 20);
+    clockNanos.addAndGet(AdmissionQueue.SHORT_RUN_TIME.toNanos());
+
+    assertThat(enterQuery().hasSlot()).isTrue();
+    assertThat(streaming.hasSlot()).isFalse();
+    assertThat(streaming.clearPreemption()).isFalse();
+  }
+
+  @Test
+  void idleCursorsReleaseSlotsWithinTheirMemory() {
+    createQueue(4);
+    List<Ticket> cursors = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      cursors.add(enterQuery());
+      cursors.getLast().beginResult(5 << 20);
+      cursors.getLast().releaseSlot();
+    }
+    assertThat(cursors).map(Ticket::hasSlot).containsExactly(false, false, true);
+
+    cursors.getFirst().close();
+    cursors.getLast().releaseSlot();
+    assertThat(cursors.getLast().hasSlot()).isFalse();
+  }
+
+  private void createQueue(int slotCount) {
+    queue =
+        new AdmissionQueue(
+            new AdmissionLimits(slotCount, 100, Duration.ofSeconds(30)), clockNanos::get);
+  }
+
+  private Ticket enterQuery() {
+    return requestSlot(ANALYST, true);
   }
 
   private Ticket enter(Role role) {
-    return queue.enter(role, () -> true);
+    return requestSlot(role, false);
+  }
+
+  private void enterAndWait(Role role) {
+    try (Ticket ticket = enter(role)) {
+      ticket.awaitSlot();
+    }
+  }
+
+  private Ticket requestSlot(Role role, boolean isQuery) {
+    Ticket ticket = queue.createTicket(role, isQuery, new Cancellation(Duration.ZERO));
+    ticket.requestSlot();
+    return ticket;
   }
 
   private static void assertRefused(ThrowingCallable action, SqlState expected) {

@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.Coordinator;
-import io.wharf.coordinator.session.ClientChannel;
-import io.wharf.coordinator.session.ClientSession;
-import io.wharf.coordinator.session.StatementResult;
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.iceberg.IcebergImporter;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.sql.ast.Statement;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.parser.SourceStatement;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.Worker;
@@ -98,8 +98,8 @@ final class CompilerWarmUp implements ClientChannel {
   }
 
   private static int execute(ClientSession session, String script) {
-    List<Statement> statements = Parser.parse(script);
-    for (Statement statement : statements) {
+    List<SourceStatement> statements = Parser.parseWithSources(script);
+    for (SourceStatement statement : statements) {
       try (StatementResult result = session.execute(statement, "warm-up")) {
         while (result.nextBatch() != null) {
           // Only the work matters.

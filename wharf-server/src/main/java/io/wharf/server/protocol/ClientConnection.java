@@ -1,8 +1,8 @@
 package io.wharf.server.protocol;
 
 import io.netty.channel.Channel;
-import io.wharf.coordinator.session.ClientSession;
-import io.wharf.coordinator.session.SessionService;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.SessionService;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.access.Role;
@@ -146,15 +146,39 @@ final class ClientConnection {
               NetworkOrder.appendInt(body, session.getCancelSecret());
             });
         processor.sendReadyForQuery();
-        for (FrontendMessage message = drain.takeMessage(queue, processor);
+        for (FrontendMessage message = takeMessage(processor, sessionChannel);
             message.getType() != 'X' && channel.isOpen();
-            message = drain.takeMessage(queue, processor)) {
+            message = takeMessage(processor, sessionChannel)) {
           sessionChannel.throwIfTerminated();
           processor.process(message);
         }
       } finally {
         watcher.interrupt();
       }
+    }
+  }
+
+  /** Ends the session if it stays idle in a transaction for longer than its timeout. */
+  private FrontendMessage takeMessage(QueryProcessor processor, SessionChannel sessionChannel) {
+    Duration timeout = processor.getIdleTimeout();
+    if (timeout.isZero()) {
+      return drain.takeMessage(queue, processor);
+    }
+    Future<?> timer =
+        channel
+            .eventLoop()
+            .schedule(
+                () ->
+                    sessionChannel.terminate(
+                        new WharfException(
+                            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                            "terminating connection due to idle-in-transaction timeout")),
+                timeout.toMillis(),
+                TimeUnit.MILLISECONDS);
+    try {
+      return drain.takeMessage(queue, processor);
+    } finally {
+      timer.cancel(false);
     }
   }
 

@@ -1,6 +1,6 @@
 package io.wharf.server.protocol;
 
-import io.wharf.coordinator.session.ClientSession.Prepared;
+import io.wharf.coordinator.client.ClientSession.Prepared;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.type.Type;
 import java.util.List;

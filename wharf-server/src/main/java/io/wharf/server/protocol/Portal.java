@@ -1,7 +1,7 @@
 package io.wharf.server.protocol;
 
-import io.wharf.coordinator.session.ClientSession;
-import io.wharf.coordinator.session.ClientSession.Prepared;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.ClientSession.Prepared;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression.Constant;

@@ -1,7 +1,7 @@
 package io.wharf.server.protocol;
 
 import io.netty.channel.Channel;
-import io.wharf.coordinator.session.SessionService;
+import io.wharf.coordinator.client.SessionService;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 

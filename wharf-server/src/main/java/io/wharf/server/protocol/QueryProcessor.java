@@ -2,21 +2,22 @@ package io.wharf.server.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.ClientSession.Prepared;
+import io.wharf.coordinator.client.ClientSession.TransactionStatus;
+import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.monitoring.QueryRegistry;
-import io.wharf.coordinator.session.ClientSession;
-import io.wharf.coordinator.session.ClientSession.Prepared;
-import io.wharf.coordinator.session.ClientSession.TransactionStatus;
-import io.wharf.coordinator.session.StatementResult;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.parser.SourceStatement;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class QueryProcessor implements AutoCloseable {
   private final SessionChannel channel;
   private final MessageWriter writer;
   private final Map<String, ParsedStatement> statements;
-  private final Map<String, Portal> portals = new HashMap<>();
+  private final Map<String, Portal> portals;
   private Map<String, String> reportedSettings = Map.of();
   private RowCodec codec;
   private boolean skippingUntilSync;
@@ -48,6 +49,7 @@ final class QueryProcessor implements AutoCloseable {
     this.channel = channel;
     this.writer = writer;
     statements = channel.getStatements();
+    portals = channel.getPortals();
     codec = new RowCodec(session.getTimeZone());
   }
 
@@ -77,6 +79,13 @@ final class QueryProcessor implements AutoCloseable {
   /** Returns whether no transaction is open, implicit or explicit. */
   boolean isBetweenTransactions() {
     return !isInCycle && session.getTransactionStatus() == TransactionStatus.IDLE;
+  }
+
+  /** Returns how long the client may take to send its next message, or zero for no limit. */
+  Duration getIdleTimeout() {
+    return isInCycle || isBetweenTransactions()
+        ? Duration.ZERO
+        : session.getIdleInTransactionTimeout();
   }
 
   /** Returns whether {@code message} starts an empty query, with which pools validate a session. */
@@ -119,13 +128,14 @@ final class QueryProcessor implements AutoCloseable {
     String text = message.readString();
     message.requireEnd();
     statements.remove(UNNAMED);
-    closePortal(UNNAMED);
-    List<Statement> parsed = Parser.parse(text);
+    channel.closePortals(UNNAMED);
+    List<SourceStatement> parsed = Parser.parseWithSources(text);
     if (parsed.isEmpty()) {
       commitImplicitTransaction();
       writer.write('I');
     }
-    String recordedText = QueryRegistry.redactText(parsed, text);
+    String recordedText =
+        QueryRegistry.redactText(parsed.stream().map(SourceStatement::statement).toList(), text);
     for (int i = 0; i < parsed.size(); i++) {
       TransactionStatus previousStatus = session.getTransactionStatus();
       String commandTag = runStatement(parsed.get(i), recordedText);
@@ -137,7 +147,7 @@ final class QueryProcessor implements AutoCloseable {
     }
   }
 
-  private String runStatement(Statement statement, String text) {
+  private String runStatement(SourceStatement statement, String text) {
     StatementResult result = session.execute(statement, text);
     try (ResultCursor cursor = new ResultCursor(result, Formats.TEXT)) {
       List<ResultColumn> columns = result.getColumns();
@@ -197,7 +207,7 @@ final class QueryProcessor implements AutoCloseable {
       resultFormats.requireCount(columns.size(), "result columns");
     }
     if (name.equals(UNNAMED)) {
-      closePortal(UNNAMED);
+      channel.closePortals(UNNAMED);
     } else if (portals.containsKey(name)) {
       throw WharfException.format(SqlState.DUPLICATE_CURSOR, "portal \"%s\" already exists", name);
     }
@@ -250,7 +260,7 @@ final class QueryProcessor implements AutoCloseable {
     if (readIsStatement(message)) {
       statements.remove(message.readString());
     } else {
-      closePortal(message.readString());
+      channel.closePortals(message.readString());
     }
     writer.write('3');
   }
@@ -271,7 +281,7 @@ final class QueryProcessor implements AutoCloseable {
   /** Does nothing after an error, which has rolled the implicit transaction back. */
   private void commitImplicitTransaction() {
     if (session.getTransactionStatus() == TransactionStatus.IDLE) {
-      closePortals();
+      channel.closePortals(null);
     }
     session.commitImplicitTransaction();
   }
@@ -282,7 +292,7 @@ final class QueryProcessor implements AutoCloseable {
     }
     channel.abortCopyIn();
     if (session.getTransactionStatus() == TransactionStatus.IDLE) {
-      closePortals();
+      channel.closePortals(null);
     }
     session.abortStatement();
     writer.writeError("ERROR", error);
@@ -339,28 +349,16 @@ final class QueryProcessor implements AutoCloseable {
     return portal;
   }
 
-  private void closePortal(String name) {
-    Portal portal = portals.remove(name);
-    if (portal != null) {
-      portal.close();
-    }
-  }
-
   private void closePortalsIfTransactionEnded(TransactionStatus previousStatus) {
     if (previousStatus != TransactionStatus.IDLE
         && session.getTransactionStatus() == TransactionStatus.IDLE) {
-      closePortals();
+      channel.closePortals(null);
     }
-  }
-
-  private void closePortals() {
-    portals.values().forEach(Portal::close);
-    portals.clear();
   }
 
   @Override
   public void close() {
     channel.abortCopyIn();
-    closePortals();
+    channel.closePortals(null);
   }
 }

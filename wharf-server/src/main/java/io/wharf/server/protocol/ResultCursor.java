@@ -1,6 +1,6 @@
 package io.wharf.server.protocol;
 
-import io.wharf.coordinator.session.StatementResult;
+import io.wharf.coordinator.client.StatementResult;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.text.TextBuffer;
 import io.wharf.vector.Batch;
@@ -41,6 +41,7 @@ final class ResultCursor implements AutoCloseable {
       }
       writer.write('D', rowWriter);
     }
+    result.suspend();
     return null;
   }
 

@@ -1,9 +1,12 @@
 package io.wharf.server.protocol;
 
-import io.wharf.coordinator.session.ClientChannel;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.error.WharfException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -17,6 +20,7 @@ final class SessionChannel implements ClientChannel {
   private final InboundQueue queue;
   private final MessageWriter writer;
   private final Map<String, ParsedStatement> statements = new ConcurrentHashMap<>();
+  private final Map<String, Portal> portals = new HashMap<>();
   private volatile @Nullable CopyInStream copyIn; // Null outside COPY FROM STDIN.
   private volatile @Nullable WharfException terminationCause; // Null unless terminated.
 
@@ -28,6 +32,25 @@ final class SessionChannel implements ClientChannel {
   /** Returns the prepared statements by name. The unnamed one has the empty name. */
   Map<String, ParsedStatement> getStatements() {
     return statements;
+  }
+
+  /** Returns the portals by name. The unnamed one has the empty name. */
+  Map<String, Portal> getPortals() {
+    return portals;
+  }
+
+  @Override
+  @CanIgnoreReturnValue
+  public boolean closePortals(@Nullable String name) {
+    boolean existed = false;
+    for (String key : name == null ? List.copyOf(portals.keySet()) : List.of(name)) {
+      Portal portal = portals.remove(key);
+      if (portal != null) {
+        portal.close();
+        existed = true;
+      }
+    }
+    return existed;
   }
 
   @Override

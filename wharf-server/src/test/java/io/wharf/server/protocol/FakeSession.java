@@ -2,14 +2,15 @@ package io.wharf.server.protocol;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.wharf.coordinator.session.ClientChannel;
-import io.wharf.coordinator.session.ClientSession;
-import io.wharf.coordinator.session.StatementResult;
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.StatementResult;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.parser.SourceStatement;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -112,8 +114,8 @@ final class FakeSession implements ClientSession {
   }
 
   @Override
-  public StatementResult execute(Statement statement, String text) {
-    return execute(prepare(statement, text, List.of()), List.of());
+  public StatementResult execute(SourceStatement statement, String text) {
+    return execute(prepare(statement.statement(), text, List.of()), List.of());
   }
 
   @Override
@@ -238,6 +240,11 @@ final class FakeSession implements ClientSession {
   @Override
   public ZoneId getTimeZone() {
     return ZoneOffset.UTC;
+  }
+
+  @Override
+  public Duration getIdleInTransactionTimeout() {
+    return Duration.ZERO;
   }
 
   @Override

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.wharf.coordinator.session.ClientChannel;
-import io.wharf.coordinator.session.ClientSession;
-import io.wharf.coordinator.session.SessionService;
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.SessionService;
 import io.wharf.table.access.Role;
 import io.wharf.text.TextBuffer;
 import io.wharf.type.Intervals;

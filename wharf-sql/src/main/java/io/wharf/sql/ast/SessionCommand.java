@@ -62,6 +62,16 @@ public sealed interface SessionCommand extends Statement {
   /** RESOLVE IDEMPOTENCY KEY. */
   record ResolveIdempotencyKey(String key) implements SessionCommand {}
 
+  /**
+   * CLOSE.
+   *
+   * @param name null for ALL
+   */
+  record Close(@Nullable String name) implements SessionCommand {}
+
+  /** UNLISTEN, which has no effect because there is no LISTEN. */
+  record Unlisten() implements SessionCommand {}
+
   /** DISCARD ALL. */
   record DiscardAll() implements SessionCommand {}
 

@@ -30,6 +30,9 @@ public interface BindContext {
 
   int getBackendProcessId();
 
+  /** Returns the value of {@code statement_timestamp()}. */
+  long getStatementMicroseconds();
+
   /** Returns null if there is no setting with the lower-case {@code name}. */
   @Nullable String findSetting(String name);
 

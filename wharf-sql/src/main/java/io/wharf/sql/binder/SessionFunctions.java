@@ -58,6 +58,10 @@ final class SessionFunctions {
       case "current_database", "current_catalog" -> Plans.createText(context.getDatabaseName());
       case "version" -> Plans.createText(context.getVersionText());
       case "pg_backend_pid" -> Plans.createInteger(context.getBackendProcessId());
+      case "statement_timestamp" ->
+          new Constant(Type.TIMESTAMPTZ, Value.of(context.getStatementMicroseconds()));
+      // A session cannot take an advisory lock, so none is left to release.
+      case "pg_advisory_unlock_all" -> Plans.createText("");
       case "pg_is_in_recovery" -> Expression.FALSE;
       case "current_schema" -> {
         List<String> schemas = state.getRelations().getExistingSchemas();

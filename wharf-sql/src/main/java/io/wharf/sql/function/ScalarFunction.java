@@ -133,7 +133,7 @@ public enum ScalarFunction {
   REGEXP_COUNT(
       "regexp_count", "text text -> int4; text text int4 -> int4; text text int4 text -> int4"),
 
-  NOW("now transaction_timestamp statement_timestamp current_timestamp", "-> timestamptz"),
+  NOW("now transaction_timestamp current_timestamp", "-> timestamptz"),
   CURRENT_DATE("current_date", "-> date"),
   LOCALTIMESTAMP("localtimestamp", "-> timestamp"),
   LOCALTIME("localtime", "-> time"),

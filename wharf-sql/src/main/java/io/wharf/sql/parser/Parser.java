@@ -24,8 +24,8 @@ public final class Parser {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Keywords.splitWords(
           """
-          call checkpoint close cluster comment declare do fetch import listen load lock move
-          notify refresh reindex security unlisten""");
+          call checkpoint cluster comment declare do fetch import listen load lock move
+          notify refresh reindex security""");
 
   private final TokenStream tokens;
   private final QueryParser queries;
@@ -44,6 +44,11 @@ public final class Parser {
 
   /** Returns the non-empty statements of {@code text}, which semicolons separate. */
   public static List<Statement> parse(String text) {
+    return parseWithSources(text).stream().map(SourceStatement::statement).toList();
+  }
+
+  /** Like {@link #parse}, but keeps the text of each statement. */
+  public static List<SourceStatement> parseWithSources(String text) {
     return new Parser(text).parseStatements();
   }
 
@@ -70,11 +75,12 @@ public final class Parser {
     return result;
   }
 
-  private List<Statement> parseStatements() {
-    List<Statement> statements = new ArrayList<>();
+  private List<SourceStatement> parseStatements() {
+    List<SourceStatement> statements = new ArrayList<>();
     do {
       if (!tokens.isAtStatementEnd()) {
-        statements.add(parseStatement());
+        Token first = tokens.peek();
+        statements.add(new SourceStatement(parseStatement(), tokens.getTextFrom(first)));
       }
     } while (tokens.accept(";"));
     return requireEnd(statements);

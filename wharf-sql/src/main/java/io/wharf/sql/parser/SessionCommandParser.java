@@ -12,7 +12,9 @@ import java.util.StringJoiner;
 final class SessionCommandParser {
   static final Set<String> KEYWORDS =
       Keywords.splitWords(
-          "begin start commit end rollback abort savepoint release set reset show discard deallocate resolve");
+          """
+          begin start commit end rollback abort savepoint release set reset show discard deallocate
+          resolve close unlisten""");
 
   private final TokenStream tokens;
 
@@ -44,6 +46,14 @@ final class SessionCommandParser {
       case "savepoint" -> new SessionCommand.Savepoint(tokens.expectIdentifier());
       case "release" -> new SessionCommand.ReleaseSavepoint(parseSavepointName());
       case "set" -> parseSet();
+      case "close" ->
+          new SessionCommand.Close(tokens.accept("all") ? null : tokens.expectIdentifier());
+      case "unlisten" -> {
+        if (!tokens.accept("*")) {
+          String _ = tokens.expectIdentifier();
+        }
+        yield new SessionCommand.Unlisten();
+      }
       case "resolve" -> {
         tokens.expect("idempotency", "key");
         yield new SessionCommand.ResolveIdempotencyKey(tokens.expectString());

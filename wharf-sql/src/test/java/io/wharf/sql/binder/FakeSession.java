@@ -156,6 +156,11 @@ public final class FakeSession implements BindContext, Catalog {
   }
 
   @Override
+  public long getStatementMicroseconds() {
+    return 0;
+  }
+
+  @Override
   public int getBackendProcessId() {
     return 1;
   }

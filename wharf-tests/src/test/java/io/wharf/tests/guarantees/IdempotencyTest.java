@@ -1,15 +1,24 @@
 package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Idempotency keys, their resolution, and the versions that statements report. */
 class IdempotencyTest extends InProcessClusterTest {
@@ -54,6 +63,168 @@ class IdempotencyTest extends InProcessClusterTest {
     assertThat(first.tryExecute(INCREMENT)).isEqualTo("55000");
     assertThat(first.query(resolveKey())).isEqualTo("f null null null null");
     assertDurableResult(ROWS, "1 0, 2 0, 3 0");
+  }
+
+  /** Behind a pooler, the statement after one client's SET can be another client's. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (5, 0)",
+        "DELETE FROM t",
+        "ERASE FROM t WHERE id = 2",
+        "TRUNCATE t",
+        "EXPLAIN ANALYZE DELETE FROM t"
+      })
+  void refusesOtherStatementUnderCommittedKeyAndStillSkipsTheRetry(String other) {
+    first.execute(
+        "ALTER TABLE t SET (erase_key = 'id')", setKey(), "INSERT INTO t VALUES (4, 0)", setKey());
+    assertThat(first.tryExecute(other)).isEqualTo("55000");
+    assertThat(first.execute("insert into t /* attempt 2 */ values (4,0);")).isOne();
+    assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void eraseIsBoundToItsKeysAlsoInTheSimpleProtocol() throws SQLException {
+    first.execute("ALTER TABLE t SET (erase_key = 'id')");
+    try (SqlClient client =
+        new SqlClient(
+            first.getConnection().getMetaData().getURL()
+                + "&preferQueryMode=simple&currentSchema="
+                + getSchemaName())) {
+      for (int run = 0; run < 2; run++) {
+        assertThat(client.tryExecute(setKey() + "; ERASE FROM t WHERE id = 1"))
+            .isEqualTo(SqlClient.SUCCESS);
+      }
+      assertThat(client.tryExecute(setKey() + "; ERASE FROM t WHERE id = 2")).isEqualTo("55000");
+    }
+    assertDurableResult(ROWS, "2 0, 3 0");
+  }
+
+  @Test
+  void refusesRetryWithOtherParametersOrPreparedText() throws SQLException {
+    first.execute(setKey());
+    insertBatch(4, 1);
+    first.execute(setKey());
+    assertRefused(() -> insertBatch(5, 1));
+
+    String otherKey = setKey().replace("= '", "= 'other-");
+    first.execute("PREPARE p AS " + INCREMENT, otherKey, "EXECUTE p");
+    second.execute("PREPARE p AS DELETE FROM t", otherKey);
+    assertThat(second.tryExecute("EXECUTE p")).isEqualTo("55000");
+    assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void refusesRetryWithMoreOrFewerWrites() {
+    first.execute(setKey(), "BEGIN", INCREMENT, INCREMENT, "COMMIT");
+    first.execute(setKey());
+    assertThat(first.tryExecute(INCREMENT)).isEqualTo("55000");
+    first.execute(setKey(), "BEGIN", INCREMENT, INCREMENT, "DELETE FROM t");
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("55000");
+    assertDurableResult(ROWS, "1 2, 2 0, 3 0");
+  }
+
+  @Test
+  void refusesRetryOnReplacedTable() {
+    first.execute(setKey(), INCREMENT, "DROP TABLE t");
+    createTable(1);
+    first.execute(setKey());
+    assertThat(first.tryExecute(INCREMENT)).isEqualTo("55000");
+  }
+
+  @Test
+  void rolledBackSavepointLeavesKeyAndCommandTagUnused() {
+    first.execute(setKey(), "BEGIN", "SAVEPOINT s", INCREMENT, "ROLLBACK TO s", "COMMIT");
+    first.execute(
+        setKey(), "BEGIN", INCREMENT, "SAVEPOINT s", "DELETE FROM t", "ROLLBACK TO s", "COMMIT");
+    assertThat(first.query(resolveKey())).endsWith(" UPDATE 1 1");
+    assertThat(first.execute(setKey(), INCREMENT)).isOne();
+    assertDurableResult(ROWS, "1 1, 2 0, 3 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", "SELECT 1"})
+  void temporaryTablesNeitherConsumeKeyNorAreDiscarded(String prologue) {
+    for (SqlClient client : List.of(first, second)) {
+      client.execute(
+          prologue,
+          setKey(),
+          "CREATE TEMP TABLE staging (id integer)",
+          "INSERT INTO staging VALUES (4)",
+          "INSERT INTO t SELECT id, 0 FROM staging",
+          "INSERT INTO staging VALUES (5)",
+          "COMMIT");
+      assertThat(client.query("SELECT id FROM staging ORDER BY id")).isEqualTo("4, 5");
+    }
+    assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void keyOutlivesHistoryAndResetBeforeCommit() {
+    for (int run = 0; run < 2; run++) {
+      first.execute(
+          "BEGIN",
+          setKey(),
+          INCREMENT,
+          "RESET wharf.idempotency_key",
+          "COMMIT",
+          "VACUUM RETAIN '0 seconds'",
+          "VACUUM RETAIN '0 seconds'");
+    }
+    assertDurableResult(ROWS, "1 1, 2 0, 3 0");
+  }
+
+  @Test
+  void longBatchIsRefusedInAutocommitModeAndAppliedOnceInTransaction() throws SQLException {
+    first.execute(setKey());
+    assertRefused(() -> insertBatch(4, 270));
+    assertThat(first.queryLong("SELECT count(*) FROM t")).isEqualTo(3);
+    for (int run = 0; run < 2; run++) {
+      first.execute(setKey(), "BEGIN");
+      insertBatch(4, 270);
+      first.execute("COMMIT");
+    }
+    assertDurableResult("SELECT count(*), count(DISTINCT id) FROM t", "273 273");
+  }
+
+  @Test
+  void refusesRemainderOfRepeatedBatch() throws SQLException {
+    first.execute(setKey());
+    insertBatch(4, 2);
+    insertBatch(6, 2);
+    first.execute(setKey());
+    insertBatch(4, 2);
+    assertRefused(() -> insertBatch(6, 2));
+    first.execute("RESET wharf.idempotency_key");
+    insertBatch(8, 1);
+    assertDurableResult("SELECT count(*), max(id) FROM t", "8 8");
+  }
+
+  @Test
+  void refusesCopyWithOtherRows() throws SQLException, IOException {
+    CopyManager copy = first.getConnection().unwrap(PGConnection.class).getCopyAPI();
+    first.execute(setKey());
+    copy.copyIn("COPY t FROM STDIN", new StringReader("4\t0\n"));
+    first.execute(setKey());
+    assertRefused(() -> copy.copyIn("COPY t FROM STDIN", new StringReader("5\t0\n")));
+    assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
+  }
+
+  private void insertBatch(int firstId, int rowCount) throws SQLException {
+    try (PreparedStatement insert =
+        first.getConnection().prepareStatement("INSERT INTO t VALUES (?, 0)")) {
+      for (int index = 0; index < rowCount; index++) {
+        insert.setInt(1, firstId + index);
+        insert.addBatch();
+      }
+      insert.executeBatch();
+    }
+  }
+
+  private static void assertRefused(ThrowingCallable write) {
+    assertThatThrownBy(write)
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("55000"));
   }
 
   private String setKey() {

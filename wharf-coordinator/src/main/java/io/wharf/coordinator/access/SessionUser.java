@@ -1,0 +1,78 @@
+package io.wharf.coordinator.access;
+
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Privilege;
+import io.wharf.table.Snapshot;
+import io.wharf.table.access.Role;
+import io.wharf.table.commit.Transaction;
+
+/**
+ * The roles of one session, as of its latest statement. Privileges are those of SET ROLE, but
+ * limits are always those of the login.
+ */
+public final class SessionUser {
+  private final CommitService commits;
+
+  /** Tasks read it, for the rows of system tables. */
+  private volatile Authorizer authorizer;
+
+  private Role loginRole;
+
+  /** Throws unless the authenticated role {@code name} may connect. */
+  public SessionUser(CommitService commits, String name) {
+    this.commits = commits;
+    authorizer = Authorizer.of(name, commits.getLastKnownSnapshot());
+    loginRole = authorizer.role();
+    authorizer.requireOnDatabase(Privilege.CONNECT);
+  }
+
+  public Authorizer getAuthorizer() {
+    return authorizer;
+  }
+
+  /** Returns the role that logged in. */
+  public Role getRole() {
+    return loginRole;
+  }
+
+  /** Throws unless SET ROLE may take {@code value}. Each statement checks that again. */
+  public void checkRoleSetting(String value) {
+    if (!value.equals(Setting.ROLE.defaultValue())) {
+      Role _ = resolveCurrentRole(value, commits.getFreshSnapshot());
+    }
+  }
+
+  /** Moves to the newest privileges, even if {@code snapshot}, the statement's, is pinned. */
+  public void beginStatement(
+      Snapshot snapshot, Transaction transaction, String roleSetting, String temporarySchemaName) {
+    Snapshot newest = transaction.pinsSnapshot() ? commits.getLastKnownSnapshot() : snapshot;
+    Role role = resolveCurrentRole(roleSetting, newest);
+    authorizer =
+        new Authorizer(
+            role,
+            transaction.pinsSnapshot() && !role.isAdministrator()
+                ? newest.overlay(transaction.listCatalogChanges())
+                : snapshot,
+            temporarySchemaName);
+  }
+
+  private Role resolveCurrentRole(String roleSetting, Snapshot newest) {
+    Role role = newest.getAccess().findRole(loginRole.name());
+    if (role == null || role.id() != loginRole.id()) {
+      throw WharfException.format(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "role \"%s\" was dropped",
+          loginRole.name());
+    }
+    loginRole = role;
+    if (roleSetting.equals(Setting.ROLE.defaultValue())) {
+      return role;
+    }
+    Role target = newest.getAccess().getRole(roleSetting);
+    Authorizer.of(role.name(), newest).requireMembership(target);
+    return target;
+  }
+}

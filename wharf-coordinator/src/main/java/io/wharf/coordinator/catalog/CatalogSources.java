@@ -1,0 +1,9 @@
+package io.wharf.coordinator.catalog;
+
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.system.SystemTables;
+
+/** Where a {@link SnapshotCatalog} gets past snapshots, built-in relations and the worker count. */
+public record CatalogSources(
+    CommitService commits, SystemTables systemTables, Scheduler scheduler) {}

@@ -1,0 +1,206 @@
+package io.wharf.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.binder.Catalog;
+import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Statistics;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.Change;
+import io.wharf.table.ErasureBatch;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Domain;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One statement's snapshot, as the binder, the optimizer and the scheduler read it. */
+public final class SnapshotCatalog implements Catalog, Statistics {
+  private final CatalogSources services;
+  private final Snapshot snapshot;
+  private final Map<Long, Snapshot> pastSnapshots = new HashMap<>();
+  private final Map<Selection, TableState> selections = new HashMap<>();
+
+  /** What the statement has changed so far; {@link #snapshot} includes it. */
+  private final List<Change> writtenChanges;
+
+  private record Selection(long tableId, ScanVersion version) {}
+
+  public SnapshotCatalog(CatalogSources services, Snapshot snapshot) {
+    this(services, snapshot, List.of());
+  }
+
+  private SnapshotCatalog(CatalogSources services, Snapshot snapshot, List<Change> writtenChanges) {
+    this.writtenChanges = writtenChanges;
+    this.services = services;
+    this.snapshot = snapshot;
+  }
+
+  public SnapshotCatalog withSnapshot(Snapshot newer) {
+    return new SnapshotCatalog(services, newer);
+  }
+
+  /** Returns the catalog after the statement's own {@code changes}. */
+  public SnapshotCatalog withChanges(List<Change> changes) {
+    return new SnapshotCatalog(services, snapshot.overlay(changes), changes);
+  }
+
+  @Override
+  public boolean hasTable(long tableId) {
+    return snapshot.findTable(tableId) != null;
+  }
+
+  /** An ERASE also hides rows from the transactions that began before it. */
+  @Override
+  public @Nullable Erasures findErasures(long tableId, long sequence) {
+    Snapshot newest = services.commits().getLastKnownSnapshot();
+    List<ErasureBatch> batches = newest.getErasures(tableId);
+    if (batches.isEmpty() || batches.getLast().lastSequence() <= sequence) {
+      return null;
+    }
+    newest.requireRetained(tableId, sequence);
+    TableState table = newest.findTable(tableId);
+    if (table == null) {
+      return null;
+    }
+    pastSnapshots.put(newest.getSequence(), newest);
+    return new Erasures(table.getDefinition(), newest.getSequence());
+  }
+
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public boolean hasSchema(String schemaName) {
+    return snapshot.getSchemaNames().contains(schemaName)
+        || services.systemTables().findRelations(schemaName) != null;
+  }
+
+  @Override
+  public @Nullable Relation findRelation(String schemaName, String name) {
+    Map<String, Relation> builtins = services.systemTables().findRelations(schemaName);
+    if (builtins != null) {
+      return builtins.get(name);
+    }
+    TableState table = snapshot.findTable(schemaName, name);
+    if (table != null) {
+      return new Table(table.getDefinition());
+    }
+    ViewDefinition view = snapshot.findView(schemaName, name);
+    return view == null ? null : new View(view);
+  }
+
+  @Override
+  public Catalog getVersion(long sequence) {
+    return new SnapshotCatalog(services, getPastSnapshot(sequence));
+  }
+
+  @Override
+  public long getSequenceAt(long epochMicroseconds) {
+    Snapshot past =
+        services
+            .commits()
+            .getSnapshot(Instant.ofEpochMilli(Math.floorDiv(epochMicroseconds, 1000)));
+    pastSnapshots.put(past.getSequence(), past);
+    return past.getSequence();
+  }
+
+  @Override
+  public long estimateRowCount(PlanNode.Scan scan, Map<Integer, Domain> domains) {
+    return getTable(scan).countLiveRows(domains);
+  }
+
+  @Override
+  public @Nullable ColumnStatistics findColumnStatistics(PlanNode.Scan scan, int fieldId) {
+    return getTable(scan).findColumnStatistics(fieldId);
+  }
+
+  @Override
+  public int getWorkerCount() {
+    return Math.max(1, services.scheduler().getWorkerCount());
+  }
+
+  /** Returns the files that statistics do not exclude from {@code scan}. */
+  public List<FileVersion> listFiles(PlanNode.Scan scan) {
+    return getTable(scan).prune(DomainExtractor.extract(scan));
+  }
+
+  public TableState getTable(PlanNode.Scan scan) {
+    long tableId = scan.tableId();
+    return switch (scan.version()) {
+      case ScanVersion.Current _, ScanVersion.Past _ ->
+          requireNonNull(findTable(tableId, scan.version()));
+      case ScanVersion.Written written ->
+          selections.computeIfAbsent(
+              new Selection(tableId, written), _ -> selectWrittenFiles(tableId));
+      case ScanVersion.Difference difference ->
+          selections.computeIfAbsent(
+              new Selection(tableId, difference), _ -> subtractRows(tableId, difference));
+    };
+  }
+
+  /** Throws 72000 if a snapshot of this statement has expired for some table. */
+  public void requireRetained(boolean hasUncommittedFiles) {
+    Snapshot newest = services.commits().getFreshSnapshot();
+    long oldestSequence = pastSnapshots.keySet().stream().reduce(snapshot.getSequence(), Math::min);
+    for (TableState table : snapshot.getTables()) {
+      long id = table.getDefinition().id();
+      newest.requireRetained(id, oldestSequence);
+      if (hasUncommittedFiles
+          && newest.getFence(id).statementSequence() > snapshot.getFence(id).statementSequence()) {
+        throw WharfException.format(
+            SqlState.SNAPSHOT_TOO_OLD,
+            "snapshot too old: garbage collection since version %d has deleted uncommitted files",
+            snapshot.getSequence());
+      }
+    }
+  }
+
+  /** Returns null if the table does not exist in {@code version}, which is current or past. */
+  private @Nullable TableState findTable(long tableId, ScanVersion version) {
+    if (version instanceof ScanVersion.Past(long sequence)) {
+      services.commits().getLastKnownSnapshot().requireRetained(tableId, sequence);
+      return getPastSnapshot(sequence).findTable(tableId);
+    }
+    return snapshot.findTable(tableId);
+  }
+
+  private TableState selectWrittenFiles(long tableId) {
+    TableState table = requireNonNull(snapshot.findTable(tableId));
+    List<FileVersion> files = new ArrayList<>();
+    for (Change change : writtenChanges) {
+      if (change instanceof Change.WriteRows write) {
+        write.addedFiles().stream()
+            .map(file -> table.findFile(file.id()))
+            .filter(Objects::nonNull)
+            .forEach(files::add);
+      }
+    }
+    return table.selectFiles(files);
+  }
+
+  private TableState subtractRows(long tableId, ScanVersion.Difference difference) {
+    TableState included = findTable(tableId, difference.included());
+    TableState excluded = findTable(tableId, difference.excluded());
+    if (included == null) {
+      return requireNonNull(excluded).selectFiles(List.of());
+    }
+    return excluded == null ? included : services.commits().subtractRows(included, excluded);
+  }
+
+  private Snapshot getPastSnapshot(long sequence) {
+    return pastSnapshots.computeIfAbsent(sequence, services.commits()::getSnapshot);
+  }
+}

@@ -1,0 +1,51 @@
+package io.wharf.coordinator.client;
+
+import io.wharf.error.WharfException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a session needs from its client's connection. Called while the session executes a statement.
+ */
+public interface ClientChannel {
+  /**
+   * Returns a test of whether the message that is being processed, when the test is called, had
+   * already arrived at this call.
+   */
+  default BooleanSupplier markReceivedMessages() {
+    return () -> false;
+  }
+
+  /** Sends a NoticeResponse. */
+  void sendNotice(String message);
+
+  /** Sends a NoticeResponse that may wait for the next flush, so that it costs no packet. */
+  default void bufferNotice(String message) {
+    sendNotice(message);
+  }
+
+  /** Starts COPY FROM STDIN and returns its bytes. Reading throws if the client aborts the copy. */
+  InputStream beginCopyIn(int columnCount);
+
+  /** Fails the reads of the current COPY FROM STDIN, if any. Called from any thread. */
+  default void abortCopyIn() {}
+
+  /** Reports {@code cause} as FATAL, and closes the connection, if any. Called from any thread. */
+  default void terminate(WharfException cause) {}
+
+  /** Starts COPY TO STDOUT. Each write is one row, and closing the stream completes the copy. */
+  OutputStream beginCopyOut(int columnCount);
+
+  /**
+   * Closes the protocol's prepared statement with this name, or all if it is null. Returns whether
+   * one existed.
+   */
+  boolean deallocate(@Nullable String name);
+
+  /** Closes the portal with this name, or all if it is null. Returns whether one existed. */
+  default boolean closePortals(@Nullable String name) {
+    return false;
+  }
+}

@@ -1,0 +1,93 @@
+package io.wharf.coordinator.client;
+
+import io.wharf.sql.ast.Statement;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.parser.SourceStatement;
+import io.wharf.type.Type;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a protocol needs from one client's session. Calls block, come from one thread at a time (but
+ * {@link #cancel}), and fail with {@link WharfException}. After any error the protocol calls {@link
+ * #abortStatement}.
+ */
+public interface ClientSession extends AutoCloseable {
+  /** The state that ReadyForQuery reports. */
+  enum TransactionStatus {
+    IDLE,
+    IN_TRANSACTION,
+    FAILED
+  }
+
+  /**
+   * A statement with resolved types.
+   *
+   * @param resultColumns null if the statement returns no rows
+   */
+  record Prepared(
+      Statement statement,
+      String text,
+      List<Type> parameterTypes,
+      @Nullable List<ResultColumn> resultColumns) {}
+
+  /**
+   * Binds a statement. The types of parameters that are undeclared or {@link Type#UNKNOWN} are
+   * inferred.
+   */
+  Prepared prepare(Statement statement, String text, List<Type> declaredTypes);
+
+  /**
+   * Executes a statement in the current transaction, and begins an implicit one if there is none.
+   *
+   * @param parameters one for each parameter. A numeric one has its value's own precision and
+   *     scale.
+   * @throws WharfException 0A000 if the result columns are no longer those of {@code prepared}
+   */
+  StatementResult execute(Prepared prepared, List<Expression.Constant> parameters);
+
+  /**
+   * Binds and executes a statement without parameters, on one snapshot.
+   *
+   * @param displayedText what monitoring shows, which may include the message's other statements
+   */
+  StatementResult execute(SourceStatement statement, String displayedText);
+
+  /**
+   * Commits the implicit transaction, if there is one. Called at Sync, and before the last
+   * CommandComplete of a simple query. No completion of a write may be flushed to the client as
+   * final before it returns.
+   */
+  void commitImplicitTransaction();
+
+  /** Rolls back an implicit transaction, or marks an explicit one as failed. */
+  void abortStatement();
+
+  TransactionStatus getTransactionStatus();
+
+  /**
+   * Returns the settings that ParameterStatus reports. The same instance is returned until one
+   * changes.
+   */
+  Map<String, String> getReportedSettings();
+
+  ZoneId getTimeZone();
+
+  /** Returns how long the client may be idle inside BEGIN, or zero for no limit. */
+  Duration getIdleInTransactionTimeout();
+
+  int getProcessId();
+
+  /** Returns what a cancel request must send with the process id. */
+  int getCancelSecret();
+
+  /** Cancels the running statement, if any. Called from any thread. */
+  void cancel();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,34 @@
+package io.wharf.coordinator.client;
+
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.vector.Batch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows and the completion of one statement. It stays readable while later statements run. */
+public interface StatementResult extends AutoCloseable {
+  /** Returns null if the statement returns no rows. */
+  @Nullable List<ResultColumn> getColumns();
+
+  /**
+   * Returns the next rows, valid until the next call, or null at the end. It may block, and may
+   * throw.
+   */
+  @Nullable Batch nextBatch();
+
+  /**
+   * Tells that the client asks for more rows after a suspension. The statement becomes the target
+   * of cancel requests again, and its timeout restarts.
+   */
+  default void resume() {}
+
+  /** Tells that the client has the rows that it asked for, and may ask for more later. */
+  default void suspend() {}
+
+  /** Returns PostgreSQL's command tag. Called after {@link #nextBatch} has returned null. */
+  String getCommandTag();
+
+  /** Stops the statement if rows remain. */
+  @Override
+  void close();
+}

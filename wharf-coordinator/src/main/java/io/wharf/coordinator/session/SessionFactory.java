@@ -1,0 +1,104 @@
+package io.wharf.coordinator.session;
+
+import io.wharf.coordinator.access.SessionUser;
+import io.wharf.coordinator.catalog.CatalogSources;
+import io.wharf.coordinator.catalog.TemporarySchemas;
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.monitoring.Monitoring;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.settings.Settings;
+import io.wharf.coordinator.statement.SessionContext;
+import io.wharf.coordinator.statement.SessionObjects;
+import io.wharf.coordinator.statement.StatementLifecycle;
+import io.wharf.coordinator.statement.StatementRunner;
+import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.coordinator.workload.AdmissionQueue;
+import io.wharf.coordinator.workload.RoleLimits;
+import io.wharf.coordinator.workload.SessionAdmission;
+import io.wharf.coordinator.workload.SessionDirectory;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.table.access.Role;
+import java.util.List;
+import java.util.Map;
+
+/** Assembles sessions from the coordinator's services. Thread-safe. */
+public final class SessionFactory {
+  private final CommitService commits;
+  private final CatalogSources catalogSources;
+  private final TemporarySchemas temporarySchemas;
+  private final StatementRunner runner;
+  private final AdmissionQueue admissionQueue;
+  private final SessionDirectory directory;
+  private final Monitoring monitoring;
+
+  public SessionFactory(
+      CommitService commits,
+      CatalogSources catalogSources,
+      TemporarySchemas temporarySchemas,
+      StatementRunner runner,
+      AdmissionQueue admissionQueue,
+      SessionDirectory directory,
+      Monitoring monitoring) {
+    this.commits = commits;
+    this.catalogSources = catalogSources;
+    this.temporarySchemas = temporarySchemas;
+    this.runner = runner;
+    this.admissionQueue = admissionQueue;
+    this.directory = directory;
+    this.monitoring = monitoring;
+  }
+
+  /** Opens the session of an authenticated client. */
+  public ClientSession openSession(
+      String userName, Map<String, String> startupParameters, ClientChannel channel) {
+    requireDatabase(startupParameters.getOrDefault("database", ""), userName);
+    SessionUser user = new SessionUser(commits, userName);
+    TransactionController transactions =
+        new TransactionController(
+            commits, channel, user, createSettings(user.getRole(), startupParameters));
+    SessionDirectory.Key key = directory.createKey();
+    SessionContext context =
+        new SessionContext(
+            key.processId(), user, transactions, new SessionObjects(temporarySchemas), channel);
+    SessionAdmission admission =
+        new SessionAdmission(admissionQueue, transactions::holdsReservation);
+    Session session =
+        new Session(
+            context,
+            new StatementLifecycle(context, catalogSources, admission, runner),
+            new SessionActivity(monitoring, context, admission),
+            directory,
+            key);
+    try {
+      directory.register(key, user.getRole(), session);
+    } catch (WharfException e) {
+      session.close();
+      throw e;
+    }
+    return session;
+  }
+
+  /** Accepts the names that clients send when none is configured, besides the real one. */
+  private static void requireDatabase(String name, String userName) {
+    if (!List.of("wharf", "", "postgres", userName).contains(name)) {
+      throw WharfException.format(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist: the only database is \"wharf\"",
+          name);
+    }
+  }
+
+  /** The client's settings override the role's. */
+  private static Settings createSettings(Role role, Map<String, String> startupParameters) {
+    Settings settings = Settings.DEFAULTS;
+    for (Map.Entry<String, String> entry : role.settings().entrySet()) {
+      if (!RoleLimits.NAMES.contains(entry.getKey())) {
+        settings = settings.with(Setting.get(entry.getKey()), entry.getValue());
+      }
+    }
+    return settings.withStartupParameters(startupParameters);
+  }
+}

@@ -1,0 +1,219 @@
+package io.wharf.coordinator.settings;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.text.TimeZones;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run-time parameter.
+ *
+ * @param reported whether ParameterStatus announces its changes
+ * @param normalizer returns a value's canonical spelling, or throws; null if the setting is
+ *     read-only
+ */
+public record Setting(
+    String name,
+    String defaultValue,
+    boolean reported,
+    @Nullable UnaryOperator<String> normalizer) {
+  private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d)?");
+
+  public static final Setting SERVER_VERSION = new Setting("server_version", "17.0", true, null);
+  public static final Setting TIME_ZONE =
+      new Setting(
+          "TimeZone", "UTC", true, text -> parseTimeZone(text).getId().equals("Z") ? "UTC" : text);
+  public static final Setting SEARCH_PATH =
+      new Setting("search_path", "\"$user\", public", false, text -> text);
+  public static final Setting ROLE = new Setting("role", "none", false, text -> text);
+  public static final Setting STATEMENT_TIMEOUT =
+      new Setting("statement_timeout", "0", false, Setting::validateDuration);
+  public static final Setting LOCK_TIMEOUT =
+      new Setting("lock_timeout", "0", false, Setting::validateDuration);
+  public static final Setting IDLE_IN_TRANSACTION_TIMEOUT =
+      new Setting("idle_in_transaction_session_timeout", "0", false, Setting::validateDuration);
+  public static final Setting DEFAULT_ISOLATION =
+      new Setting(
+          "default_transaction_isolation",
+          "read committed",
+          false,
+          choose("read uncommitted", "read committed", "repeatable read", "serializable"));
+  public static final Setting DEFAULT_READ_ONLY =
+      new Setting("default_transaction_read_only", "off", true, Setting::normalizeBoolean);
+  public static final Setting ISOLATION =
+      new Setting("transaction_isolation", "read committed", false, null);
+  public static final Setting READ_ONLY = new Setting("transaction_read_only", "off", false, null);
+  public static final Setting READ_MODE =
+      new Setting("wharf.read_mode", "fresh", false, choose("fresh", "last_known"));
+  public static final Setting IDEMPOTENCY_KEY =
+      new Setting("wharf.idempotency_key", "", false, Setting::validateIdempotencyKey);
+  public static final Setting REPORT_VERSIONS =
+      new Setting("wharf.report_versions", "off", false, Setting::normalizeBoolean);
+  public static final Setting RESULT_CACHE =
+      new Setting("wharf.result_cache", "on", false, Setting::normalizeBoolean);
+
+  public static final Setting PROGRESS_INTERVAL =
+      new Setting("wharf.progress_interval", "0", false, Setting::validateDuration);
+
+  public static final List<Setting> ALL =
+      List.of(
+          SERVER_VERSION,
+          TIME_ZONE,
+          SEARCH_PATH,
+          ROLE,
+          STATEMENT_TIMEOUT,
+          LOCK_TIMEOUT,
+          IDLE_IN_TRANSACTION_TIMEOUT,
+          DEFAULT_ISOLATION,
+          DEFAULT_READ_ONLY,
+          ISOLATION,
+          READ_ONLY,
+          READ_MODE,
+          IDEMPOTENCY_KEY,
+          REPORT_VERSIONS,
+          RESULT_CACHE,
+          PROGRESS_INTERVAL,
+          new Setting("application_name", "", true, text -> text),
+          new Setting("bytea_output", "hex", false, choose("hex")),
+          new Setting(
+              "client_encoding",
+              "UTF8",
+              true,
+              text ->
+                  requireMatch(
+                      text.replaceAll("\\P{Alnum}", ""), "(?i)utf8|unicode|sqlascii", "UTF8")),
+          new Setting(
+              "client_min_messages",
+              "notice",
+              false,
+              choose("debug", "log", "notice", "warning", "error")),
+          new Setting(
+              "DateStyle",
+              "ISO, MDY",
+              true,
+              text -> requireMatch(text, "(?i)iso(, *(mdy|dmy|ymd))?", "ISO, MDY")),
+          new Setting("extra_float_digits", "1", false, choose("1", "2", "3")),
+          new Setting("in_hot_standby", "off", true, null),
+          new Setting("integer_datetimes", "on", true, null),
+          new Setting("IntervalStyle", "postgres", true, choose("postgres")),
+          new Setting("max_identifier_length", "63", false, null),
+          new Setting("max_index_keys", "32", false, null),
+          new Setting("default_table_access_method", "wharf", false, null),
+          new Setting("password_encryption", "scram-sha-256", false, choose("scram-sha-256")),
+          new Setting("server_encoding", "UTF8", true, null),
+          new Setting("server_version_num", "170000", false, null),
+          new Setting("standard_conforming_strings", "on", true, choose("on")));
+
+  private static final Map<String, Setting> BY_NAME =
+      ALL.stream()
+          .collect(
+              Collectors.toMap(
+                  setting -> setting.name().toLowerCase(Locale.ROOT), setting -> setting));
+
+  /** Returns null if there is no setting with this name, in any letter case. */
+  public static @Nullable Setting find(String name) {
+    return BY_NAME.get(name.toLowerCase(Locale.ROOT));
+  }
+
+  public static Setting get(String name) {
+    Setting setting = find(name);
+    if (setting == null) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name);
+    }
+    return setting;
+  }
+
+  /** Returns the canonical spelling of {@code text}, or throws the error that SET reports. */
+  public String normalize(String text) {
+    if (normalizer == null) {
+      throw WharfException.format(
+          SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"%s\" cannot be changed", name);
+    }
+    try {
+      return normalizer.apply(text);
+    } catch (IllegalArgumentException | WharfException e) {
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\": %s".formatted(name, text, e.getMessage()),
+          e);
+    }
+  }
+
+  /** A number is hours east of UTC, unlike in zone names. */
+  public static ZoneId parseTimeZone(String text) {
+    return text.matches("[+-]?(1[0-5]|\\d)")
+        ? ZoneOffset.ofHours(Integer.parseInt(text))
+        : TimeZones.parse(text);
+  }
+
+  public static Duration parseDuration(String text) {
+    Matcher matcher = DURATION.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(
+          "expected an integer with an optional unit: ms, s, min, h or d");
+    }
+    long amount = Long.parseLong(matcher.group(1));
+    return switch (Objects.requireNonNullElse(matcher.group(2), "ms")) {
+      case "s" -> Duration.ofSeconds(amount);
+      case "min" -> Duration.ofMinutes(amount);
+      case "h" -> Duration.ofHours(amount);
+      case "d" -> Duration.ofDays(amount);
+      default -> Duration.ofMillis(amount);
+    };
+  }
+
+  private static String validateDuration(String text) {
+    if (parseDuration(text).toMillis() > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException("expected at most " + Integer.MAX_VALUE + " ms");
+    }
+    return text;
+  }
+
+  private static String validateIdempotencyKey(String text) {
+    if (text.getBytes(UTF_8).length > MAX_IDEMPOTENCY_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "expected at most " + MAX_IDEMPOTENCY_KEY_BYTES + " bytes");
+    }
+    return text;
+  }
+
+  private static String normalizeBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "on", "true", "yes", "1" -> "on";
+      case "off", "false", "no", "0" -> "off";
+      default -> throw new IllegalArgumentException("expected on or off");
+    };
+  }
+
+  private static String requireMatch(String text, String pattern, String canonicalValue) {
+    if (!text.matches(pattern)) {
+      throw new IllegalArgumentException("only " + canonicalValue + " is supported");
+    }
+    return canonicalValue;
+  }
+
+  private static UnaryOperator<String> choose(String... values) {
+    return text ->
+        Stream.of(values)
+            .filter(text::equalsIgnoreCase)
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalArgumentException("expected one of " + String.join(", ", values)));
+  }
+}

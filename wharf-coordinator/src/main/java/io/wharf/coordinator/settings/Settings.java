@@ -1,0 +1,82 @@
+package io.wharf.coordinator.settings;
+
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** The values of all settings, with those that statements read already parsed. Immutable. */
+public final class Settings {
+  public static final Settings DEFAULTS = new Settings(Map.of());
+
+  private final Map<String, String> valuesByName;
+  public final ZoneId timeZone;
+  public final List<String> searchPath;
+  public final Duration statementTimeout;
+  public final Duration lockTimeout;
+  public final Duration idleInTransactionTimeout;
+
+  /** Zero if the client gets no progress notices. */
+  public final Duration progressInterval;
+
+  public final Map<String, String> reportedValues = new HashMap<>();
+
+  private Settings(Map<String, String> valuesByName) {
+    this.valuesByName = valuesByName;
+    this.timeZone = Setting.parseTimeZone(get(Setting.TIME_ZONE));
+    this.searchPath =
+        Pattern.compile(",")
+            .splitAsStream(get(Setting.SEARCH_PATH))
+            .map(name -> name.strip().replace("\"", ""))
+            .toList();
+    this.statementTimeout = Setting.parseDuration(get(Setting.STATEMENT_TIMEOUT));
+    this.lockTimeout = Setting.parseDuration(get(Setting.LOCK_TIMEOUT));
+    this.idleInTransactionTimeout = Setting.parseDuration(get(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
+    this.progressInterval =
+        Set.of("warning", "error").contains(get(Setting.get("client_min_messages")))
+            ? Duration.ZERO
+            : Setting.parseDuration(get(Setting.PROGRESS_INTERVAL));
+    Setting.ALL.stream()
+        .filter(Setting::reported)
+        .forEach(setting -> reportedValues.put(setting.name(), get(setting)));
+  }
+
+  /** Applies the parameters of a startup message, with those inside {@code options}. */
+  public Settings withStartupParameters(Map<String, String> parameters) {
+    Settings settings = this;
+    Map<Setting, String> values = StartupParameters.parseSettings(parameters);
+    // Drivers accumulate notices in memory, so only psql gets progress by default.
+    if ("psql".equals(values.get(Setting.get("application_name")))) {
+      values.putIfAbsent(Setting.PROGRESS_INTERVAL, "5s");
+    }
+    for (Map.Entry<Setting, String> entry : values.entrySet()) {
+      Setting setting = entry.getKey();
+      settings = settings.with(setting, setting.normalize(entry.getValue()));
+    }
+    return settings;
+  }
+
+  public String get(Setting setting) {
+    return valuesByName.getOrDefault(setting.name(), setting.defaultValue());
+  }
+
+  public boolean readsFreshSnapshots() {
+    return get(Setting.READ_MODE).equals("fresh");
+  }
+
+  public boolean isOn(Setting setting) {
+    return get(setting).equals("on");
+  }
+
+  public Settings with(Setting setting, String value) {
+    if (get(setting).equals(value)) {
+      return this;
+    }
+    Map<String, String> values = new HashMap<>(valuesByName);
+    values.put(setting.name(), value);
+    return new Settings(values);
+  }
+}

@@ -1,0 +1,109 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.access.Authorizer;
+import io.wharf.coordinator.access.PrivilegeCommands;
+import io.wharf.coordinator.access.RoleCommands;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.workload.RoleLimits;
+import io.wharf.coordinator.workload.SessionDirectory;
+import io.wharf.sql.ast.AccessCommand;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.table.Change;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the statements on roles, privileges and other users' sessions. */
+final class AccessCommandRunner {
+  private final StatementScope scope;
+  private final Authorizer user;
+  private final RoleCommands roles;
+
+  AccessCommandRunner(StatementScope scope) {
+    this.scope = scope;
+    this.user = scope.binding().getAccessPolicy();
+    this.roles = new RoleCommands(user, this::parseTimestamp);
+  }
+
+  List<Change> planChanges(BoundStatement.ChangeAccess statement) {
+    PrivilegeCommands privileges = new PrivilegeCommands(user);
+    return switch (statement.command()) {
+      case AccessCommand.CreateRole create -> roles.planCreate(create);
+      case AccessCommand.AlterRole alter -> roles.planAlter(alter);
+      case AccessCommand.SetRoleSetting set -> planSetting(set);
+      case AccessCommand.DropRoles drop -> roles.planDrop(drop);
+      case AccessCommand.GrantRoles grant -> roles.planMembership(grant);
+      case AccessCommand.GrantPrivileges grant ->
+          privileges.planGrant(grant, statement.relations());
+      case AccessCommand.SetOwner set -> privileges.planSetOwner(set, statement.relations());
+      case AccessCommand.ReassignOwned reassign -> privileges.planReassign(reassign);
+      case AccessCommand.DropOwned drop -> privileges.planDropOwned(drop);
+    };
+  }
+
+  /** Signals the session that each of {@code arguments}, the statement's rows, names. */
+  Results signalSessions(
+      SessionDirectory sessions, BoundStatement.SignalSessions statement, Results arguments) {
+    List<ResultColumn> columns = statement.resultColumns();
+    List<List<Value>> rows = new ArrayList<>();
+    try (arguments) {
+      arguments.drain(
+          batch -> {
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+              scope.cancellation().throwIfRequested();
+              List<Value> row = new ArrayList<>();
+              for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+                Value value = batch.getColumn(columnIndex).getValue(rowIndex);
+                row.add(
+                    columnIndex == statement.columnIndex()
+                            && value instanceof Value.LongValue(long processId)
+                        ? Value.of(signalSession(sessions, (int) processId, statement.terminates()))
+                        : value);
+              }
+              rows.add(row);
+            }
+          });
+    }
+    return Results.ofRows(columns, rows, "SELECT " + rows.size());
+  }
+
+  private boolean signalSession(SessionDirectory sessions, int processId, boolean terminates) {
+    boolean exists = sessions.signal(processId, terminates, user);
+    if (!exists) {
+      scope.binding().sendNotice("no reachable coordinator has a session with PID " + processId);
+    }
+    return exists;
+  }
+
+  private List<Change> planSetting(AccessCommand.SetRoleSetting command) {
+    String name = command.settingName();
+    String value = command.values().isEmpty() ? null : String.join(", ", command.values());
+    if (name != null && !RoleLimits.NAMES.contains(name)) {
+      Setting setting = Setting.get(name);
+      name = setting.name();
+      value = value == null ? null : setting.normalize(value);
+    } else if (name != null && value != null) {
+      RoleLimits.validate(name, value);
+    }
+    return roles.planSetting(command.name(), name, value, RoleLimits.NAMES);
+  }
+
+  private long parseTimestamp(String text) {
+    if (text.equalsIgnoreCase("infinity")) {
+      return Long.MAX_VALUE;
+    }
+    Expression timestamp =
+        Coercions.coerce(
+            new Expression.Constant(Type.TEXT, Value.of(text)),
+            Type.TIMESTAMPTZ,
+            CastContext.EXPLICIT);
+    return TimeUnit.MICROSECONDS.toMillis(
+        ((Value.LongValue) scope.binding().getConstantEvaluator().evaluate(timestamp)).value());
+  }
+}

@@ -1,0 +1,127 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.access.Authorizer;
+import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.system.SessionView;
+import io.wharf.exec.copy.RejectedRow;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.Catalog;
+import io.wharf.sql.expression.ConstantEvaluator;
+import io.wharf.sql.parser.SourceStatement;
+import io.wharf.table.Snapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the binder and the system tables see of one statement and its session.
+ *
+ * @param startMicroseconds the value of {@code statement_timestamp()}
+ */
+record BindScope(
+    SessionContext session, SourceStatement source, long startMicroseconds, SnapshotCatalog catalog)
+    implements SessionView {
+  BindScope withCatalog(SnapshotCatalog other) {
+    return new BindScope(session, source, startMicroseconds, other);
+  }
+
+  @Override
+  public long getStatementMicroseconds() {
+    return startMicroseconds;
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return session.getSettings().searchPath.stream()
+        .map(name -> name.equals("$user") ? getUserName() : name)
+        .toList();
+  }
+
+  @Override
+  public String getTemporarySchemaName() {
+    return session.objects().getTemporarySchemaName();
+  }
+
+  @Override
+  public List<RejectedRow> listRejectedRows() {
+    return session.objects().getRejectedRows();
+  }
+
+  @Override
+  public void sendNotice(String message) {
+    session.channel().sendNotice(message);
+  }
+
+  @Override
+  public Snapshot getSnapshot() {
+    return catalog.getSnapshot();
+  }
+
+  @Override
+  public Map<String, String> listSettings() {
+    return Setting.ALL.stream()
+        .collect(Collectors.toMap(Setting::name, session.getSettings()::get));
+  }
+
+  @Override
+  public String getUserName() {
+    return getAccessPolicy().role().name();
+  }
+
+  @Override
+  public String getSessionUserName() {
+    return session.user().getRole().name();
+  }
+
+  @Override
+  public Authorizer getAccessPolicy() {
+    return session.user().getAuthorizer();
+  }
+
+  @Override
+  public String getDatabaseName() {
+    return "wharf";
+  }
+
+  @Override
+  public String getVersionText() {
+    return "PostgreSQL " + Setting.SERVER_VERSION.defaultValue() + " (Wharf)";
+  }
+
+  @Override
+  public int getBackendProcessId() {
+    return session.processId();
+  }
+
+  @Override
+  public @Nullable String findSetting(String name) {
+    Setting setting = Setting.find(name);
+    return setting == null ? null : session.getSettings().get(setting);
+  }
+
+  @Override
+  public BoundStatement.@Nullable Prepare findPreparedStatement(String name) {
+    SessionObjects.Prepared prepared = session.objects().findPrepared(name);
+    return prepared == null ? null : prepared.statement();
+  }
+
+  @Override
+  public long allocateTableId() {
+    return UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
+  }
+
+  @Override
+  public ConstantEvaluator getConstantEvaluator() {
+    return ExpressionCompiler.createConstantEvaluator(
+        session.transactions().getEvaluationContext());
+  }
+}

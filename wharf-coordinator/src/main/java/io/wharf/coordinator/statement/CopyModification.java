@@ -1,0 +1,93 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.transaction.DigestBuilder;
+import io.wharf.exec.copy.CopyOptions;
+import io.wharf.exec.copy.CopyReaders;
+import io.wharf.exec.copy.RejectedRow;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.worker.LocalInputs;
+import io.wharf.worker.protocol.FileImport;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One run of COPY FROM, whose rows come from the client or from files. */
+final class CopyModification implements ModificationKind {
+  private final BoundStatement.CopyFrom copy;
+  private final SessionContext session;
+  private final ExternalFiles externalFiles;
+  private final DigestBuilder clientRowsDigest = new DigestBuilder();
+  private final CopyOptions options;
+  private final List<RejectedRow> rejectedRows = new ArrayList<>();
+
+  CopyModification(
+      BoundStatement.CopyFrom copy, SessionContext session, ExternalFiles externalFiles) {
+    this.externalFiles = externalFiles;
+    this.copy = copy;
+    this.session = session;
+    this.options = CopyOptions.parse(copy.options());
+  }
+
+  @Override
+  public Modification modification() {
+    return copy.modification();
+  }
+
+  @Override
+  public String commandName() {
+    return "COPY";
+  }
+
+  private boolean readsClientRows() {
+    return copy.location() == null;
+  }
+
+  /** The size of a load from files is unknown, and one ERASE of any of its keys would fail it. */
+  @Override
+  public boolean alwaysReserves() {
+    return !readsClientRows() && modification().eraseGuard() != null;
+  }
+
+  @Override
+  public PlanInputs createInputs(PlanInputs tableInputs) {
+    session.objects().setRejectedRows(List.of());
+    if (copy.location() == null) {
+      InputStream input =
+          clientRowsDigest.wrapStream(session.channel().beginCopyIn(copy.fields().size()));
+      return new PlanInputs(
+          tableInputs.fileLister(),
+          (_, task) -> CopyReaders.openStream(input, copy.fields(), options, rejectedRows, task),
+          null);
+    }
+    try {
+      FileImport files =
+          new FileImport(externalFiles.expand(copy.location()), copy.fields(), copy.options());
+      return new PlanInputs(tableInputs.fileLister(), LocalInputs.NONE, files);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Each task has checked only its own rows against the limit. */
+  @Override
+  public void reportInput(Execution execution) {
+    rejectedRows.addAll(execution.listRejectedRows());
+    RejectedRow.requireWithinLimit(rejectedRows, options.rejectLimit());
+    session.objects().setRejectedRows(rejectedRows);
+    if (readsClientRows()) {
+      session.transactions().recordClientRows(clientRowsDigest.build());
+    }
+    if (!rejectedRows.isEmpty()) {
+      session
+          .channel()
+          .sendNotice(
+              "skipped invalid rows: %d; see system.rejected_rows".formatted(rejectedRows.size()));
+    }
+  }
+}

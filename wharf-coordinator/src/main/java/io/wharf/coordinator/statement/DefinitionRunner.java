@@ -1,0 +1,115 @@
+package io.wharf.coordinator.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.adopt.AdoptionService;
+import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.table.Change;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Runs the statements that change the catalog or adopt files. Thread-safe. */
+public final class DefinitionRunner {
+  private final AdoptionService adoptions;
+  private final KeyConstraints keyConstraints;
+
+  public DefinitionRunner(AdoptionService adoptions, KeyConstraints keyConstraints) {
+    this.adoptions = adoptions;
+    this.keyConstraints = keyConstraints;
+  }
+
+  Results runAddFiles(StatementScope scope, BoundStatement.AddFiles add) {
+    return runAdoption(
+        scope,
+        "ALTER TABLE",
+        snapshot ->
+            adoptions.planAddFiles(
+                requireNonNull(snapshot.findTable(add.table().id())),
+                add.pattern(),
+                snapshot.getSequence(),
+                scope.cancellation()));
+  }
+
+  Results runImportTable(StatementScope scope, BoundStatement.ImportTable create) {
+    return runAdoption(
+        scope,
+        "CREATE TABLE",
+        snapshot ->
+            adoptions.planImport(
+                create.target(), create.location(), snapshot.getSequence(), scope.cancellation()));
+  }
+
+  Results runDropSchemas(StatementScope scope, BoundStatement.DropSchemas drop) {
+    return define(
+        scope,
+        "DROP SCHEMA",
+        drop.names().stream().flatMap(name -> dropSchema(scope, name, drop.cascade())).toList());
+  }
+
+  Results runAlterTable(StatementScope scope, BoundStatement.AlterTable alter) {
+    List<Change> changes = List.of(new Change.AlterTable(alter.table()));
+    scope.transactions().requireWritable("ALTER TABLE");
+    if (alter.uniqueCheck() != null) {
+      scope
+          .transactions()
+          .getTransaction()
+          .record(
+              keyConstraints.checkUnique(
+                  scope.withChanges(changes), alter.table(), alter.uniqueCheck()),
+              List.of());
+    }
+    return define(scope, "ALTER TABLE", changes);
+  }
+
+  Results define(StatementScope scope, String commandTag, List<Change> changes) {
+    scope.transactions().requireWritable(commandTag);
+    scope.transactions().recordChanges(List.of(), changes);
+    return Results.ofWrite(new WriteResult(commandTag, 0));
+  }
+
+  private Results runAdoption(
+      StatementScope scope,
+      String commandTag,
+      Function<Snapshot, AdoptionService.AdoptionPlan> planner) {
+    scope.transactions().requireWritable(commandTag);
+    AdoptionService.AdoptionPlan plan = planner.apply(scope.catalog().getSnapshot());
+    scope
+        .transactions()
+        .recordChanges(keyConstraints.checkAddedFiles(scope, plan.changes()), plan.changes());
+    scope
+        .binding()
+        .sendNotice("adopted %d files with %d rows".formatted(plan.fileCount(), plan.rowCount()));
+    return Results.ofWrite(new WriteResult(commandTag, plan.rowCount()));
+  }
+
+  private static Stream<Change> dropSchema(StatementScope scope, String name, boolean cascade) {
+    List<Change> changes = new ArrayList<>();
+    if (cascade) {
+      Snapshot snapshot = scope.catalog().getSnapshot();
+      snapshot.getViews().stream()
+          .filter(view -> view.schemaName().equals(name))
+          .forEach(view -> changes.add(dropView(view)));
+      snapshot.getTables().stream()
+          .map(TableState::getDefinition)
+          .filter(table -> table.schemaName().equals(name))
+          .forEach(table -> changes.add(dropTable(table)));
+    }
+    changes.add(new Change.DropSchema(name));
+    return changes.stream();
+  }
+
+  static Change dropTable(TableDefinition table) {
+    return new Change.DropTable(table.id());
+  }
+
+  static Change dropView(ViewDefinition view) {
+    return new Change.DropView(view.schemaName(), view.name());
+  }
+}

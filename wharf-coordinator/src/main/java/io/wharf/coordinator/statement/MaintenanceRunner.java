@@ -1,0 +1,60 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.Purger;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.table.gc.CollectionReport;
+import io.wharf.table.gc.GarbageCollector;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/** Runs OPTIMIZE and VACUUM. Thread-safe. */
+public final class MaintenanceRunner {
+  private final Compactor compactor;
+  private final Purger purger;
+
+  public MaintenanceRunner(Compactor compactor, Purger purger) {
+    this.compactor = compactor;
+    this.purger = purger;
+  }
+
+  Results runOptimize(StatementScope scope, BoundStatement.Optimize optimize) {
+    prepareMaintenance(scope, "OPTIMIZE");
+    if (optimize.purge()) {
+      purger.purgeTable(optimize.table().id(), scope.cancellation());
+    } else {
+      compactor.optimizeTable(optimize.table().id(), scope.cancellation());
+    }
+    return Results.ofTag("OPTIMIZE");
+  }
+
+  Results runVacuum(StatementScope scope, BoundStatement.Vacuum vacuum) {
+    prepareMaintenance(scope, "VACUUM");
+    Duration retention =
+        Objects.requireNonNullElse(vacuum.retention(), GarbageCollector.DEFAULT_RETENTION);
+    List<OptionalLong> tableIds =
+        vacuum.tables().isEmpty()
+            ? List.of(OptionalLong.empty())
+            : vacuum.tables().stream().map(table -> OptionalLong.of(table.id())).toList();
+    for (OptionalLong tableId : tableIds) {
+      CollectionReport report = purger.collectGarbage(tableId, retention, vacuum.dryRun());
+      scope
+          .binding()
+          .sendNotice(
+              "%s %d objects of %d bytes"
+                  .formatted(
+                      vacuum.dryRun() ? "would delete" : "deleted",
+                      report.objects().size(),
+                      report.getByteCount()));
+    }
+    return Results.ofTag("VACUUM");
+  }
+
+  /** Maintenance commits by itself, so it cannot be part of a transaction that has changes. */
+  private static void prepareMaintenance(StatementScope scope, String commandName) {
+    scope.transactions().requireWritable(commandName);
+    scope.transactions().requireNoTransactionBlock(commandName);
+  }
+}

@@ -1,0 +1,88 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.table.Change;
+import io.wharf.table.ScanRead;
+import java.util.List;
+
+/** What differs between the statements that a {@link ModificationRunner} runs. */
+interface ModificationKind {
+  static ModificationKind of(
+      BoundStatement statement, SessionContext session, ExternalFiles externalFiles) {
+    return switch (statement) {
+      case BoundStatement.Modify modify when modify.kind() == BoundStatement.ModifyKind.RESTORE ->
+          new Restore(modify.modification());
+      case BoundStatement.Modify modify -> new Plain(modify.modification(), modify.kind().name());
+      case BoundStatement.CreateTableAs create -> new CreateTableAs(create.modification());
+      case BoundStatement.CopyFrom copy -> new CopyModification(copy, session, externalFiles);
+      default ->
+          throw new IllegalArgumentException(
+              statement.getClass().getSimpleName() + " changes no rows");
+    };
+  }
+
+  Modification modification();
+
+  String commandName();
+
+  /** Returns whether the statement reserves its read set whatever its estimated size. */
+  default boolean alwaysReserves() {
+    return false;
+  }
+
+  /** Returns what the result depends on besides the scans of the plan. */
+  default List<ScanRead> listImplicitReads() {
+    return List.of();
+  }
+
+  /** Returns the changes that precede the written rows. */
+  default List<Change> listInitialChanges() {
+    return List.of();
+  }
+
+  /** Returns the plan's inputs, given those of a plan that reads only tables. */
+  default PlanInputs createInputs(PlanInputs tableInputs) {
+    return tableInputs;
+  }
+
+  /** Checks and reports what the finished {@code execution} did with its input. */
+  default void reportInput(Execution execution) {}
+
+  /** INSERT, UPDATE, DELETE or MERGE. */
+  record Plain(Modification modification, String commandName) implements ModificationKind {}
+
+  /** CREATE TABLE AS. */
+  record CreateTableAs(Modification modification) implements ModificationKind {
+    @Override
+    public String commandName() {
+      return "SELECT";
+    }
+
+    @Override
+    public List<Change> listInitialChanges() {
+      return List.of(new Change.CreateTable(modification.table()));
+    }
+  }
+
+  /** A RESTORE scans only what has changed, but its result depends on the whole table. */
+  record Restore(Modification modification) implements ModificationKind {
+    @Override
+    public String commandName() {
+      return "RESTORE";
+    }
+
+    @Override
+    public boolean alwaysReserves() {
+      return true;
+    }
+
+    @Override
+    public List<ScanRead> listImplicitReads() {
+      return List.of(ScanRead.ofWholeTable(modification.table()));
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package io.wharf.coordinator.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.Change;
+import io.wharf.table.ScanRead;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.worker.protocol.TaskOutput;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Runs a statement that changes rows: reserves its read set if it is long or a retry, executes its
+ * plan, checks the row counts, and records the changes in the transaction. Thread-safe.
+ */
+public final class ModificationRunner {
+  private static final Duration WARM_TIMEOUT = Duration.ofSeconds(2);
+
+  private final StatementExecutor executor;
+  private final KeyConstraints keyConstraints;
+  private final Scheduler scheduler;
+  private final ExternalFiles externalFiles;
+
+  public ModificationRunner(
+      StatementExecutor executor,
+      KeyConstraints keyConstraints,
+      Scheduler scheduler,
+      ExternalFiles externalFiles) {
+    this.executor = executor;
+    this.keyConstraints = keyConstraints;
+    this.scheduler = scheduler;
+    this.externalFiles = externalFiles;
+  }
+
+  DistributedPlan plan(StatementScope scope, BoundStatement statement) {
+    return scope.plan(
+        ModificationKind.of(statement, scope.session(), externalFiles).modification());
+  }
+
+  Results run(StatementScope scope, BoundStatement statement) {
+    return run(scope, statement, (_, _) -> {});
+  }
+
+  /** Runs the statement, and shows its finished execution to {@code observer}. */
+  Results run(
+      StatementScope initialScope,
+      BoundStatement statement,
+      BiConsumer<DistributedPlan, Execution> observer) {
+    StatementScope scope = initialScope;
+    ModificationKind kind = ModificationKind.of(statement, scope.session(), externalFiles);
+    LogicalStatement.Modification modification = kind.modification();
+    scope.transactions().requireWritable(kind.commandName());
+    DistributedPlan plan = scope.plan(modification);
+    boolean reserves =
+        kind.alwaysReserves()
+            || (!plan.reads().isEmpty()
+                && (scope.transactions().isRetryingAfterConflict()
+                    || Reservations.isLong(plan, scope.catalog())));
+    LogicalStatement.EraseGuard guard = modification.eraseGuard();
+    ReadPrediction prediction = null;
+    if (reserves) {
+      prediction =
+          new ReadPrediction(
+              executor, scope, guard == null ? plan : scope.plan(modification.withoutEraseGuard()));
+      scope = reserveReads(scope, kind, prediction);
+    }
+    List<ScanRead> implicitReads = new ArrayList<>(kind.listImplicitReads());
+    if (guard != null && kind.alwaysReserves()) {
+      // Without tombstones, a load needs neither its keys' hashes nor the shuffle that filters
+      // them.
+      TableState tombstones = scope.catalog().getTable(guard.tombstones());
+      if (tombstones.getLiveRowCount() == 0) {
+        plan = scope.plan(modification.withoutEraseGuard());
+        implicitReads.add(ScanRead.ofWholeTable(tombstones.getDefinition()));
+      }
+    }
+    PlanInputs inputs = kind.createInputs(executor.createInputs(scope));
+    Execution execution =
+        prediction == null
+            ? executor.execute(scope, plan.fragments(), inputs)
+            : prediction.execute(scope, plan.fragments(), inputs);
+    try {
+      observer.accept(plan, execution);
+      kind.reportInput(execution);
+      WriteResult write = recordChanges(scope, kind, plan, execution, implicitReads);
+      if (!modification.returning().isEmpty()) {
+        return Results.ofExecution(statement.resultColumns(), execution, _ -> write.commandTag())
+            .withWrite(write);
+      }
+      execution.close();
+      return Results.ofWrite(write);
+    } catch (RuntimeException e) {
+      execution.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Logs the reservation and then returns the scope on a newer snapshot, on which the plan is valid
+   * if no table was altered.
+   */
+  private StatementScope reserveReads(
+      StatementScope scope, ModificationKind kind, ReadPrediction prediction) {
+    LogicalStatement.Modification modification = kind.modification();
+    Snapshot before = scope.catalog().getSnapshot();
+    List<ScanRead> reads = new ArrayList<>(kind.listImplicitReads());
+    LogicalStatement.EraseGuard guard = modification.eraseGuard();
+
+    reads.addAll(prediction.getReads());
+    if (guard != null) {
+      reads.addAll(keyConstraints.predictTombstoneReads(scope, guard));
+    }
+    scope
+        .transactions()
+        .reserveReads(before.getSequence(), modification.table().id(), reads, scope.cancellation());
+    StatementScope refreshed = scope.refreshSnapshot();
+    for (long tableId :
+        Stream.concat(reads.stream().map(ScanRead::tableId), Stream.of(modification.table().id()))
+            .toList()) {
+      TableState previous = before.findTable(tableId);
+      TableState current = refreshed.catalog().getSnapshot().findTable(tableId);
+      if (previous != null
+          && (current == null
+              || current.getDefinition().schemaVersion()
+                  != previous.getDefinition().schemaVersion())) {
+        throw WharfException.format(
+            SqlState.SERIALIZATION_FAILURE,
+            "table \"%s\" was altered or dropped concurrently",
+            previous.getDefinition().name());
+      }
+    }
+    return refreshed;
+  }
+
+  private WriteResult recordChanges(
+      StatementScope scope,
+      ModificationKind kind,
+      DistributedPlan plan,
+      Execution execution,
+      List<ScanRead> implicitReads) {
+    LogicalStatement.Modification modification = kind.modification();
+    WrittenRows rows = WrittenRows.collect(execution);
+    List<ScanRead> reads = new ArrayList<>(executor.describeReads(scope, plan, execution));
+    reads.replaceAll(
+        read ->
+            read.coveredByMarkers()
+                ? read.withUnchangedPositions(rows.unchangedPositions())
+                : read);
+    TableDefinition table = modification.table();
+    List<Change> changes = new ArrayList<>(kind.listInitialChanges());
+    if (rows.rowCount() > 0) {
+      changes.add(
+          new Change.WriteRows(table.id(), table.schemaVersion(), rows.files(), rows.markers()));
+    }
+    scheduler.warmFiles(
+        table.id(),
+        rows.rowCount(),
+        () -> listChangedFiles(scope, table.id(), changes, rows),
+        WARM_TIMEOUT,
+        scope.cancellation());
+    reads.addAll(implicitReads);
+    if (modification.uniqueCheck() != null && !rows.files().isEmpty()) {
+      reads.addAll(
+          keyConstraints.checkUnique(
+              scope.withChanges(changes), table, modification.uniqueCheck()));
+    }
+    long skippedRowCount =
+        execution.getOutputs(TaskOutput.Exchanged.class).stream()
+            .mapToLong(TaskOutput::rowCount)
+            .sum();
+    if (skippedRowCount > 0) {
+      scope.binding().sendNotice("skipped %d rows with erased keys".formatted(skippedRowCount));
+    }
+    String commandTag =
+        (kind.commandName().equals("INSERT") ? "INSERT 0" : kind.commandName())
+            + " "
+            + rows.rowCount();
+    scope.transactions().recordChanges(reads, changes);
+    return new WriteResult(commandTag, rows.rowCount());
+  }
+
+  private static List<FileVersion> listChangedFiles(
+      StatementScope scope, long tableId, List<Change> changes, WrittenRows rows) {
+    TableState changed =
+        requireNonNull(scope.catalog().getSnapshot().overlay(changes).findTable(tableId));
+    return Stream.concat(rows.files().stream().map(DataFile::id), rows.markers().keySet().stream())
+        .map(changed::findFile)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+}

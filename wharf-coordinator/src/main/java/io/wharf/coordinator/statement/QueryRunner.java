@@ -1,0 +1,99 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.exec.copy.CopyOptions;
+import io.wharf.exec.copy.CopyWriter;
+import io.wharf.memory.MemoryPool;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.storage.ExportFiles;
+import io.wharf.table.commit.Transaction;
+import io.wharf.type.Value;
+import io.wharf.vector.BatchSink;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Runs the statements that only read: SELECT, COPY TO and calls of set_config. Thread-safe. */
+public final class QueryRunner {
+  private final StatementExecutor executor;
+  private final ExportFiles exportFiles;
+  private final MemoryPool memory;
+
+  public QueryRunner(StatementExecutor executor, ExportFiles exportFiles, MemoryPool memory) {
+    this.executor = executor;
+    this.exportFiles = exportFiles;
+    this.memory = memory;
+  }
+
+  Results runSelect(StatementScope scope, BoundStatement.Select select) {
+    return Results.ofExecution(
+        select.resultColumns(),
+        startQuery(scope, scope.plan(select.query())),
+        rowCount -> "SELECT " + rowCount);
+  }
+
+  /** A transaction that pins its snapshot has its queries validated too, if it goes on to write. */
+  Execution startQuery(StatementScope scope, DistributedPlan plan) {
+    Transaction transaction = scope.transactions().getTransaction();
+    if (transaction.pinsSnapshot()) {
+      transaction.record(executor.describeReads(scope, plan, null), List.of());
+    }
+    return executor.executeQuery(scope, plan);
+  }
+
+  Results runCopyTo(StatementScope scope, BoundStatement.CopyTo copy) {
+    CopyOptions options = CopyOptions.parse(copy.options());
+    AtomicLong rowCount = new AtomicLong();
+    try (Results rows = runSelect(scope, copy.select());
+        MemoryReservation writerMemory = memory.createReservation();
+        MemoryReservation fileMemory = memory.createReservation()) {
+      List<ResultColumn> columns = copy.select().resultColumns();
+      ExportFiles.Content content =
+          output -> {
+            BatchSink writer =
+                CopyWriter.open(
+                    output, columns, options, scope.session().getSettings().timeZone, writerMemory);
+            rowCount.set(rows.drain(writer::accept));
+            writer.finish();
+          };
+      if (copy.location() == null) {
+        OutputStream output = scope.session().channel().beginCopyOut(columns.size());
+        content.writeTo(output);
+        output.close();
+      } else {
+        exportFiles.create(copy.location(), fileMemory, content);
+      }
+      return Results.ofTag("COPY " + rowCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Results runSetConfig(StatementScope scope, BoundStatement.SetConfig set) {
+    List<List<Value>> results = new ArrayList<>();
+    try (Results calls = runSelect(scope, set.arguments())) {
+      calls.drain(
+          batch -> {
+            for (int row = 0; row < batch.rowCount(); row++) {
+              Setting setting = Setting.get(batch.getColumn(0).getValue(row).toString());
+              Value value = batch.getColumn(1).getValue(row);
+              scope
+                  .transactions()
+                  .changeSetting(
+                      setting,
+                      value.isNull() ? null : setting.normalize(value.toString()),
+                      batch.getColumn(2).getValue(row).equals(Value.TRUE));
+              results.add(List.of(Value.of(scope.transactions().getSettings().get(setting))));
+            }
+          });
+    }
+    return Results.ofRows(set.resultColumns(), results, "SELECT " + results.size());
+  }
+}

@@ -1,0 +1,50 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.type.Domain;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Decides which statements reserve their read set. */
+final class Reservations {
+  private static final long MIN_LONG_SCAN_ROWS = 1_000_000;
+
+  /**
+   * Each source row of a join can match a target row anywhere, so fewer of them make a statement
+   * long.
+   */
+  private static final long MIN_LONG_SOURCE_ROWS = 10_000;
+
+  private Reservations() {}
+
+  /**
+   * Returns whether {@code plan} reads so much that concurrent writers would probably make it fail.
+   */
+  static boolean isLong(DistributedPlan plan, SnapshotCatalog catalog) {
+    long rowCount = 0;
+    boolean joinsByKey = false;
+    for (DistributedPlan.TableRead read : plan.reads()) {
+      Map<Integer, Domain> domains = DomainExtractor.extract(read.scan());
+      if (!read.scan().keyFilters().isEmpty()) {
+        joinsByKey = true;
+      } else if (!isLookup(catalog.getTable(read.scan()).getDefinition(), domains)) {
+        rowCount += catalog.estimateRowCount(read.scan(), domains);
+      }
+    }
+    return rowCount >= (joinsByKey ? MIN_LONG_SOURCE_ROWS : MIN_LONG_SCAN_ROWS);
+  }
+
+  private static boolean isLookup(TableDefinition table, Map<Integer, Domain> domains) {
+    return Stream.concat(table.indexFieldIds().stream(), table.sortFieldIds().stream().limit(1))
+        .map(domains::get)
+        .anyMatch(
+            domain ->
+                domain != null
+                    && domain.ranges().stream()
+                        .allMatch(
+                            range -> !range.low().isNull() && range.low().equals(range.high())));
+  }
+}

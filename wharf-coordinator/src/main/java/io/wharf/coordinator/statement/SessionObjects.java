@@ -1,0 +1,80 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.catalog.TemporarySchemas;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.copy.RejectedRow;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.parser.SourceStatement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a session owns outside its transactions: temporary tables, prepared statements and rejected
+ * rows.
+ */
+public final class SessionObjects implements AutoCloseable {
+  /** The result of PREPARE. */
+  record Prepared(BoundStatement.Prepare statement, SourceStatement source) {}
+
+  private final TemporarySchemas temporarySchemas;
+  private final Map<String, Prepared> preparedByName = new HashMap<>();
+  private String temporarySchemaName;
+  private List<RejectedRow> rejectedRows = List.of();
+
+  public SessionObjects(TemporarySchemas temporarySchemas) {
+    this.temporarySchemas = temporarySchemas;
+    this.temporarySchemaName = temporarySchemas.allocateSchemaName();
+  }
+
+  String getTemporarySchemaName() {
+    return temporarySchemaName;
+  }
+
+  /** Returns the rows that the last COPY FROM skipped. */
+  List<RejectedRow> getRejectedRows() {
+    return rejectedRows;
+  }
+
+  void setRejectedRows(List<RejectedRow> rows) {
+    rejectedRows = rows;
+  }
+
+  /** Returns null if no statement was prepared under {@code name}. */
+  @Nullable Prepared findPrepared(String name) {
+    return preparedByName.get(name);
+  }
+
+  void addPrepared(BoundStatement.Prepare statement, SourceStatement source) {
+    if (preparedByName.putIfAbsent(statement.name(), new Prepared(statement, source)) != null) {
+      throw WharfException.format(
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"%s\" already exists",
+          statement.name());
+    }
+  }
+
+  /**
+   * Removes the prepared statement with this name, or all if it is null. Returns whether one
+   * existed.
+   */
+  public boolean removePrepared(@Nullable String name) {
+    return name == null
+        ? preparedByName.keySet().removeIf(_ -> true)
+        : preparedByName.remove(name) != null;
+  }
+
+  /** Drops the temporary tables and the rejected rows. */
+  public void discardTemporaryData() {
+    rejectedRows = List.of();
+    temporarySchemas.releaseSchemaName(temporarySchemaName);
+    temporarySchemaName = temporarySchemas.allocateSchemaName();
+  }
+
+  @Override
+  public void close() {
+    temporarySchemas.releaseSchemaName(temporarySchemaName);
+  }
+}

@@ -1,0 +1,143 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.catalog.CatalogSources;
+import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.binder.Binder;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.parser.SourceStatement;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.table.Snapshot;
+import io.wharf.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each of a session's statements a snapshot, and binds it. Confined to the session's thread.
+ */
+final class StatementBinder {
+  /** A statement, and what it was bound in. */
+  record Bound(BindScope scope, BoundStatement statement) {
+    /** Returns whether the statement is a query of system tables and no other. */
+    boolean readsOnlySystemTables() {
+      List<PlanNode> leaves = new ArrayList<>();
+      if (statement instanceof BoundStatement.Select select) {
+        collectLeaves(select.query().root(), leaves);
+      }
+      return !leaves.isEmpty() && leaves.stream().noneMatch(PlanNode.Scan.class::isInstance);
+    }
+  }
+
+  private final SessionContext session;
+  private final TransactionController transactions;
+  private final CatalogSources catalogSources;
+
+  /**
+   * Whether the current message arrived before the last proof of freshness was requested, so that
+   * the proof holds for it too (P1). Drivers send Parse and Execute together. Null once a statement
+   * has executed, because the next one reads the newest snapshot however long that one took.
+   */
+  private @Nullable BooleanSupplier isMessageProven;
+
+  StatementBinder(SessionContext session, CatalogSources catalogSources) {
+    this.session = session;
+    this.transactions = session.transactions();
+    this.catalogSources = catalogSources;
+  }
+
+  /** Makes the next statement request its own proof of freshness. */
+  void discardFreshnessProof() {
+    isMessageProven = null;
+  }
+
+  /**
+   * Without a proof of freshness, only a query that reads no current snapshot of a table can be
+   * answered.
+   */
+  Bound bindStatement(SourceStatement source, List<Type> parameterTypes, long startMicroseconds) {
+    Snapshot snapshot;
+    WharfException freshnessFailure = null;
+    try {
+      snapshot = beginFreshStatement();
+    } catch (WharfException e) {
+      if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
+          || transactions.getTransaction().pinsSnapshot()) {
+        throw e;
+      }
+      freshnessFailure = e;
+      snapshot = transactions.beginStatement(false);
+    }
+    session
+        .user()
+        .beginStatement(
+            snapshot,
+            transactions.getTransaction(),
+            session.getSettings().get(Setting.ROLE),
+            session.objects().getTemporarySchemaName());
+    BindScope scope =
+        new BindScope(
+            session, source, startMicroseconds, new SnapshotCatalog(catalogSources, snapshot));
+    try {
+      BoundStatement bound = Binder.bind(source.statement(), parameterTypes, scope);
+      if (freshnessFailure != null && !readsOnlyExplicitVersions(bound)) {
+        throw freshnessFailure;
+      }
+      return new Bound(scope, bound);
+    } catch (WharfException e) {
+      throw freshnessFailure == null ? e : freshnessFailure;
+    }
+  }
+
+  private Snapshot beginFreshStatement() {
+    if (isMessageProven != null && isMessageProven.getAsBoolean()) {
+      return transactions.beginStatement(false);
+    }
+    BooleanSupplier precedesProof = session.channel().markReceivedMessages();
+    Snapshot snapshot = transactions.beginStatement(true);
+    isMessageProven = transactions.getSettings().readsFreshSnapshots() ? precedesProof : null;
+    return snapshot;
+  }
+
+  /** A statement that names no table is refused too, so that a driver's health check fails over. */
+  private static boolean readsOnlyExplicitVersions(BoundStatement bound) {
+    if (!(bound instanceof BoundStatement.Select select)) {
+      return false;
+    }
+    List<PlanNode> leaves = new ArrayList<>();
+    collectLeaves(select.query().root(), leaves);
+    return !leaves.isEmpty()
+        && leaves.stream()
+            .allMatch(
+                leaf ->
+                    leaf instanceof PlanNode.Scan scan
+                        && !(scan.version() instanceof ScanVersion.Current));
+  }
+
+  private static void collectLeaves(PlanNode root, List<PlanNode> leaves) {
+    PlanNodes.visitAll(
+        root,
+        node -> {
+          if (node instanceof PlanNode.Scan || node instanceof PlanNode.ExternalInput) {
+            leaves.add(node);
+          }
+          PlanNodes.getExpressions(node)
+              .forEach(expression -> collectSubqueryLeaves(expression, leaves));
+        });
+  }
+
+  private static void collectSubqueryLeaves(Expression expression, List<PlanNode> leaves) {
+    if (expression instanceof Expression.Subquery subquery) {
+      collectLeaves(subquery.plan(), leaves);
+    }
+    Expressions.getChildren(expression).forEach(child -> collectSubqueryLeaves(child, leaves));
+  }
+}

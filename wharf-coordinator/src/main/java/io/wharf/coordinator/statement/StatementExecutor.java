@@ -1,0 +1,98 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.FileFinder;
+import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.system.SystemTables;
+import io.wharf.coordinator.validation.ReadPredicates;
+import io.wharf.coordinator.workload.RoleLimits;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.scan.KeySet;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.ScanRead;
+import io.wharf.worker.protocol.StatementContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the plans of statements on the cluster, and describes what they read. Thread-safe. */
+public final class StatementExecutor {
+  private final Scheduler scheduler;
+  private final FileFinder fileFinder;
+  private final ReadPredicates readPredicates;
+  private final SystemTables systemTables;
+
+  public StatementExecutor(
+      Scheduler scheduler,
+      FileFinder fileFinder,
+      ReadPredicates readPredicates,
+      SystemTables systemTables) {
+    this.scheduler = scheduler;
+    this.fileFinder = fileFinder;
+    this.readPredicates = readPredicates;
+    this.systemTables = systemTables;
+  }
+
+  /** Runs a plan that reads only tables and system tables. */
+  Execution executeQuery(StatementScope scope, DistributedPlan plan) {
+    return execute(scope, plan.fragments(), createInputs(scope));
+  }
+
+  Execution execute(StatementScope scope, List<Fragment> fragments, PlanInputs inputs) {
+    StatementContext context =
+        (scope.profilesOperators() ? createContext(scope).withProfiling() : createContext(scope))
+            .withQuota(RoleLimits.findMemoryQuota(scope.session().user().getRole()));
+    if (fragments.stream().anyMatch(Fragment::writesTable)) {
+      context = context.withModification();
+    }
+    return scheduler.execute(fragments, inputs, context, scope.cancellation());
+  }
+
+  /** Returns the inputs of a plan that reads only tables and system tables. */
+  PlanInputs createInputs(StatementScope scope) {
+    return new PlanInputs(
+        (scan, keySets) -> listFiles(scope, scan, keySets),
+        (sourceName, _) ->
+            Objects.requireNonNull(systemTables.findTable(sourceName)).open(scope.binding()),
+        null);
+  }
+
+  List<FileVersion> listFiles(
+      StatementScope scope, PlanNode.Scan scan, Map<Integer, KeySet> keySets) {
+    return fileFinder.listFiles(
+        scope.catalog().getTable(scan), scan, keySets, scope.cancellation());
+  }
+
+  /**
+   * Returns the read sets of {@code plan}, one for each of its reads.
+   *
+   * @param execution the run that produced the key sets; if null, they do not narrow the read sets
+   */
+  List<ScanRead> describeReads(
+      StatementScope scope, DistributedPlan plan, @Nullable Execution execution) {
+    StatementContext context = createContext(scope);
+    return plan.reads().stream()
+        .map(
+            read ->
+                readPredicates.describe(
+                    read,
+                    scope.catalog().getTable(read.scan()).getDefinition(),
+                    context,
+                    execution))
+        .toList();
+  }
+
+  private StatementContext createContext(StatementScope scope) {
+    return scheduler.createContext(
+        scope.transactions().getEvaluationContext(),
+        scope.catalog().getSnapshot().getSequence(),
+        Priority.INTERACTIVE,
+        scope.transactions().getSettings().isOn(Setting.RESULT_CACHE));
+  }
+}

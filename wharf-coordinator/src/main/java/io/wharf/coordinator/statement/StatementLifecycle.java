@@ -1,0 +1,201 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.access.StatementPrivileges;
+import io.wharf.coordinator.catalog.CatalogSources;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.coordinator.transaction.WriteIntent;
+import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.coordinator.workload.AdmissionQueue;
+import io.wharf.coordinator.workload.SessionAdmission;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.parser.SourceStatement;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each of a session's statements through binding, admission and its runner. It owns the
+ * statement's cancellation and its admission slot, which the result releases when it is closed or
+ * suspended. Confined to the session's thread, except for {@link #getCancellation}.
+ */
+public final class StatementLifecycle {
+  private final SessionContext session;
+  private final StatementBinder binder;
+  private final SessionAdmission admission;
+  private final StatementRunner runner;
+  private volatile Cancellation cancellation = new Cancellation(Duration.ZERO);
+
+  public StatementLifecycle(
+      SessionContext session,
+      CatalogSources catalogSources,
+      SessionAdmission admission,
+      StatementRunner runner) {
+    this.session = session;
+    this.binder = new StatementBinder(session, catalogSources);
+    this.admission = admission;
+    this.runner = runner;
+  }
+
+  /** Returns the cancellation of the latest statement. */
+  public Cancellation getCancellation() {
+    return cancellation;
+  }
+
+  /** Binds a statement without running it. */
+  public BoundStatement describeStatement(SourceStatement source, List<Type> declaredTypes) {
+    return binder.bindStatement(source, declaredTypes, getStartMicroseconds()).statement();
+  }
+
+  /** Starts a command that needs no snapshot, and returns its cancellation. */
+  public Cancellation beginSessionCommand() {
+    binder.discardFreshnessProof();
+    cancellation = new Cancellation(session.getSettings().statementTimeout);
+    return cancellation;
+  }
+
+  /**
+   * Runs a statement until it has its first rows.
+   *
+   * @param expectedColumns null unless the client was told the columns before
+   */
+  public Results runStatement(
+      SourceStatement source,
+      List<Expression.Constant> parameters,
+      @Nullable List<ResultColumn> expectedColumns,
+      WriteIntent.Delivery delivery) {
+    Cancellation own = new Cancellation(session.getSettings().statementTimeout);
+    cancellation = own;
+    long startMicroseconds = getStartMicroseconds();
+    try {
+      return admitAndRun(
+              () -> bindForExecution(source, parameters, expectedColumns, startMicroseconds),
+              bound -> runOnce(bound, parameters, delivery))
+          .onResume(
+              () -> {
+                own.restartTimeout();
+                cancellation = own;
+              });
+    } finally {
+      binder.discardFreshnessProof();
+    }
+  }
+
+  /** A statement that has waited is bound again, because its snapshot is stale. */
+  private Results admitAndRun(
+      Supplier<StatementBinder.Bound> binding, Function<StatementBinder.Bound, Results> body) {
+    StatementBinder.Bound first = binding.get();
+    BooleanSupplier isExempt = () -> isAdministrative(first);
+    AdmissionQueue.Ticket ticket =
+        admission.createTicket(session.user().getRole(), isQuery(first.statement()), cancellation);
+    try {
+      Results results;
+      try {
+        results = body.apply(admission.acquireSlot(ticket, isExempt) ? binding.get() : first);
+      } catch (WharfException e) {
+        if (!ticket.clearPreemption()) {
+          throw e;
+        }
+        admission.acquireSlot(ticket, isExempt);
+        results = body.apply(binding.get());
+      }
+      ticket.beginResult(results.getRetainedBytes());
+      return results
+          .onFetch(() -> admission.acquireSlot(ticket, isExempt))
+          .onSuspend(ticket::releaseSlot)
+          .onClose(ticket::close);
+    } catch (RuntimeException | Error e) {
+      ticket.close();
+      throw e;
+    }
+  }
+
+  /** Runs the statement, unless its idempotency key shows that it has been applied. */
+  private Results runOnce(
+      StatementBinder.Bound bound,
+      List<Expression.Constant> parameters,
+      WriteIntent.Delivery delivery) {
+    TransactionController transactions = session.transactions();
+    WriteIntent intent =
+        WriteIntents.describeWrite(bound.scope(), bound.statement(), parameters, delivery);
+    WriteResult firstResult = intent == null ? null : transactions.beginWrite(intent);
+    List<Value> values = parameters.stream().map(Expression.Constant::value).toList();
+    Results results =
+        firstResult != null
+            ? Results.ofWrite(firstResult)
+            : runner.run(
+                new StatementScope(bound.scope(), values, cancellation, false), bound.statement());
+    WriteResult write = results.getWrite();
+    if (write != null) {
+      transactions.completeWrite(write);
+    }
+    if (session.getSettings().isOn(Setting.REPORT_VERSIONS)) {
+      session
+          .channel()
+          .bufferNotice("snapshot " + transactions.getTransaction().getSnapshotSequence());
+    }
+    return results;
+  }
+
+  private StatementBinder.Bound bindForExecution(
+      SourceStatement source,
+      List<Expression.Constant> parameters,
+      @Nullable List<ResultColumn> expectedColumns,
+      long startMicroseconds) {
+    StatementBinder.Bound bound =
+        binder.bindStatement(source, Expressions.getTypes(parameters), startMicroseconds);
+    BoundStatement statement = bound.statement();
+    if (statement.parameterTypes().size() > parameters.size()) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_PARAMETER,
+          "there is no parameter $%d",
+          statement.parameterTypes().size());
+    }
+    if (expectedColumns != null
+        && !describeColumns(expectedColumns).equals(describeColumns(statement.resultColumns()))) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+    }
+    StatementPrivileges.check(statement, session.user().getAuthorizer());
+    return bound;
+  }
+
+  /** As in PostgreSQL, a statement outside BEGIN starts when its transaction does. */
+  private long getStartMicroseconds() {
+    return session.transactions().isExplicit()
+        ? TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis())
+        : session.transactions().getEvaluationContext().transactionMicroseconds();
+  }
+
+  /** An administrator must be able to find and end an overload, so these are never queued. */
+  private boolean isAdministrative(StatementBinder.Bound bound) {
+    return session.user().getAuthorizer().role().isAdministrator()
+        && (bound.statement() instanceof BoundStatement.SignalSessions
+            || bound.statement() instanceof BoundStatement.ChangeAccess
+            || bound.readsOnlySystemTables());
+  }
+
+  private static boolean isQuery(BoundStatement statement) {
+    return statement instanceof BoundStatement.Select
+        || (statement instanceof BoundStatement.Execute execute && isQuery(execute.statement()));
+  }
+
+  /** Omits precision and scale, which follow the values of numeric parameters. */
+  private static List<Map.Entry<String, TypeKind>> describeColumns(List<ResultColumn> columns) {
+    return columns.stream().map(column -> Map.entry(column.name(), column.type().kind())).toList();
+  }
+}

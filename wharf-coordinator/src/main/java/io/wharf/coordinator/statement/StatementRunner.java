@@ -1,0 +1,186 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.access.PrivilegeCommands;
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.coordinator.workload.SessionDirectory;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.explain.PlanPrinter;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.table.Change;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Passes a bound statement to the runner of its family. Thread-safe. */
+public final class StatementRunner {
+  private final QueryRunner queries;
+  private final ModificationRunner modifications;
+  private final EraseRunner erasures;
+  private final DefinitionRunner definitions;
+  private final MaintenanceRunner maintenance;
+  private final SessionDirectory sessions;
+
+  public StatementRunner(
+      QueryRunner queries,
+      ModificationRunner modifications,
+      EraseRunner erasures,
+      DefinitionRunner definitions,
+      MaintenanceRunner maintenance,
+      SessionDirectory sessions) {
+    this.queries = queries;
+    this.modifications = modifications;
+    this.erasures = erasures;
+    this.definitions = definitions;
+    this.maintenance = maintenance;
+    this.sessions = sessions;
+  }
+
+  /**
+   * A missing object is a loss of data, unless VACUUM has expired a snapshot that is being read, or
+   * has deleted the transaction's own files.
+   */
+  Results run(StatementScope scope, BoundStatement statement) {
+    try {
+      return dispatch(scope, statement);
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.UNDEFINED_FILE
+          && !(statement instanceof BoundStatement.CopyFrom)) {
+        scope
+            .catalog()
+            .requireRetained(
+                !(statement instanceof BoundStatement.Select) || scope.transactions().hasChanges());
+      }
+      throw e;
+    }
+  }
+
+  private Results dispatch(StatementScope scope, BoundStatement statement) {
+    return switch (statement) {
+      case BoundStatement.Select select -> queries.runSelect(scope, select);
+      case BoundStatement.Modify _, BoundStatement.CreateTableAs _, BoundStatement.CopyFrom _ ->
+          modifications.run(scope, statement);
+      case BoundStatement.SetConfig set -> queries.runSetConfig(scope, set);
+      case BoundStatement.SignalSessions signal ->
+          new AccessCommandRunner(scope)
+              .signalSessions(sessions, signal, queries.runSelect(scope, signal.rows()));
+      case BoundStatement.ChangeAccess change ->
+          definitions.define(
+              scope,
+              change.command().commandTag(),
+              new AccessCommandRunner(scope).planChanges(change));
+      case BoundStatement.Erase erase -> erasures.run(scope, erase);
+      case BoundStatement.CopyTo copy -> queries.runCopyTo(scope, copy);
+      case BoundStatement.Explain explain -> runExplain(scope.withProfiling(), explain);
+      case BoundStatement.Prepare prepare -> {
+        scope.session().objects().addPrepared(prepare, scope.binding().source());
+        yield Results.ofTag("PREPARE");
+      }
+      case BoundStatement.Execute execute ->
+          run(withArguments(scope, execute), execute.statement());
+      case BoundStatement.Optimize optimize -> maintenance.runOptimize(scope, optimize);
+      case BoundStatement.Vacuum vacuum -> maintenance.runVacuum(scope, vacuum);
+      case BoundStatement.NoOperation none -> Results.ofTag(none.commandTag());
+      case BoundStatement.Session _ ->
+          throw new IllegalArgumentException("session commands are not bound");
+      case BoundStatement.CreateTable create ->
+          definitions.define(
+              scope, "CREATE TABLE", List.of(new Change.CreateTable(create.table())));
+      case BoundStatement.AlterTable alter -> definitions.runAlterTable(scope, alter);
+      case BoundStatement.AddFiles add -> definitions.runAddFiles(scope, add);
+      case BoundStatement.ImportTable create -> definitions.runImportTable(scope, create);
+      case BoundStatement.DropTables drop ->
+          definitions.define(
+              scope,
+              "DROP TABLE",
+              drop.tables().stream().map(DefinitionRunner::dropTable).toList());
+      case BoundStatement.Truncate truncate ->
+          definitions.define(
+              scope,
+              "TRUNCATE TABLE",
+              truncate.tables().stream()
+                  .<Change>map(table -> new Change.Truncate(table.id()))
+                  .toList());
+      case BoundStatement.CreateSchema create ->
+          definitions.define(
+              scope,
+              "CREATE SCHEMA",
+              new PrivilegeCommands(scope.binding().getAccessPolicy())
+                  .planCreateSchema(create.name(), create.ownerName()));
+      case BoundStatement.DropSchemas drop -> definitions.runDropSchemas(scope, drop);
+      case BoundStatement.CreateView create ->
+          definitions.define(
+              scope,
+              "CREATE VIEW",
+              create.replace()
+                  ? List.of(new Change.ReplaceView(create.view().name(), create.view()))
+                  : List.of(new Change.CreateView(create.view())));
+      case BoundStatement.RenameView rename ->
+          definitions.define(
+              scope,
+              rename.commandTag(),
+              List.of(new Change.ReplaceView(rename.previous().name(), rename.view())));
+      case BoundStatement.DropViews drop ->
+          definitions.define(
+              scope, "DROP VIEW", drop.views().stream().map(DefinitionRunner::dropView).toList());
+    };
+  }
+
+  private Results runExplain(StatementScope scope, BoundStatement.Explain explain) {
+    BoundStatement statement = explain.statement();
+    if (statement instanceof BoundStatement.Execute execute) {
+      return runExplain(
+          withArguments(scope, execute),
+          new BoundStatement.Explain(execute.statement(), explain.analyze()));
+    }
+    if (!explain.analyze()) {
+      return toResults(
+          explain,
+          PlanPrinter.print(
+              statement instanceof BoundStatement.Select select
+                  ? scope.plan(select.query())
+                  : modifications.plan(scope, statement)));
+    }
+    long startNanos = System.nanoTime();
+    List<String> lines = new ArrayList<>();
+    WriteResult write = null;
+    if (statement instanceof BoundStatement.Select select) {
+      DistributedPlan plan = scope.plan(select.query());
+      Execution execution = queries.startQuery(scope, plan);
+      try (Results rows = Results.ofExecution(select.resultColumns(), execution, _ -> "")) {
+        rows.drain(_ -> {});
+        lines.addAll(PlanPrinter.print(plan, execution::describeRun));
+      }
+    } else {
+      try (Results results =
+          modifications.run(
+              scope,
+              statement,
+              (plan, execution) -> lines.addAll(PlanPrinter.print(plan, execution::describeRun)))) {
+        write = results.getWrite();
+      }
+    }
+    lines.add(
+        String.format(
+            Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - startNanos) / 1e6));
+    return toResults(explain, lines).withWrite(write);
+  }
+
+  private static Results toResults(BoundStatement.Explain explain, List<String> lines) {
+    return Results.ofRows(
+        explain.resultColumns(),
+        lines.stream().map(line -> List.of(Value.of(line))).toList(),
+        "EXPLAIN");
+  }
+
+  private static StatementScope withArguments(
+      StatementScope scope, BoundStatement.Execute execute) {
+    return scope.withParameters(
+        execute.arguments().stream()
+            .map(scope.binding().getConstantEvaluator()::evaluate)
+            .toList());
+  }
+}

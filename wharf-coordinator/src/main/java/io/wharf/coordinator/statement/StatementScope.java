@@ -1,0 +1,65 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.sql.distribution.Planner;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.table.Change;
+import io.wharf.type.Value;
+import java.util.List;
+
+/**
+ * One execution of one statement on one snapshot.
+ *
+ * @param parameters the values of $1, $2 and so on
+ */
+record StatementScope(
+    BindScope binding,
+    List<Value> parameters,
+    Cancellation cancellation,
+    boolean profilesOperators) {
+  SessionContext session() {
+    return binding.session();
+  }
+
+  SnapshotCatalog catalog() {
+    return binding.catalog();
+  }
+
+  TransactionController transactions() {
+    return session().transactions();
+  }
+
+  StatementScope withProfiling() {
+    return new StatementScope(binding, parameters, cancellation, true);
+  }
+
+  StatementScope withParameters(List<Value> values) {
+    return new StatementScope(binding, values, cancellation, profilesOperators);
+  }
+
+  /** Returns this scope on a newer snapshot. */
+  StatementScope refreshSnapshot() {
+    return withCatalog(catalog().withSnapshot(transactions().beginStatement(true)));
+  }
+
+  StatementScope withChanges(List<Change> changes) {
+    return withCatalog(catalog().withChanges(changes));
+  }
+
+  DistributedPlan plan(LogicalStatement statement) {
+    return Planner.plan(
+        statement,
+        parameters,
+        binding.getConstantEvaluator(),
+        catalog(),
+        cancellation::throwIfRequested);
+  }
+
+  private StatementScope withCatalog(SnapshotCatalog other) {
+    return new StatementScope(
+        binding.withCatalog(other), parameters, cancellation, profilesOperators);
+  }
+}

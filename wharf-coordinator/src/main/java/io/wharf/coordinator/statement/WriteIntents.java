@@ -1,0 +1,134 @@
+package io.wharf.coordinator.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.transaction.DigestBuilder;
+import io.wharf.coordinator.transaction.WriteIntent;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.Statement;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.expression.Expression;
+import io.wharf.text.TextCodec;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes the statements that write, for idempotency keys. The log stores the digests, so a
+ * change to their input refuses the retries of transactions that were committed before it.
+ */
+final class WriteIntents {
+  private WriteIntents() {}
+
+  /** Returns null if {@code statement} records no changes in its transaction. */
+  static @Nullable WriteIntent describeWrite(
+      BindScope scope,
+      BoundStatement statement,
+      List<Expression.Constant> parameters,
+      WriteIntent.Delivery delivery) {
+    BoundStatement executed = findExecutedStatement(statement);
+    List<TableDefinition> targets = listTargets(executed);
+    if (targets == null) {
+      return null;
+    }
+    List<TableDefinition> durableTargets =
+        targets.stream()
+            .filter(table -> !TableDefinition.isTemporarySchema(table.schemaName()))
+            .toList();
+    String commandName = getCommandName(executed);
+    DigestBuilder arguments = new DigestBuilder();
+    for (TableDefinition table : durableTargets) {
+      if (!commandName.isEmpty()) {
+        // A table that replaced its namesake lacks the first run's rows. One that the transaction
+        // itself may have created has another id in each run.
+        arguments.addText(
+            scope.session().transactions().hasWritten()
+                ? table.schemaName()
+                : Long.toString(table.id()));
+      }
+    }
+    TextCodec codec = new TextCodec(ZoneOffset.UTC);
+    for (Expression.Constant parameter : parameters) {
+      arguments.addText(
+          parameter.value().isNull()
+              ? ""
+              : "=" + codec.format(parameter.type(), parameter.value()));
+    }
+    return new WriteIntent(
+        computeTextDigest(scope),
+        arguments.build(),
+        commandName,
+        !(executed instanceof BoundStatement.NoOperation)
+            && (targets.isEmpty() || !durableTargets.isEmpty()),
+        executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
+        delivery);
+  }
+
+  /** The text of EXECUTE includes that of its PREPARE. */
+  private static String computeTextDigest(BindScope scope) {
+    DigestBuilder digest = new DigestBuilder();
+    scope.source().visitTokens(digest::addText);
+    Statement outer = scope.source().statement();
+    Statement inner = outer instanceof Command.Explain explain ? explain.statement() : outer;
+    if (inner instanceof Command.Execute execute) {
+      requireNonNull(scope.session().objects().findPrepared(execute.name()))
+          .source()
+          .visitTokens(digest::addText);
+    }
+    return digest.build();
+  }
+
+  private static BoundStatement findExecutedStatement(BoundStatement statement) {
+    if (statement instanceof BoundStatement.Explain explain && explain.analyze()) {
+      return findExecutedStatement(explain.statement());
+    }
+    return statement instanceof BoundStatement.Execute execute ? execute.statement() : statement;
+  }
+
+  /** Returns "" unless {@code statement} changes the rows of an existing table. */
+  private static String getCommandName(BoundStatement statement) {
+    if (statement instanceof BoundStatement.Modify modify) {
+      return modify.kind().name();
+    }
+    if (statement instanceof BoundStatement.CopyFrom) {
+      return "COPY";
+    }
+    return statement instanceof BoundStatement.Erase ? "ERASE" : "";
+  }
+
+  /** Returns the tables that {@code statement} changes, or null if it is no write. */
+  private static @Nullable List<TableDefinition> listTargets(BoundStatement statement) {
+    return switch (statement) {
+      case BoundStatement.Modify modify -> List.of(modify.modification().table());
+      case BoundStatement.CreateTableAs create -> List.of(create.modification().table());
+      case BoundStatement.CopyFrom copy -> List.of(copy.modification().table());
+      case BoundStatement.Erase erase -> List.of(erase.table());
+      case BoundStatement.CreateTable create -> List.of(create.table());
+      case BoundStatement.AlterTable alter -> List.of(alter.table());
+      case BoundStatement.AddFiles add -> List.of(add.table());
+      case BoundStatement.ImportTable create -> List.of(create.target());
+      case BoundStatement.DropTables drop -> drop.tables();
+      case BoundStatement.Truncate truncate -> truncate.tables();
+      case BoundStatement.ChangeAccess _,
+          BoundStatement.CreateSchema _,
+          BoundStatement.DropSchemas _,
+          BoundStatement.CreateView _,
+          BoundStatement.RenameView _,
+          BoundStatement.DropViews _,
+          BoundStatement.NoOperation _ ->
+          List.of();
+      case BoundStatement.Select _,
+          BoundStatement.SetConfig _,
+          BoundStatement.SignalSessions _,
+          BoundStatement.CopyTo _,
+          BoundStatement.Explain _,
+          BoundStatement.Prepare _,
+          BoundStatement.Execute _,
+          BoundStatement.Optimize _,
+          BoundStatement.Vacuum _,
+          BoundStatement.Session _ ->
+          null;
+    };
+  }
+}

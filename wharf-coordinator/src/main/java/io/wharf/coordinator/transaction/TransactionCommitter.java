@@ -1,0 +1,103 @@
+package io.wharf.coordinator.transaction;
+
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.settings.Settings;
+import io.wharf.schema.TableDefinition;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.IdempotencyKey;
+import io.wharf.table.IdempotencyKeys;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.CommitRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits one session's transactions, applies each idempotency key once, and reports the outcome.
+ */
+final class TransactionCommitter {
+  private static final String RESOLUTION_TAG = "RESOLVE";
+
+  private final CommitService commits;
+  private final ClientChannel channel;
+
+  TransactionCommitter(CommitService commits, ClientChannel channel) {
+    this.commits = commits;
+    this.channel = channel;
+  }
+
+  /**
+   * Commits {@code request}, and returns whether its key was known to have committed before.
+   *
+   * @param repeated null unless the request's write was skipped as a repetition of this entry
+   */
+  boolean commit(
+      CommitRequest request,
+      IdempotencyKeys.@Nullable Entry repeated,
+      Settings settings,
+      Cancellation cancellation) {
+    IdempotencyKey key = request.summary().idempotencyKey();
+    IdempotencyKeys.Entry earlier = repeated;
+    if (earlier == null && key != null) {
+      earlier = commits.getLastKnownSnapshot().getIdempotencyKeys().findEntry(key.name());
+      if (earlier != null && !earlier.isRepeatedBy(key.digest(), request.summary().commandTag())) {
+        throw earlier.createReuseError();
+      }
+    }
+    CommitOutcome.Committed result =
+        commits.commit(
+            earlier == null ? request : selectTemporaryChanges(request),
+            settings.lockTimeout,
+            cancellation::throwIfRequested);
+    if (earlier != null) {
+      result = earlier.result();
+      channel.bufferNotice(
+          "idempotency key \"%s\" is already committed; nothing was applied again"
+              .formatted(earlier.key().getUnqualifiedName()));
+    }
+    if (settings.isOn(Setting.REPORT_VERSIONS)) {
+      channel.bufferNotice("commit " + result.sequence() + " position " + result.position());
+    }
+    return earlier != null;
+  }
+
+  /** Returns the commit that has {@code keyName}, or null after logging that none ever will. */
+  CommitOutcome.@Nullable Committed resolveKey(String keyName) {
+    CommitOutcome.Committed result =
+        commits.commit(
+            commits
+                .begin(false)
+                .toRequest(RESOLUTION_TAG, 0, new IdempotencyKey(keyName, "", true)),
+            Duration.ZERO);
+    return result.commandTag().equals(RESOLUTION_TAG) ? null : result;
+  }
+
+  /** The first use of a key did not write this session's temporary tables. */
+  private CommitRequest selectTemporaryChanges(CommitRequest request) {
+    Set<Long> tableIds = new HashSet<>();
+    for (TableState table : commits.getLastKnownSnapshot().getTables()) {
+      if (TableDefinition.isTemporarySchema(table.getDefinition().schemaName())) {
+        tableIds.add(table.getDefinition().id());
+      }
+    }
+    List<Change> changes = new ArrayList<>();
+    for (Change change : request.changes()) {
+      if (change instanceof Change.CreateTable(TableDefinition table)
+          && TableDefinition.isTemporarySchema(table.schemaName())) {
+        tableIds.add(table.id());
+        changes.add(change);
+      } else if (change instanceof Change.TableChange tableChange
+          && tableIds.contains(tableChange.tableId())) {
+        changes.add(change);
+      }
+    }
+    return CommitRequest.of(request.snapshotSequence(), "COMMIT", changes.toArray(Change[]::new));
+  }
+}

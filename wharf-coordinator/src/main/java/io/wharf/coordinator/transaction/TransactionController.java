@@ -1,0 +1,422 @@
+package io.wharf.coordinator.transaction;
+
+import io.wharf.coordinator.access.PrivilegeCommands;
+import io.wharf.coordinator.access.SessionUser;
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.client.ClientSession.TransactionStatus;
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.commit.ReservationLease;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.settings.SessionSettings;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.settings.Settings;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.table.Change;
+import io.wharf.table.CommitOutcome;
+import io.wharf.table.IdempotencyKey;
+import io.wharf.table.IdempotencyKeys;
+import io.wharf.table.ScanRead;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's transaction and its settings, which are committed and rolled back together. Outside
+ * BEGIN and COMMIT, the statements up to the protocol's next synchronization point form an implicit
+ * transaction. Confined to the session's thread, except for {@link #getStatus} and {@link
+ * #getSettings}.
+ */
+public final class TransactionController {
+  /** All that a rollback restores besides the changes. */
+  private record RestorePoint(
+      SessionSettings settings,
+      boolean isKeyInDoubt,
+      IdempotencyKeyState keyState,
+      @Nullable WriteResult lastWrite) {}
+
+  private record Savepoint(String name, Transaction.Savepoint changes, RestorePoint state) {}
+
+  private final CommitService commits;
+  private final TransactionCommitter committer;
+  private final SessionUser user;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+
+  private volatile TransactionStatus status = TransactionStatus.IDLE;
+  private volatile SessionSettings settings;
+  private IdempotencyKeyState keyState = IdempotencyKeyState.EMPTY;
+
+  /** Null until a statement of the transaction has written. */
+  private @Nullable WriteResult lastWrite;
+
+  /** The state before the transaction, or null outside one. */
+  private @Nullable RestorePoint initialState;
+
+  /** Null until a statement needs a snapshot. */
+  private @Nullable Transaction transaction;
+
+  /** Null unless the transaction has reserved rows. */
+  private @Nullable ReservationLease lease;
+
+  private long startMicroseconds;
+  private boolean isRetryingAfterConflict;
+
+  /**
+   * Whether a transaction has failed since the idempotency key was set. The next write may then be
+   * its retry, which needs the key, or another job's, which would consume it.
+   */
+  private boolean isKeyInDoubt;
+
+  /**
+   * The text digest of the last write if its key discarded it in autocommit mode, and otherwise
+   * empty. If that statement follows with other parameters, it continues a repeated batch.
+   */
+  private String repeatedText = "";
+
+  public TransactionController(
+      CommitService commits, ClientChannel channel, SessionUser user, Settings startupSettings) {
+    this.commits = commits;
+    this.committer = new TransactionCommitter(commits, channel);
+    this.user = user;
+    this.settings = SessionSettings.of(startupSettings);
+  }
+
+  public Settings getSettings() {
+    return settings.current();
+  }
+
+  /**
+   * Sets {@code setting} to the canonical {@code value}, or to its start-up value if that is null.
+   */
+  public void changeSetting(Setting setting, @Nullable String value, boolean local) {
+    beginImplicit();
+    if (setting.equals(Setting.ROLE) && value != null) {
+      user.checkRoleSetting(value);
+    }
+    updateSettings(previous -> previous.with(setting, value, local));
+    if (setting.equals(Setting.IDEMPOTENCY_KEY)) {
+      isKeyInDoubt &= local;
+      repeatedText = "";
+    }
+  }
+
+  public TransactionStatus getStatus() {
+    return status;
+  }
+
+  public boolean isExplicit() {
+    return status != TransactionStatus.IDLE;
+  }
+
+  public boolean holdsReservation() {
+    return lease != null;
+  }
+
+  /** Returns whether a query or a savepoint has fixed the transaction's modes. */
+  public boolean hasStarted() {
+    return transaction != null;
+  }
+
+  /**
+   * Returns whether the transaction has run a statement that writes, even if it changed nothing.
+   */
+  public boolean hasWritten() {
+    return !keyState.equals(IdempotencyKeyState.EMPTY);
+  }
+
+  public boolean hasChanges() {
+    return transaction != null && transaction.hasChanges();
+  }
+
+  /** Returns whether the session's last attempt to write ended in a conflict. */
+  public boolean isRetryingAfterConflict() {
+    return isRetryingAfterConflict;
+  }
+
+  public EvaluationContext getEvaluationContext() {
+    beginImplicit();
+    return new EvaluationContext(getSettings().timeZone, startMicroseconds);
+  }
+
+  public Transaction getTransaction() {
+    beginImplicit();
+    if (transaction == null) {
+      transaction =
+          commits.begin(
+              Set.of("repeatable read", "serializable")
+                  .contains(getSettings().get(Setting.ISOLATION)));
+    }
+    return transaction;
+  }
+
+  /** Begins a transaction, unless one is open. */
+  public void beginImplicit() {
+    if (initialState == null) {
+      initialState = captureState();
+      startMicroseconds = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+      updateSettings(SessionSettings::beginTransaction);
+    }
+  }
+
+  public void beginExplicit() {
+    beginImplicit();
+    status = TransactionStatus.IN_TRANSACTION;
+  }
+
+  /**
+   * Returns the snapshot of a new statement: the newest one, or the pinned one, with the
+   * transaction's writes.
+   */
+  public Snapshot beginStatement(boolean requiresFreshSnapshot) {
+    boolean fresh = requiresFreshSnapshot && getSettings().readsFreshSnapshots();
+    return trackConflict(
+        () ->
+            getTransaction()
+                .beginStatement(
+                    fresh ? commits.getFreshSnapshot() : commits.getLastKnownSnapshot()));
+  }
+
+  /** The reservation of a transaction that stays idle expires. */
+  public void setIdle(boolean idle) {
+    if (lease != null) {
+      lease.setIdle(idle);
+    }
+  }
+
+  public void requireWritable(String commandName) {
+    beginImplicit();
+    if (getSettings().isOn(Setting.READ_ONLY) || !getSettings().readsFreshSnapshots()) {
+      throw WharfException.format(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute %s in a read-only transaction",
+          commandName);
+    }
+  }
+
+  /** Reserves {@code reads} until the transaction ends. */
+  public void reserveReads(
+      long startSequence, long targetTableId, List<ScanRead> reads, Cancellation cancellation) {
+    lease =
+        commits.reserve(
+            getTransaction().getId(),
+            startSequence,
+            targetTableId,
+            reads,
+            getSettings().lockTimeout,
+            cancellation::throwIfRequested);
+  }
+
+  /**
+   * Returns null if {@code write} must run, or the result of its first run if it must be skipped.
+   *
+   * @throws WharfException 55000 if the write could not be applied exactly once
+   */
+  public @Nullable WriteResult beginWrite(WriteIntent write) {
+    String keyName = getCurrentKeyName();
+    keyState =
+        keyState.addWrite(
+            write, keyName, commits.getLastKnownSnapshot().getIdempotencyKeys(), isExplicit());
+    if (!write.isDurable()) {
+      return null;
+    }
+    IdempotencyKeys.Entry repeated = keyState.repeated();
+    if (repeated != null) {
+      return new WriteResult(repeated.result().commandTag(), repeated.result().rowCount());
+    }
+    String key = getSettings().get(Setting.IDEMPOTENCY_KEY);
+    if (isKeyInDoubt
+        && !key.isEmpty()
+        && key.equals(settings.session().get(Setting.IDEMPOTENCY_KEY))) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a transaction with idempotency key \"%s\" did not commit: SET wharf.idempotency_key again"
+              + " to retry it, or RESET it before a different write",
+          key);
+    }
+    if (write.delivery() == WriteIntent.Delivery.PREPARED_WITH_PARAMETERS
+        && write.textDigest().equals(repeatedText)) {
+      throw new WharfException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this statement continues a repeated batch, whose idempotency key covered only its first"
+              + " transaction: turn autocommit off, or RESET wharf.idempotency_key to write without a key");
+    }
+    return null;
+  }
+
+  /** Records what the current statement read and changed. */
+  public void recordChanges(List<ScanRead> reads, List<Change> changes) {
+    getTransaction()
+        .record(reads, new PrivilegeCommands(user.getAuthorizer()).addOwnership(changes));
+  }
+
+  /** Binds the idempotency key to the rows that the current statement got from the client. */
+  public void recordClientRows(String rowsDigest) {
+    keyState = keyState.addClientRows(rowsDigest);
+  }
+
+  public void completeWrite(WriteResult result) {
+    lastWrite = result;
+  }
+
+  /**
+   * Commits and ends the transaction, if there is one. {@code cancellation} ends a wait for a
+   * reservation.
+   */
+  public void commit(Cancellation cancellation) {
+    try {
+      if (lastWrite != null) {
+        commitWrites(lastWrite, cancellation);
+      } else if (hasChanges()) {
+        throw new IllegalStateException(
+            "a statement recorded changes, but returned no WriteResult");
+      }
+    } catch (RuntimeException e) {
+      rollBack();
+      throw e;
+    }
+    endTransaction();
+  }
+
+  public void rollBack() {
+    if (initialState != null) {
+      boolean hasFailed = status == TransactionStatus.FAILED || lastWrite != null;
+      restoreState(initialState);
+      isKeyInDoubt |= hasFailed;
+      endTransaction();
+    }
+  }
+
+  /** Handles an error of the current statement. */
+  public void abortStatement() {
+    beginImplicit();
+    if (isExplicit()) {
+      status = TransactionStatus.FAILED;
+    } else {
+      rollBack();
+      isKeyInDoubt = true;
+    }
+  }
+
+  public void createSavepoint(String name) {
+    requireExplicit("SAVEPOINT");
+    savepoints.add(new Savepoint(name, getTransaction().createSavepoint(), captureState()));
+  }
+
+  public void releaseSavepoint(String name) {
+    requireExplicit("RELEASE SAVEPOINT");
+    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+  }
+
+  public void rollBackToSavepoint(String name) {
+    requireExplicit("ROLLBACK TO SAVEPOINT");
+    savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
+    getTransaction().rollBackTo(savepoints.getLast().changes());
+    restoreState(savepoints.getLast().state());
+    status = TransactionStatus.IN_TRANSACTION;
+  }
+
+  /** Throws 25001 inside BEGIN or after a change, where {@code commandName} could not be undone. */
+  public void requireNoTransactionBlock(String commandName) {
+    if (isExplicit() || hasChanges()) {
+      throw WharfException.format(
+          SqlState.ACTIVE_SQL_TRANSACTION, "%s cannot run inside a transaction block", commandName);
+    }
+  }
+
+  /** Returns the commit that has {@code key}, or null after logging that none ever will. */
+  public CommitOutcome.@Nullable Committed resolveIdempotencyKey(String key) {
+    requireWritable("RESOLVE");
+    requireNoTransactionBlock("RESOLVE");
+    if (key.isEmpty()) {
+      throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the idempotency key is empty");
+    }
+    return committer.resolveKey(
+        IdempotencyKey.qualifyName(user.getRole(), Setting.IDEMPOTENCY_KEY.normalize(key)));
+  }
+
+  private void commitWrites(WriteResult write, Cancellation cancellation) {
+    isRetryingAfterConflict = false;
+    IdempotencyKey key = keyState.findCommitKey(getCurrentKeyName());
+    if (key == null && !hasChanges()) {
+      return;
+    }
+    CommitRequest request = getTransaction().toRequest(write.commandTag(), write.rowCount(), key);
+    boolean wasRepeated =
+        trackConflict(
+            () -> committer.commit(request, keyState.repeated(), getSettings(), cancellation));
+    if (key != null && key.name().equals(getCurrentKeyName())) {
+      changeSetting(Setting.IDEMPOTENCY_KEY, "", false);
+    }
+    repeatedText = wasRepeated && !isExplicit() ? keyState.digest().lastText() : "";
+  }
+
+  private String getCurrentKeyName() {
+    String key = getSettings().get(Setting.IDEMPOTENCY_KEY);
+    return key.isEmpty() ? "" : IdempotencyKey.qualifyName(user.getRole(), key);
+  }
+
+  private <T> T trackConflict(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (WharfException e) {
+      isRetryingAfterConflict |= e.getSqlState() == SqlState.SERIALIZATION_FAILURE;
+      throw e;
+    }
+  }
+
+  private void updateSettings(UnaryOperator<SessionSettings> update) {
+    SessionSettings previous = settings;
+    settings = update.apply(previous);
+  }
+
+  private RestorePoint captureState() {
+    return new RestorePoint(settings, isKeyInDoubt, keyState, lastWrite);
+  }
+
+  private void restoreState(RestorePoint state) {
+    settings = state.settings();
+    isKeyInDoubt = state.isKeyInDoubt();
+    keyState = state.keyState();
+    lastWrite = state.lastWrite();
+  }
+
+  private void endTransaction() {
+    if (lease != null) {
+      lease.close();
+    }
+    lease = null;
+    transaction = null;
+    initialState = null;
+    lastWrite = null;
+    keyState = IdempotencyKeyState.EMPTY;
+    savepoints.clear();
+    updateSettings(SessionSettings::endTransaction);
+    status = TransactionStatus.IDLE;
+  }
+
+  private void requireExplicit(String commandName) {
+    if (!isExplicit()) {
+      throw WharfException.format(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "%s can only be used in transaction blocks",
+          commandName);
+    }
+  }
+
+  private int findSavepoint(String name) {
+    int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+    if (index < 0) {
+      throw WharfException.format(
+          SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist", name);
+    }
+    return index;
+  }
+}

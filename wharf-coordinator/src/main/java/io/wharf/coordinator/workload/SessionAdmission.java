@@ -1,0 +1,68 @@
+package io.wharf.coordinator.workload;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.coordinator.progress.StatementProgress;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.table.access.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One session's tickets in the admission queue. Confined to its thread, except for {@link
+ * #isQueued}.
+ *
+ * <p>Invariant: a session waits for a slot only while it holds no slot and no reservation, for
+ * which a running statement might be waiting. So admission cannot deadlock.
+ */
+public final class SessionAdmission {
+  private final AdmissionQueue queue;
+  private final BooleanSupplier holdsReservation;
+  private final List<AdmissionQueue.Ticket> tickets = new ArrayList<>();
+  private volatile boolean isQueued;
+
+  public SessionAdmission(AdmissionQueue queue, BooleanSupplier holdsReservation) {
+    this.queue = queue;
+    this.holdsReservation = holdsReservation;
+  }
+
+  /** See {@link AdmissionQueue#createTicket}. */
+  public AdmissionQueue.Ticket createTicket(Role role, boolean isQuery, Cancellation cancellation) {
+    tickets.removeIf(AdmissionQueue.Ticket::isClosed);
+    tickets.add(queue.createTicket(role, isQuery, cancellation));
+    return tickets.getLast();
+  }
+
+  /**
+   * Gives {@code ticket} a slot, and returns whether it waited. {@code isExempt} is asked only at a
+   * limit.
+   */
+  @CanIgnoreReturnValue
+  public boolean acquireSlot(AdmissionQueue.Ticket ticket, BooleanSupplier isExempt) {
+    if (!ticket.hasSlot()) {
+      ticket.requestSlot();
+    }
+    if (ticket.hasSlot()) {
+      return false;
+    }
+    if (tickets.stream().anyMatch(other -> !other.equals(ticket) && other.hasSlot())
+        || holdsReservation.getAsBoolean()
+        || isExempt.getAsBoolean()) {
+      ticket.takeSlotAboveLimit();
+      return false;
+    }
+    isQueued = true;
+    StatementProgress.publishQueued(true);
+    try {
+      ticket.awaitSlot();
+      return true;
+    } finally {
+      isQueued = false;
+      StatementProgress.publishQueued(false);
+    }
+  }
+
+  public boolean isQueued() {
+    return isQueued;
+  }
+}

@@ -1,0 +1,111 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.coordinator.workload.AdmissionLimits;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGStatement;
+
+/** Session commands, prepared statements, idle transactions and idle cursors. */
+class SessionTest extends InProcessClusterTest {
+  @Test
+  void discardAllIsRefusedInsideTransaction() {
+    first.execute("CREATE TEMP TABLE scratch AS SELECT 1 id", "BEGIN");
+    assertThat(first.tryExecute("DISCARD ALL")).isEqualTo("25001");
+    first.execute("ROLLBACK");
+    assertThat(first.query("SELECT id FROM scratch")).isEqualTo("1");
+  }
+
+  @Test
+  void readOnlyTransactionStaysSoAfterItsFirstQuery() {
+    first.execute(
+        "BEGIN READ ONLY", "SET TRANSACTION READ WRITE", "SELECT 1", "SET TRANSACTION READ ONLY");
+    assertThat(first.tryExecute("SET TRANSACTION READ WRITE")).isEqualTo("25001");
+  }
+
+  @Test
+  void statementTimestampAdvancesInsideTransaction() {
+    assertThat(first.query("SELECT statement_timestamp() = now()")).isEqualTo("t");
+    first.execute(
+        "CREATE TABLE events (id integer, at timestamptz DEFAULT statement_timestamp())",
+        "CREATE VIEW clock AS SELECT statement_timestamp() at",
+        "BEGIN",
+        "SELECT pg_sleep(0.01)",
+        "INSERT INTO events (id) VALUES (1)");
+    assertThat(
+            first.query(
+                "SELECT statement_timestamp() > now(), events.at > now(), clock.at > now() FROM events, clock"))
+        .isEqualTo("t t t");
+  }
+
+  @Test
+  void acceptsResetOfConnectionPool() {
+    first.execute(
+        "SET client_encoding = '''utf-8'''",
+        "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;");
+    assertThat(first.query("SHOW client_encoding")).isEqualTo("UTF8");
+    assertThat(first.tryExecute("CLOSE missing")).isEqualTo("34000");
+  }
+
+  @Test
+  void refusesUnknownDatabase() throws SQLException {
+    String url = first.getConnection().getMetaData().getURL();
+    assertThatThrownBy(() -> new SqlClient(url.replace("/wharf?", "/staging?")))
+        .hasMessageContaining("SQLSTATE 3D000");
+  }
+
+  @Test
+  void preparedQueryFailsAfterItsColumnsAreReordered() throws SQLException {
+    createTable(1);
+    try (PreparedStatement query = first.getConnection().prepareStatement("SELECT * FROM t")) {
+      query.unwrap(PGStatement.class).setPrepareThreshold(1);
+      query.executeQuery().close();
+      second.execute("DROP TABLE t", "CREATE TABLE t (v integer, id integer)");
+      first.execute("BEGIN");
+      assertThatThrownBy(query::executeQuery)
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
+    }
+  }
+
+  @Test
+  void idleTransactionEndsAtItsTimeout() {
+    createTable(1);
+    String state = "SELECT state FROM system.sessions WHERE pid = " + first.getProcessId();
+    first.execute("BEGIN", "DELETE FROM t", "SET idle_in_transaction_session_timeout = 10");
+    Concurrency.waitUntil("the session has ended", () -> second.query(state).isEmpty());
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("25P03");
+    assertThat(second.query("SELECT id FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void idleCursorsHoldNoSlot() throws SQLException {
+    int cursorCount = AdmissionLimits.DEFAULT.maxRunningCount() + 1;
+    List<ResultSet> cursors = new ArrayList<>();
+    while (cursors.size() < cursorCount) {
+      Connection connection = cluster.connect(0).getConnection();
+      connection.setAutoCommit(false);
+      Statement statement = connection.createStatement();
+      statement.setFetchSize(2);
+      cursors.add(statement.executeQuery("SELECT * FROM generate_series(1, 3000)"));
+    }
+    assertThat(
+            first.queryLong(
+                "SELECT count(*) FROM system.sessions WHERE state = 'idle in transaction'"))
+        .isGreaterThanOrEqualTo(cursorCount);
+    long sum = 0;
+    cursors.getFirst().setFetchSize(1000);
+    while (cursors.getFirst().next()) {
+      sum += cursors.getFirst().getLong(1);
+    }
+    assertThat(sum).isEqualTo(4_501_500);
+  }
+}

@@ -87,8 +87,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             previousListIsStopped,
             readPredicates);
     Compactor compactor = new Compactor(commits, scheduler);
-    this.monitoring =
-        Monitoring.create(configuration.coordinators(), node, membership, commits);
+    this.monitoring = Monitoring.create(configuration.coordinators(), node, membership, commits);
     this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.store());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);

@@ -204,6 +204,7 @@ public final class TransactionController {
   /** Reserves {@code reads} until the transaction ends. */
   public void reserveReads(
       long startSequence, long targetTableId, List<ScanRead> reads, Cancellation cancellation) {
+    getTransaction().unpinIfUnused();
     lease =
         commits.reserve(
             getTransaction().getId(),

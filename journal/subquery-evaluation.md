@@ -12,7 +12,7 @@ and the differential generator produced no other kind. Comparisons with PostgreS
 
 ## Options
 
-Only the chosen options were built. The others were rejected by reasoning, and have no measurements.
+The rejected options were not built, and have no measurements.
 
 | Fault | Option | Verdict |
 |---|---|---|
@@ -24,7 +24,8 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 | Errors | Carry errors as values, and raise them at the outer row | Rejected: it changes every kernel, aggregate and join |
 | Errors | Join with the domain before an expression that can fail | Only for nested correlation: `IS NOT DISTINCT FROM` hides constants from `EqualityInference`, so a point lookup would scan the inner table |
 | Errors | Semi-join with a copy of the outer rows | Chosen: the original equalities remain. It costs a second scan of the outer input |
-| Branches | Make the branch's condition a column, and correlate the subquery with it | Chosen: the same semi-join then leaves the subquery without input |
+| Branches | Make the branch's condition a column, and correlate the subquery with it | Chosen for a correlated subquery: the same semi-join then leaves it without input |
+| Branches | Semi-join each source of the subquery with the first outer row that takes the branch | Chosen for an uncorrelated one. Correlating it was tried first, but cannot apply to a volatile subquery, and missed the join keys inside it |
 
 A `Barrier` node keeps expressions that can fail above these joins. It also implements `MATERIALIZED`: sharing the plan
 instead would stop harmless predicates from pruning files.
@@ -40,3 +41,7 @@ instead would stop harmless predicates from pruning files.
 ## Result
 
 EXPLAIN is unchanged for the 22 TPC-H and 103 TPC-DS queries at scale factor 0.01.
+
+`PlanValidator` runs after each pass. Planning a dashboard query (one join, a grouping and a top-N) took 43, 49 and 60 µs of
+CPU time with it, and 32, 23 and 37 µs without, alternately on a shared machine. It reported one defect of this change,
+a shared plan that read an outer column, as XX000.

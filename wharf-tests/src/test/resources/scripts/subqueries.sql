@@ -162,3 +162,25 @@ SET TIME ZONE 'Pacific/Apia';
 SELECT count(*) FROM t WHERE d = TIMESTAMPTZ '2011-12-31'; -- rows: 2
 SELECT count(*) FROM t WHERE d < TIMESTAMPTZ '2011-12-31'; -- rows: 1
 SELECT count(*) FROM t WHERE d IN (TIMESTAMPTZ '2011-12-31', TIMESTAMPTZ '2012-01-01'); -- rows: 3
+
+-- case: guards and selections apply through joins, views and volatile subqueries
+CREATE TABLE t (kind text, content text, n integer);
+INSERT INTO t VALUES ('number', '10', 5), ('word', 'abc', 0), ('word', 'def', 0), ('large', '1', 2000000000);
+CREATE TABLE k AS SELECT 'number'::text AS kind, 10 AS total;
+CREATE VIEW sums AS SELECT kind, n, (SELECT sum(content::integer) FROM t WHERE t.kind = o.kind) AS v FROM t o;
+SELECT v FROM sums JOIN k USING (kind); -- rows: 10
+SELECT v FROM sums s, k WHERE s.kind = k.kind; -- rows: 10
+SELECT v FROM sums WHERE kind IN (SELECT kind FROM k); -- rows: 10
+SELECT v FROM sums WHERE n - 1 = 4; -- rows: 10
+SELECT count(*) FROM sums; -- rows: 4
+SELECT count(*) FROM (SELECT (SELECT n FROM t WHERE t.kind = o.kind) FROM t o) x; -- rows: 4
+SELECT v FROM (SELECT kind, (SELECT n FROM t WHERE t.kind = o.kind) AS v FROM t o) x JOIN k USING (kind); -- rows: 5
+SELECT CASE WHEN total > 10 THEN (SELECT sum(random() / n) FROM t) END FROM k; -- rows: NULL
+SELECT CASE WHEN total > 10 THEN (SELECT count(*) FROM k, t WHERE total = content::integer) END FROM k; -- rows: NULL
+SELECT CASE WHEN total > 10 THEN (SELECT count(*) FROM k LEFT JOIN t ON total = content::integer) END FROM k; -- rows: NULL
+SELECT CASE WHEN total > 10 THEN (SELECT count(*) FROM k WHERE total NOT IN (SELECT 10 / n FROM t LIMIT 9)) END FROM k; -- rows: NULL
+SELECT (SELECT count(*) FROM t JOIN k i ON i.total = content::integer WHERE t.kind = k.kind) FROM k; -- rows: 1
+SELECT (SELECT count(*) FROM t, k i WHERE t.kind = k.kind AND i.total = content::integer) FROM k; -- rows: 1
+SELECT (SELECT v FROM (SELECT kind, sum(content::integer) AS v FROM t GROUP BY kind) x WHERE x.kind = k.kind) FROM k; -- rows: 10
+SELECT (SELECT count(*) FROM (SELECT kind, content::integer AS v FROM t) x WHERE x.kind = k.kind AND v > 5) FROM k; -- rows: 1
+SELECT (SELECT sum(v) FROM (SELECT kind, content::integer AS v FROM t UNION ALL SELECT kind, 10 / n FROM t) x WHERE x.kind = k.kind) FROM k; -- rows: 12

@@ -248,6 +248,9 @@ final class DependentJoin {
       case Filter filter -> unnestFilter(filter);
       case Barrier barrier -> {
         Unnested input = unnest(barrier.input());
+        if (Plans.containsPartialExpression(inner)) {
+          input = restrictRows(input);
+        }
         yield input.withPlan(Plans.addBarrier(input.plan()));
       }
       case Project project -> unnestProject(project);

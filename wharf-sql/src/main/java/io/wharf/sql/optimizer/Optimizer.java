@@ -70,8 +70,7 @@ public final class Optimizer {
 
   private PlanNode restructure(PlanNode normalized, boolean ordered, OptionalInt targetScanId) {
     PlanNode root =
-        runPass("ProjectionPullup", normalized, plan -> ProjectionPullup.rewrite(plan, context));
-    root = runPass("AggregateRewriter", root, plan -> AggregateRewriter.rewrite(plan, context));
+        runPass("AggregateRewriter", normalized, plan -> AggregateRewriter.rewrite(plan, context));
     root = runPass("PredicatePushdown", root, plan -> PredicatePushdown.rewrite(plan, context));
     root = mergeProjections(root);
     root = runPass("LimitPushdown", root, plan -> LimitPushdown.rewrite(plan, ordered));

@@ -4,6 +4,7 @@ import static io.wharf.sql.expression.Expressions.collectVariables;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.expression.Expression.IsNull;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
@@ -69,6 +70,11 @@ public final class PlanVariables {
     visitAll(root, node -> used.addAll(collectUsed(node)));
     used.removeAll(collectDefined(root));
     return used;
+  }
+
+  /** Returns the variables that {@code expression} reads, also in its subqueries. */
+  static Set<Variable> collectFree(Expression expression) {
+    return collectFree(new Filter(Plans.ONE_ROW, new IsNull(expression)));
   }
 
   static Set<Variable> collectDefined(PlanNode root) {

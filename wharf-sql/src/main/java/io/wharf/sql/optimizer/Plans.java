@@ -212,6 +212,11 @@ public final class Plans {
     return PlanNodes.getExpressions(node).stream().anyMatch(predicate);
   }
 
+  static boolean containsPartialExpression(PlanNode root) {
+    return PlanNodes.containsMatch(
+        root, node -> hasExpression(node, ExpressionAnalysis::isPartial));
+  }
+
   /** Returns whether a node in the tree of {@code root} has a subquery. */
   static boolean containsSubquery(PlanNode root) {
     return PlanNodes.containsMatch(

@@ -2,12 +2,14 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
-import static io.wharf.sql.expression.Expressions.collectVariables;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.Plans.createJoin;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
 
 import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Subquery;
+import io.wharf.sql.expression.Expression.SubqueryKind;
+import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
@@ -26,8 +28,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Moves the partial expressions of a projection above the joins and filters that do not read them,
- * so that they are not evaluated for the rows that those drop.
+ * Moves the partial expressions and subqueries of a projection above the joins and filters that do
+ * not read them, so that they are not evaluated for the rows that those drop.
  */
 final class ProjectionPullup {
   /** A projection in two parts: {@code deferred} computes the columns that {@code plan} lacks. */
@@ -42,25 +44,33 @@ final class ProjectionPullup {
             .noneMatch(
                 child ->
                     child instanceof Project
-                        && Plans.hasExpression(child, ExpressionAnalysis::isPartial))) {
+                        && Plans.hasExpression(child, ProjectionPullup::isPartial))) {
       return node;
     }
     if (node instanceof Project project) {
-      return ProjectionMerger.merge(project, context.getSimplifier());
+      return mergeProjections(project, context);
     }
-    Set<Variable> used = PlanVariables.collectUsed(node);
-    Predicate<Assignment> isDeferred =
-        assignment ->
-            !used.contains(assignment.variable())
-                && ExpressionAnalysis.isPartial(assignment.expression())
-                && !isVolatile(assignment.expression());
+    Set<Variable> used = PlanVariables.collectFree(PlanNodes.getExpressions(node).getFirst());
     if (node instanceof Join join) {
-      Split left = splitProjection(join.left(), isDeferred, join.kind() == JoinKind.FULL, context);
+      used.addAll(PlanVariables.collectFree(join.right()));
+    }
+    Predicate<Assignment> isDeferred = assignment -> isDeferrable(assignment, used);
+    if (node instanceof Join join) {
+      Split left =
+          splitProjection(
+              join.left(),
+              isDeferred,
+              join.kind() == JoinKind.FULL || join.kind() == JoinKind.RIGHT,
+              context);
+      // DependentJoin defers the projection of a lateral input.
+      boolean isLateral =
+          !DependentJoin.findCorrelatedVariables(join.left(), join.right()).isEmpty();
       Split right =
           splitProjection(
               join.right(),
-              isDeferred.and(assignment -> join.outputs().contains(assignment.variable())),
-              join.kind() != JoinKind.INNER,
+              isDeferred.and(
+                  assignment -> !isLateral && join.outputs().contains(assignment.variable())),
+              join.kind() != JoinKind.INNER && join.kind() != JoinKind.RIGHT,
               context);
       return appendDeferred(
           createJoin(join.kind(), left.plan(), right.plan(), join.condition(), join.mark()),
@@ -103,13 +113,55 @@ final class ProjectionPullup {
             new Assignment(
                 assignment.variable(),
                 ExpressionAnalysis.addGuard(guard, assignment.expression())));
-        operands.addAll(collectVariables(assignment.expression()));
+        operands.addAll(PlanVariables.collectFree(assignment.expression()));
       } else {
         kept.add(assignment);
       }
     }
     kept.addAll(Plans.passThrough(input.outputs().stream().filter(operands::contains).toList()));
     return new Split(new Project(input, List.copyOf(kept)), deferred);
+  }
+
+  private static PlanNode mergeProjections(Project project, OptimizerContext context) {
+    if (!Plans.hasExpression(project, ExpressionAnalysis::containsSubquery)
+        && !Plans.hasExpression(project.input(), ExpressionAnalysis::containsSubquery)
+        && !Plans.hasExpression(project.input(), ExpressionAnalysis::isVolatile)) {
+      return ProjectionMerger.merge(project, context.getSimplifier());
+    }
+    // ProjectionMerger does not look into subqueries, so only a mere copy of a column is replaced.
+    Set<Variable> used = new HashSet<>();
+    PlanNodes.getExpressions(project).stream()
+        .filter(expression -> !(expression instanceof Variable))
+        .forEach(expression -> used.addAll(PlanVariables.collectFree(expression)));
+    Split input =
+        splitProjection(
+            project.input(), assignment -> isDeferrable(assignment, used), false, context);
+    Map<Variable, Expression> definitions = Plans.indexByVariable(input.deferred());
+    return PlanNodes.mapExpressions(
+        new Project(input.plan(), project.assignments()),
+        expression -> substitute(expression, definitions));
+  }
+
+  private static boolean isDeferrable(Assignment assignment, Set<Variable> usedColumns) {
+    return !usedColumns.contains(assignment.variable())
+        && isPartial(assignment.expression())
+        && !Plans.containsVolatileCall(new Project(Plans.ONE_ROW, List.of(assignment)));
+  }
+
+  /** A subquery is partial if one of its expressions is, or if it may have too many rows. */
+  private static boolean isPartial(Expression expression) {
+    return !ExpressionAnalysis.isTrivial(expression)
+        && (ExpressionAnalysis.isPartial(expression)
+            || Expressions.containsMatch(
+                expression,
+                node ->
+                    node instanceof Subquery subquery
+                        && ((subquery.kind() == SubqueryKind.SCALAR
+                                && !DependentJoin.hasExactlyOneRow(subquery.plan()))
+                            || PlanNodes.containsMatch(
+                                subquery.plan(),
+                                inner ->
+                                    Plans.hasExpression(inner, ProjectionPullup::isPartial)))));
   }
 
   private static PlanNode appendDeferred(

@@ -29,15 +29,12 @@ import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
-import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.Filter;
-import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Step;
-import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
 import java.util.ArrayList;
@@ -119,7 +116,7 @@ final class SubqueryJoiner {
       return replaceInOperands(predicate, guard, this::replaceInPredicate);
     }
     return predicate instanceof Subquery subquery && subquery.kind() == SubqueryKind.ANY
-        ? markMatches(skipUnreached(prepare(subquery, guard), guard))
+        ? markMatches(skipUnreached(prepare(skipIfNeverReached(subquery, guard), guard), guard))
         : replaceSubqueries(predicate, guard);
   }
 
@@ -181,8 +178,9 @@ final class SubqueryJoiner {
    * gets no such column, because it could then not be copied.
    */
   private Expression computeIfVolatile(Expression operand, Expression guard) {
-    return isVolatile(operand) && PlanVariables.collectFree(plan).isEmpty()
-        ? appendColumn("operand", ExpressionAnalysis.addGuard(guard, operand))
+    Expression guarded = ExpressionAnalysis.addGuard(guard, operand);
+    return isVolatile(operand) && !readsEnclosingQuery(guarded)
+        ? appendColumn("operand", guarded)
         : operand;
   }
 
@@ -221,7 +219,7 @@ final class SubqueryJoiner {
     if (earlier != null && splitConjuncts(guard).containsAll(splitConjuncts(earlier.guard()))) {
       return earlier.value();
     }
-    Expression value = replaceSubquery(prepare(subquery, guard), guard);
+    Expression value = replaceSubquery(prepare(skipIfNeverReached(subquery, guard), guard), guard);
     if (!isVolatile(subquery) && !Plans.containsVolatileCall(subquery.plan())) {
       replacements.put(subquery, new Replacement(guard, value));
     }
@@ -287,7 +285,7 @@ final class SubqueryJoiner {
     if (hasOneRow
         && inner instanceof Project project
         && !Plans.containsVolatileCall(inner)
-        && (isCorrelated(inner) || mustBeReached(project, guard))) {
+        && (isCorrelated(inner) || SubqueryGates.mustBeReached(project, guard))) {
       // Inlined, the projection is evaluated only for the rows that need it.
       return joinScalar(
           project.input(), substitute(value, Plans.indexByVariable(project.assignments())), guard);
@@ -311,35 +309,53 @@ final class SubqueryJoiner {
    * the outer rows that reach the subquery.
    */
   private PlanNode skipUnreached(PlanNode inner, Expression guard) {
-    if (!PlanNodes.containsMatch(inner, node -> mustBeReached(node, guard))
+    if (!PlanNodes.containsMatch(inner, node -> SubqueryGates.mustBeReached(node, guard))
+        || isIndependent(inner, guard)
         // A new correlation would repeat a volatile call for each outer row.
         || (isCorrelated(inner) ? guard.equals(Expression.TRUE) : Plans.containsVolatileCall(inner))
-        || !OptimizerContext.canMakeRepeatable(plan)) {
+        || !OptimizerContext.canMakeRepeatable(new Filter(plan, guard))) {
       return inner;
     }
-    // In a CASE, the conjuncts of the guard cannot be separated.
-    Variable reached = appendColumn("reached", ExpressionAnalysis.addGuard(guard, Expression.TRUE));
-    return filterInputs(inner, reached, guard);
+    return SubqueryGates.filterInputs(inner, appendGuard(guard), guard);
   }
 
-  private static PlanNode filterInputs(PlanNode original, Variable reached, Expression guard) {
-    PlanNode node = PlanNodes.mapChildren(original, child -> filterInputs(child, reached, guard));
-    if (!mustBeReached(node, guard)) {
-      return node;
+  /**
+   * Leaves an uncorrelated {@code subquery} without input unless some outer row reaches it. Unlike
+   * {@link #skipUnreached}, this adds no correlation, so it is still evaluated once.
+   */
+  private Subquery skipIfNeverReached(Subquery subquery, Expression guard) {
+    PlanNode rows = subquery.plan();
+    boolean isVolatile = Plans.containsVolatileCall(rows);
+    // These projections are inlined or removed.
+    while (!isVolatile
+        && rows instanceof Project project
+        && (subquery.kind() == SubqueryKind.EXISTS
+            || (subquery.kind() == SubqueryKind.SCALAR && DependentJoin.hasExactlyOneRow(rows)))
+        && !Plans.hasExpression(rows, ExpressionAnalysis::containsSubquery)) {
+      rows = project.input();
     }
-    if (node instanceof Values(var rows, var outputs)) {
-      return new Expand(new Filter(Plans.ONE_ROW, reached), rows, outputs);
+    if (!PlanVariables.containsMatch(rows, node -> SubqueryGates.mustBeReached(node, guard))
+        || !isIndependent(subquery.plan(), guard)) {
+      return subquery;
     }
-    return node instanceof Join join
-        ? join.withInputs(new Filter(join.left(), reached), join.right())
-        : PlanNodes.mapChildren(node, child -> new Filter(child, reached));
+    Variable reached = appendGuard(guard);
+    plan = context.makeRepeatable(plan);
+    PlanNode gated = SubqueryGates.gateSources(subquery.plan(), new Filter(plan, reached), context);
+    return new Subquery(subquery.kind(), gated, subquery.test(), subquery.type());
   }
 
-  /** Without a guard, a subquery is unreached only if there is no outer row. */
-  private static boolean mustBeReached(PlanNode node, Expression guard) {
-    return guard.equals(Expression.TRUE)
-        ? Plans.hasExpression(node, ExpressionAnalysis::isPartial)
-        : Plans.mayFail(node);
+  /** In a CASE, the conjuncts of {@code guard} cannot be separated. */
+  private Variable appendGuard(Expression guard) {
+    return appendColumn("reached", ExpressionAnalysis.addGuard(guard, Expression.TRUE));
+  }
+
+  private boolean isIndependent(PlanNode inner, Expression guard) {
+    return !isCorrelated(inner) && !readsEnclosingQuery(guard);
+  }
+
+  /** Returns whether the plan would be correlated with {@code column} as a new column. */
+  private boolean readsEnclosingQuery(Expression column) {
+    return !PlanVariables.collectFree(new Filter(plan, new IsNull(column))).isEmpty();
   }
 
   private boolean isCorrelated(PlanNode inner) {

@@ -11,7 +11,6 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.IsNull;
 import io.wharf.sql.expression.Expression.Subquery;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
@@ -41,7 +40,8 @@ final class SubqueryRemover {
   }
 
   static PlanNode rewrite(PlanNode root, OptimizerContext context) {
-    return new SubqueryRemover(context).rewriteNode(OuterFilterCopier.rewrite(root));
+    return new SubqueryRemover(context)
+        .rewriteNode(FilterCopier.rewrite(ProjectionPullup.rewrite(root, context)));
   }
 
   private PlanNode rewriteNode(PlanNode original) {
@@ -107,8 +107,7 @@ final class SubqueryRemover {
     if (!ExpressionAnalysis.containsSubquery(expression)) {
       return expression;
     }
-    Set<Variable> used =
-        PlanVariables.collectFree(new Filter(Plans.ONE_ROW, new IsNull(expression)));
+    Set<Variable> used = PlanVariables.collectFree(expression);
     if (Collections.disjoint(used, left.getPlan().outputs())) {
       return right.replaceSubqueries(expression);
     }

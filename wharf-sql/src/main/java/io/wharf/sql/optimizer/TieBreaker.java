@@ -43,9 +43,7 @@ public final class TieBreaker {
     if (Plans.isRepeatable(plan)) {
       return subquery;
     }
-    return isApplicable(plan)
-            && PlanNodes.containsMatch(
-                plan, node -> Plans.hasExpression(node, ExpressionAnalysis::isPartial))
+    return isApplicable(plan) && Plans.containsPartialExpression(plan)
         ? new Subquery(subquery.kind(), rewrite(plan), null, subquery.type())
         : null;
   }

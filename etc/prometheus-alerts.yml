@@ -40,6 +40,9 @@ groups:
         expr: max by (schema, table) (wharf_table_due_files) > 100
         for: 30m
         labels: {severity: ticket}
+      - alert: WharfPurgeOverdue
+        expr: max(wharf_purges_overdue) > 0
+        labels: {severity: ticket}
       - alert: WharfHeapNearlyFull
         expr: max by (node) (min_over_time(wharf_node_heap_after_gc_bytes[15m]) / wharf_node_heap_max_bytes) > 0.9
         for: 15m

@@ -68,3 +68,29 @@ One key costs a fifth of the table, and a batch never more than all of it. That 
 
 3 million tombstones take 58 MB of data files. An ERASE of 100,000 keys takes 0.25 s (median of 30). A single-row INSERT takes
 8.1 ms with no tombstones and 11.0 ms with 3 million (medians of 60).
+
+## Versions from before a row had the key
+
+Key tombstones hide a version only if it has the key, so a row whose customer was assigned later stayed readable. Three
+designs were compared on paper; none was timed.
+
+| Design | Why it was chosen or not |
+|---|---|
+| At read time, find the row ids that had an erased key in any file written since | Exact, but a read of an old version replays the log since then: millions of entries for a week |
+| Record (key hash, row id) whenever an update changes the key | Adds a join to the nightly MERGE, and misses updates from before `erase_key` was set |
+| **ERASE stores the ids of the rows that it deletes** | Chosen. It costs one more small file, and only for rows written within the retained history. It misses a row that was deleted before the ERASE |
+
+The ids have their own table, because they expire with history and must not be copied to a rebuilt or restored table,
+whose row ids differ.
+
+## Isolation of maintenance
+
+One loop served all tables, so one missing file stopped every purge. A thread for each table alone would multiply the
+load on the workers, and one shared semaphore would let a stuck table take every permit. So tables share a limit, and a
+table without a running task may exceed it by one. Compaction backs off by partition: by table, one damaged file would
+delay all 400,000.
+
+## Iceberg bounds
+
+Rewriting the files before each publication would hide erased rows from `_deleted`, but one key costs a fifth of the table,
+and such a reader holds the store's credentials anyway. The catalog omits the bounds of the files that a purge would rewrite.

@@ -132,6 +132,13 @@ public sealed interface Change {
   record RaiseFence(@Nullable Long tableId, Fence fence) implements Change {}
 
   /**
+   * Declares that the statement has written tombstones of a table, and adds them to its open batch.
+   *
+   * @param keyCount 0 if they hide no row, as in a new table, so that no purge is needed
+   */
+  record Erase(long tableId, long keyCount) implements Change {}
+
+  /**
    * Moves the table's erasure batches that end by {@code lastSequence} to {@code state}.
    *
    * @param expiryMillis for REWRITTEN: see {@link ErasureBatch}

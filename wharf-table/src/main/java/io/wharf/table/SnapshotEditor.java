@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import io.wharf.schema.TableKind;
+import io.wharf.storage.FileVersion;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -71,9 +73,8 @@ public final class SnapshotEditor {
    */
   public CommitRecord applyStatement(int position, StatementSummary summary, List<Change> changes) {
     Map<Long, DataFile> markedFiles = new HashMap<>();
-    for (Change change : changes) {
-      applyChange(change, sequence, markedFiles);
-      recordErasure(change);
+    boolean declaresErasures = changes.stream().anyMatch(Change.Erase.class::isInstance);
+for (Change change : changes) { applyChange(change, sequence, markedFiles); if (!declaresErasures) { inferErasure(change); }
     }
     release(summary.id());
     if (summary.idempotencyKey() != null) {
@@ -138,13 +139,11 @@ public final class SnapshotEditor {
             access.renameObject(Securable.ofView(view.schemaName(), name), Securable.ofView(view));
       }
       case Change.AccessChange step -> access = access.apply(step, this::hasObject);
-      case Change.CreateTable(TableDefinition definition) -> {
-        addEmptyTable(definition);
-        addTombstoneTable(definition);
-      }
-      case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
+      case Change.CreateTable(TableDefinition definition) -> addTable(createEmptyTable(definition));
+case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
       case Change.DropTable(long tableId) -> dropTable(tableId);
-      case Change.AdvancePurge step -> advancePurge(step);
+      case Change.Erase erase -> { if (dataSequence != FileVersion.UNASSIGNED) { addErasure(erase); } }
+case Change.AdvancePurge step -> advancePurge(step);
       case Change.Truncate(long tableId) -> {
         TableState table = getTable(tableId);
         putTable(new TableState(table.definition, FileIndex.EMPTY, table.nextRowId, Map.of()));
@@ -184,25 +183,26 @@ public final class SnapshotEditor {
     };
   }
 
-  private void addEmptyTable(TableDefinition definition) {
-    addTable(new TableState(definition, FileIndex.EMPTY, 0, Map.of()));
+  private static TableState createEmptyTable(TableDefinition definition) {
+    return new TableState(definition, FileIndex.EMPTY, 0, Map.of());
   }
 
-  private void addTombstoneTable(TableDefinition owner) {
-    if (TableKeys.findEraseKey(owner) != null
-        && !tables.containsKey(TableKeys.getCompanionId(owner.id()))) {
-      addEmptyTable(TableKeys.describeTombstoneTable(owner.id()));
+  private void addTombstoneTables(TableDefinition owner) {
+    for (TableKind kind : TableKind.TOMBSTONE_KINDS) {
+      if (TableKeys.findEraseKey(owner) != null && !tables.containsKey(kind.getTableId(owner.id()))) {
+        putTable(createEmptyTable(kind.describeTable(owner.id())));
+      }
     }
   }
 
-  /** Without its tombstones, the history of a table with erased rows must not be readable. */
+/** Without its tombstones, the history of a table with erased rows must not be readable. */
   private void dropTable(long tableId) {
     TableDefinition definition = getTable(tableId).definition;
     namespace = namespace.removeTable(definition);
     tables = tables.minus(tableId);
     access = access.removeObject(Securable.ofTable(tableId));
     if (TableKeys.findEraseKey(definition) != null) {
-      tables = tables.minus(TableKeys.getCompanionId(tableId));
+      TableKind.TOMBSTONE_KINDS.forEach(kind -> tables = tables.minus(kind.getTableId(tableId)));
     }
     if (erasures.containsKey(tableId)) {
       tableFences = tableFences.plus(tableId, new Fence(sequence, sequence));
@@ -211,49 +211,47 @@ public final class SnapshotEditor {
     }
   }
 
-  /** A write to a tombstone table is an ERASE. */
-  private void recordErasure(Change change) {
-    if (change instanceof Change.WriteRows write
-        && TableKeys.isTombstoneTable(getTable(write.tableId()).definition)) {
-      long ownerId = TableKeys.getCompanionId(write.tableId());
-      erasures =
-          erasures.plus(
-              ownerId,
-              ErasureBatch.addErasure(
-                  erasures.getOrDefault(ownerId, List.of()),
-                  getTable(ownerId).definition.name(),
-                  sequence,
-                  timestampMillis,
-                  write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()));
+  /** A stored statement may lack {@link Change.Erase}. Its writes of key tombstones then imply one. */
+  private void inferErasure(Change change) {
+    if (change instanceof Change.WriteRows write && TableKind.of(getTable(write.tableId()).definition) == TableKind.KEY_TOMBSTONES) {
+      addErasure(new Change.Erase(TableKind.KEY_TOMBSTONES.getOwnerId(write.tableId()), write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()));
     }
   }
 
-  private void advancePurge(Change.AdvancePurge step) {
+  private void addErasure(Change.Erase erase) {
+    long tableId = erase.tableId();
+    if (erase.keyCount() > 0) {
+      erasures = erasures.plus(tableId, ErasureBatch.addErasure(erasures.getOrDefault(tableId, List.of()), getTable(tableId).definition.name(), sequence, timestampMillis, erase.keyCount()));
+    }
+  }
+
+private void advancePurge(Change.AdvancePurge step) {
     List<ErasureBatch> batches = erasures.get(step.tableId());
     if (batches != null) {
       erasures =
           erasures.plus(
               step.tableId(),
-              batches.stream()
-                  .map(batch -> batch.advance(step, sequence, timestampMillis))
-                  .toList());
+              ErasureRetention.mergeOldestBatches(batches.stream().map(batch -> batch.advance(step, sequence, timestampMillis)).toList()));
+erasures = ErasureRetention.removeOldestDroppedTables(erasures, tables.keySet());
     }
     if (step.state() == ErasureBatch.State.REWRITTEN && tables.containsKey(step.tableId())) {
       putTable(getTable(step.tableId()).forgetErasedRows(step.lastSequence()));
     }
   }
 
+  /** A tombstone table replaces the empty one that came with its owner. */
   void addTable(TableState table) {
-    if (!TableKeys.isTombstoneTable(table.definition)) {
+    if (TableKind.of(table.definition) == TableKind.USER) {
       namespace = namespace.addTable(table.definition);
-    }
-    if (tables.containsKey(table.definition.id())) {
-      throw new IllegalArgumentException("table id " + table.definition.id() + " is in use");
+      if (tables.containsKey(table.definition.id())) {
+        throw new IllegalArgumentException("table id " + table.definition.id() + " is in use");
+      }
+      addTombstoneTables(table.definition);
     }
     putTable(table);
   }
 
-  private void putTable(TableState table) {
+private void putTable(TableState table) {
     tables = tables.plus(table.definition.id(), table);
   }
 
@@ -281,7 +279,7 @@ public final class SnapshotEditor {
     }
     namespace = namespace.removeTable(table.definition).addTable(definition);
     putTable(new TableState(definition, table.files, table.nextRowId, table.columnStatistics));
-    addTombstoneTable(definition);
+    addTombstoneTables(definition);
   }
 
   private void reserve(Reservation added) {

@@ -1,5 +1,6 @@
 package io.wharf.schema;
 
+import java.util.List;
 import io.wharf.type.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -23,4 +24,9 @@ public record Field(
 
   /** The row's 0-based position in its data file. Computed by scans and never stored. */
   public static final Field POSITION = new Field(2147483645, "_position", Type.BIGINT, false, null);
+
+/** Returns this field under a name that none of {@code others} has. Readers match it by id. */
+public Field withUniqueName(List<Field> others) {
+return others.stream().anyMatch(other -> other.name.equals(name)) ? new Field(id, name + "_", type, nullable, defaultExpression).withUniqueName(others) : this;
+}
 }

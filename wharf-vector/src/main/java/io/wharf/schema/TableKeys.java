@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options {@code unique_key} and {@code erase_key}. They are stored as properties that hold
  * field ids, so they survive the renaming of a column.
- *
- * <p>The tombstones of a table with an erase key are the rows of a companion table, which has no
- * name in any schema. So they are compacted, indexed, cached and validated like all other rows.
  */
 public final class TableKeys {
   public static final String UNIQUE_FIELD_IDS = "unique_key_field_ids";
@@ -20,10 +17,10 @@ public final class TableKeys {
   /** The key of the tombstones' HMAC, as the text of a random UUID. */
   public static final String ERASE_SECRET = "erase_secret";
 
-  /** The only column of a tombstone table. */
+  /** The only column of a table of {@link TableKind#KEY_TOMBSTONES}. */
   public static final Field KEY_HASH = new Field(1, "key_hash", Type.UUID, false, null);
 
-  private static final String TOMBSTONE_SCHEMA = "system";
+  
 
   private TableKeys() {}
 
@@ -43,27 +40,4 @@ public final class TableKeys {
     return fieldId == null ? null : table.getField(Integer.parseInt(fieldId));
   }
 
-  /** Maps a table's id to that of its tombstone table, and back. */
-  public static long getCompanionId(long tableId) {
-    return tableId ^ Long.MAX_VALUE;
   }
-
-  public static TableDefinition describeTombstoneTable(long tableId) {
-    List<Integer> keyIds = List.of(KEY_HASH.id());
-    return new TableDefinition(
-        getCompanionId(tableId),
-        TOMBSTONE_SCHEMA,
-        "tombstones_" + tableId,
-        1,
-        List.of(KEY_HASH),
-        KEY_HASH.id(),
-        List.of(),
-        keyIds,
-        keyIds,
-        Map.of());
-  }
-
-  public static boolean isTombstoneTable(TableDefinition table) {
-    return table.schemaName().equals(TOMBSTONE_SCHEMA);
-  }
-}

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.access;
 
+import io.wharf.schema.TableKind;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
@@ -189,7 +190,7 @@ public record PrivilegeCommands(Authorizer user) {
         user.snapshot().getTables().stream()
             .map(TableState::getDefinition)
             .filter(table -> schemaNames.contains(table.schemaName()))
-            .filter(table -> !TableKeys.isTombstoneTable(table))
+            .filter(table -> TableKind.of(table) == TableKind.USER)
             .map(Catalog.Table::new),
         user.snapshot().getViews().stream()
             .filter(view -> schemaNames.contains(view.schemaName()))

@@ -41,6 +41,15 @@ public final class StatementPrivileges {
       case BoundStatement.AddFiles _, BoundStatement.ImportTable _ ->
           user.requireAdministrator(USE_LOCATIONS);
       case BoundStatement.Erase erase -> user.requirePrivilege(erase.table(), Privilege.ERASE);
+      case BoundStatement.CopyErasures copy -> {
+        if (copy.createsTable()) {
+          user.requireCreate(copy.table().schemaName());
+        } else {
+          user.requirePrivilege(copy.table(), Privilege.ERASE);
+        }
+        // A copy lets its owner test whether a key was erased, as an INSERT into the source does.
+        user.requirePrivilege(copy.source(), Privilege.INSERT);
+      }
       case BoundStatement.Truncate truncate ->
           truncate.tables().forEach(table -> user.requirePrivilege(table, Privilege.TRUNCATE));
       case BoundStatement.Optimize optimize ->

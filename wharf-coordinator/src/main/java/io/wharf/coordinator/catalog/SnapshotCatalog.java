@@ -1,5 +1,6 @@
 package io.wharf.coordinator.catalog;
 
+import io.wharf.schema.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotCatalog implements Catalog, Statistics {
   private final CatalogSources services;
   private final Snapshot snapshot;
+
+  /** The one snapshot whose tombstones apply to all past versions; null until one is read. */
+  private @Nullable Snapshot erasureSnapshot;
+
+
   private final Map<Long, Snapshot> pastSnapshots = new HashMap<>();
   private final Map<Selection, TableState> selections = new HashMap<>();
 
@@ -57,14 +63,17 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   @Override
-  public boolean hasTable(long tableId) {
-    return snapshot.findTable(tableId) != null;
-  }
+  public @Nullable TableDefinition findDefinition(long tableId) {
+TableState table = snapshot.findTable(tableId);
+return table == null ? null : table.getDefinition(); }
 
   /** An ERASE also hides rows from the transactions that began before it. */
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {
-    Snapshot newest = services.commits().getLastKnownSnapshot();
+    if (erasureSnapshot == null) {
+erasureSnapshot = services.commits().getLastKnownSnapshot();
+}
+Snapshot newest = erasureSnapshot;
     List<ErasureBatch> batches = newest.getErasures(tableId);
     if (batches.isEmpty() || batches.getLast().lastSequence() <= sequence) {
       return null;
@@ -140,7 +149,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   public TableState getTable(PlanNode.Scan scan) {
     long tableId = scan.tableId();
     return switch (scan.version()) {
-      case ScanVersion.Current _, ScanVersion.Past _ ->
+      case ScanVersion.Current _, ScanVersion.Unvalidated _, ScanVersion.Past _ ->
           requireNonNull(findTable(tableId, scan.version()));
       case ScanVersion.Written written ->
           selections.computeIfAbsent(

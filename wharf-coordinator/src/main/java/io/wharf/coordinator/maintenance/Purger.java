@@ -1,5 +1,10 @@
 package io.wharf.coordinator.maintenance;
 
+import io.wharf.schema.TableKind;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.DeletedSet;
+import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -157,6 +162,7 @@ public final class Purger {
       UntrackedCopies.deleteAll(store, fenced, purgeSequences.keySet());
       evictor.evictOnAllNodes(purgeSequences);
       commit(steps.toArray(Change[]::new));
+purgeSequences.keySet().forEach(this::deleteExpiredRowTombstones);
     }
     return report;
   }
@@ -266,6 +272,22 @@ public final class Purger {
       commit(
           new Change.AdvancePurge(
               tableId, State.REWRITTEN, coveredSequence, expiryMillis, writtenBytes.sum()));
+    }
+  }
+
+  /** A row tombstone hides only versions before it. If this is superseded, the next purge does it. */
+  private void deleteExpiredRowTombstones(long tableId) {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    TableState tombstones = snapshot.findTable(TableKind.ROW_TOMBSTONES.getTableId(tableId));
+    if (tombstones == null) {
+      return;
+    }
+    Map<Long, DeletedSet> positions = tombstones.getFiles().stream()
+        .filter(version -> version.dataSequence() <= snapshot.getFence(tableId).snapshotSequence() && version.deleted().cardinality() == 0)
+        .collect(Collectors.toMap(version -> version.file().id(), version -> DeletedSet.of(RoaringBitmap.bitmapOfRange(0, version.file().rowCount()))));
+    if (!positions.isEmpty()) {
+      TableDefinition definition = tombstones.getDefinition();
+      MaintenanceCommits.tryCommit(commits, snapshot, "PURGE", new Change.WriteRows(definition.id(), definition.schemaVersion(), List.of(), positions));
     }
   }
 

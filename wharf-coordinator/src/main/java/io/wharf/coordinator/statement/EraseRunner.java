@@ -1,5 +1,10 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.schema.TableKind;
+import io.wharf.schema.TableDefinition;
+import io.wharf.table.TableState;
+import io.wharf.sql.binder.EraseSteps;
+import io.wharf.table.Change;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Execution;
@@ -14,9 +19,10 @@ import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs ERASE as a DELETE and an INSERT of tombstones, which commit together. */
+/** Runs ERASE as a DELETE and INSERTs of tombstones, which commit together. */
 public final class EraseRunner {
   private static final int MAX_KEY_COUNT = 100_000;
+private static final int ROW_TOMBSTONES_PER_FILE = 100_000;
 
   private final StatementExecutor executor;
   private final ModificationRunner modifications;
@@ -52,13 +58,85 @@ public final class EraseRunner {
     scope.transactions().getTransaction().record(keyReads, List.of());
     long rowCount = 0;
     if (!keys.isEmpty()) {
-      rowCount = runPart(scope, EraseBinder.bindDeletion(erase.table(), keys, scope.binding()));
-      long _ = runPart(scope, EraseBinder.bindTombstones(erase.table(), keys, scope.binding()));
+      rowCount = deleteRows(scope, erase.table(), EraseSteps.bindDeletion(erase.table(), keys, scope.binding()));
+      long keyCount = runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
+      recordChange(scope, new Change.Erase(erase.table().id(), keyCount));
     }
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
 
-  private long runPart(StatementScope scope, BoundStatement part) {
+  /** Each step sees the changes of the one before, like the statements of a transaction. */
+  Results copyErasures(StatementScope initialScope, BoundStatement.CopyErasures copy) {
+    TableDefinition table = copy.table();
+    initialScope.transactions().requireWritable(copy.createsTable() ? "CREATE TABLE" : "ERASE");
+    if (copy.createsTable()) {
+initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTable(table)));
+      long _ = copyTombstones(initialScope.refreshSnapshot(), copy);
+      recordChange(initialScope, new Change.Erase(table.id(), 0));
+      return Results.ofWrite(new WriteResult("CREATE TABLE", 0));
+    }
+    replaceSecret(initialScope, copy);
+    StatementScope scope = initialScope.refreshSnapshot();
+    long rowCount = deleteRows(scope, table, EraseSteps.bindCopiedDeletion(table, copy.source(), scope.binding()));
+    recordChange(scope, new Change.Erase(table.id(), copyTombstones(scope.refreshSnapshot(), copy)));
+    return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
+  }
+
+  private long copyTombstones(StatementScope scope, BoundStatement.CopyErasures copy) {
+    return runPart(scope, EraseSteps.bindCopiedTombstones(copy, scope.binding()));
+  }
+
+  /** Gives the table the source's secret if it has another, which requires that it has no tombstone. */
+  private static void replaceSecret(StatementScope scope, BoundStatement.CopyErasures copy) {
+    TableDefinition table = copy.table();
+    if (table.equals(scope.catalog().findDefinition(table.id()))) {
+      return;
+    }
+    TableState tombstones = requireNonNull(scope.catalog().getSnapshot().findTable(TableKind.KEY_TOMBSTONES.getTableId(table.id())));
+    if (tombstones.getLiveRowCount() > 0) {
+      throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot copy the tombstones of table \"%s\", because table \"%s\" has tombstones under another secret", copy.source().name(), table.name());
+    }
+    scope.transactions().getTransaction().record(List.of(ScanRead.ofWholeTable(tombstones.getDefinition())), List.of(new Change.AlterTable(table)));
+  }
+
+  /**
+   * Runs {@code deletion}, writes the row tombstones, and returns the deleted row count. A row that
+   * was last written before the retained history has no version with another key, and needs none.
+   */
+  private long deleteRows(StatementScope scope, TableDefinition table, BoundStatement deletion) {
+    long oldestSequence = scope.catalog().getSnapshot().getFence(table.id()).snapshotSequence();
+    List<Value> rowIds = new ArrayList<>();
+    try (Results results = modifications.run(scope, deletion)) {
+      long rowCount = results.drain(batch -> {
+        for (int row = 0; row < batch.rowCount(); row++) {
+          // Either is NULL for a row that this transaction wrote.
+          Value rowId = batch.getColumn(0).getValue(row);
+          boolean precedesHistory = batch.getColumn(1).getValue(row) instanceof Value.LongValue(long sequence) && sequence <= oldestSequence;
+          if (!rowId.isNull() && !precedesHistory) {
+            rowIds.add(rowId);
+          }
+        }
+        if (rowIds.size() >= ROW_TOMBSTONES_PER_FILE) {
+          flushRowTombstones(scope, table, rowIds);
+        }
+      });
+      flushRowTombstones(scope, table, rowIds);
+      return rowCount;
+    }
+  }
+
+  private void flushRowTombstones(StatementScope scope, TableDefinition table, List<Value> rowIds) {
+    if (!rowIds.isEmpty()) {
+      long _ = runPart(scope, EraseSteps.bindRowTombstones(table, rowIds, scope.binding()));
+      rowIds.clear();
+    }
+  }
+
+  private static void recordChange(StatementScope scope, Change change) {
+    scope.transactions().getTransaction().record(List.of(), List.of(change));
+  }
+
+private long runPart(StatementScope scope, BoundStatement part) {
     try (Results results = modifications.run(scope, part)) {
       return requireNonNull(results.getWrite()).rowCount();
     }

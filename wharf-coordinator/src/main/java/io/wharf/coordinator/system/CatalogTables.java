@@ -1,5 +1,6 @@
 package io.wharf.coordinator.system;
 
+import io.wharf.schema.TableKind;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -174,7 +175,7 @@ final class CatalogTables {
     Map<String, Map<String, Catalog.Relation>> relations = new TreeMap<>(builtinRelations);
     for (TableState table : snapshot.getTables()) {
       TableDefinition definition = table.getDefinition();
-      if (!TableKeys.isTombstoneTable(definition)) {
+      if (TableKind.of(definition) == TableKind.USER) {
         relations
             .computeIfAbsent(definition.schemaName(), _ -> new HashMap<>())
             .put(definition.name(), new Catalog.Table(definition));

@@ -75,7 +75,7 @@ public final class DataFileWriter implements AutoCloseable {
     List<Variable> stored = new ArrayList<>(destination.columns().values());
     Variable rowId = destination.columns().rowId();
     if (rowId != null) {
-      fields.add(Field.ROW_ID);
+      fields.add(Field.ROW_ID.withUniqueName(fields));
       stored.add(rowId);
     }
     this.columnIndexes = stored.stream().mapToInt(inputs::indexOf).toArray();

@@ -45,7 +45,10 @@ public sealed interface Command extends Statement {
   /** ERASE. */
   record Erase(QualifiedName table, Expr condition) implements Command {}
 
-  /** RESTORE TABLE. */
+  /** ERASE of the keys that were erased from {@code source}. */
+record EraseLike(QualifiedName table, QualifiedName source) implements Command {}
+
+/** RESTORE TABLE. */
   record Restore(QualifiedName table, FromItem.AsOf asOf) implements Command {}
 
   /**

@@ -112,6 +112,14 @@ public sealed interface BoundStatement {
   /** CREATE TABLE, or CREATE TABLE AS ... WITH NO DATA. */
   record CreateTable(TableDefinition table) implements BoundStatement {}
 
+  /**
+   * Repeats the erasures of {@code source} on {@code table}.
+   *
+   * @param table has the secret of {@code source}, so it may be the next version of its definition
+   * @param createsTable whether this is CREATE TABLE with LIKE
+   */
+  record CopyErasures(TableDefinition table, TableDefinition source, boolean createsTable) implements BoundStatement {}
+
   /** CREATE TABLE AS. The new table is that of {@code modification}. */
   record CreateTableAs(LogicalStatement.Modification modification, List<Type> parameterTypes)
       implements BoundStatement {}

@@ -56,7 +56,8 @@ final class CommandBinder {
       case Command.Optimize optimize ->
           new BoundStatement.Optimize(
               state.getRelations().resolveTable(optimize.table()), optimize.purge());
-      case Command.Erase erase -> EraseBinder.bind(erase, state);
+      case Command.EraseLike erase -> EraseBinder.bind(erase, state);
+case Command.Erase erase -> EraseBinder.bind(erase, state);
       case Command.Restore restore -> HistoryBinder.bindRestore(restore, state);
       case Command.Vacuum vacuum ->
           new BoundStatement.Vacuum(

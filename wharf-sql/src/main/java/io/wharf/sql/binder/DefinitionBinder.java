@@ -114,8 +114,11 @@ final class DefinitionBinder {
         definition.setDefault(definition.resolveField(field.name()), field.defaultExpression());
       }
     }
-    create.header().options().forEach(definition::setOption);
-    return new BoundStatement.CreateTable(definition.build());
+    if (create.copiesKeys()) {
+definition.copyKeys(source);
+}
+create.header().options().forEach(definition::setOption);
+return create.copiesKeys() && TableKeys.findEraseKey(source) != null ? new BoundStatement.CopyErasures(definition.build(), source, true) : new BoundStatement.CreateTable(definition.build());
   }
 
   private void setDefault(

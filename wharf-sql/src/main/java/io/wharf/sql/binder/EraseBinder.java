@@ -26,60 +26,33 @@ import java.util.List;
  * Binds ERASE. Its keys are evaluated once, and then both deleted and stored as tombstones, so the
  * two always agree.
  */
-public final class EraseBinder {
+final class EraseBinder {
   private EraseBinder() {}
 
-  /** Returns the DELETE of the rows with {@code keys}. */
-  public static BoundStatement bindDeletion(
-      TableDefinition table, List<Value> keys, BindContext context) {
-    BindState state = new BindState(context, new ParameterTypes(List.of()));
-    Field field = requireNonNull(TableKeys.findEraseKey(table));
-    TargetScan target = TargetScan.create(table, state);
-    PlanNode rows =
-        new PlanNode.Filter(
-            target.scan(),
-            new Expression.InList(
-                KeyLookups.getColumn(target.scan(), field),
-                Lists.mapAll(keys, key -> new Expression.Constant(field.type(), key))));
-    Modification deletion =
-        new ModificationBuilder(table, rows, RowOperation.DELETE, target.row(), state)
-            .build(target, List.of());
-    return new BoundStatement.Modify(BoundStatement.ModifyKind.DELETE, deletion, List.of(), false);
+    static Field requireEraseKey(TableDefinition table) {
+    Field field = TableKeys.findEraseKey(table);
+    if (field == null) {
+      throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "ERASE cannot use table \"%s\", because it has no erase_key", table.name());
+    }
+    return field;
   }
 
-  /**
-   * Returns the INSERT of the tombstones of {@code keys}. It reads nothing, so it never conflicts.
-   */
-  public static BoundStatement bindTombstones(
-      TableDefinition table, List<Value> keys, BindContext context) {
-    BindState state = new BindState(context, new ParameterTypes(List.of()));
-    Field field = requireNonNull(TableKeys.findEraseKey(table));
-    Variable key = state.allocateVariable(field.name(), field.type());
-    PlanNode rows =
-        new PlanNode.Values(
-            Lists.mapAll(keys, value -> List.of(new Expression.Constant(field.type(), value))),
-            List.of(key));
-    Modification insertion =
-        new ModificationBuilder(
-                TableKeys.describeTombstoneTable(table.id()),
-                rows,
-                RowOperation.INSERT,
-                List.of(KeyLookups.hashKey(table, key)),
-                state)
-            .build(null, List.of());
-    return new BoundStatement.Modify(BoundStatement.ModifyKind.INSERT, insertion, List.of(), false);
+  /** The table takes the source's secret, because a tombstone cannot be hashed again. */
+  static BoundStatement bind(Command.EraseLike erase, BindState state) {
+    TableDefinition table = state.getRelations().resolveTable(erase.table());
+    TableDefinition source = state.getRelations().resolveTable(erase.source());
+    requireEraseKey(table);
+    requireEraseKey(source);
+    TableDefinitionBuilder builder = new TableDefinitionBuilder(table);
+    builder.copyEraseSecret(source);
+    TableDefinition altered = builder.build();
+    return new BoundStatement.CopyErasures(altered.properties().equals(table.properties()) ? table : altered, source, false);
   }
 
   static BoundStatement bind(Command.Erase erase, BindState state) {
     TableDefinition table = state.getRelations().resolveTable(erase.table());
-    Field field = TableKeys.findEraseKey(table);
-    if (field == null) {
-      throw WharfException.format(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "cannot erase from table \"%s\", because it has no erase_key",
-          table.name());
-    }
-    BoundQuery source =
+    Field field = requireEraseKey(table);
+BoundQuery source =
         bindKeys(
             erase.condition(),
             field,
@@ -171,8 +144,11 @@ public final class EraseBinder {
         key, new Field(field.id(), field.name(), getKeyType(field), true, null), state);
   }
 
-  /** A string key has no length limit, because a conversion to varchar(n) truncates spaces. */
-  private static Type getKeyType(Field field) {
-    return field.type().isString() ? Type.TEXT : field.type();
+  /**
+   * A string key has no length limit, because a conversion to varchar(n) truncates spaces. An
+   * integer key may exceed its column's range, so that one list of keys serves all tables.
+   */
+  static Type getKeyType(Field field) {
+    return field.type().isString() ? Type.TEXT : field.type().isInteger() ? Type.BIGINT : field.type();
   }
 }

@@ -2,6 +2,8 @@ package io.wharf.sql.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import static io.wharf.sql.binder.VersionComparison.LINEAGE_FIELDS;
+import io.wharf.sql.binder.VersionComparison.Side;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -24,60 +26,14 @@ import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
 import java.util.List;
 
-/**
- * Binds {@code table_changes} and RESTORE, and hides erased rows from past versions.
- *
- * <p>Both compare the rows whose positions differ between two versions. A row that has the same row
- * id and update sequence on both sides was only moved by a rewrite, and is no change.
- */
+/** Binds {@code table_changes} and RESTORE. */
 final class HistoryBinder {
   static final String CHANGES_FUNCTION_NAME = "table_changes";
 
-  private static final List<Field> LINEAGE_FIELDS =
-      List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION);
+  
+private HistoryBinder() {}
 
-  /**
-   * The rows of one version that the other one lacks, or has with other content.
-   *
-   * @param isUnpaired whether the other version has no row with the same id
-   */
-  private record Side(PlanNode rows, PlanNode.Scan scan, Expression isUnpaired) {
-    Variable getColumn(Field field) {
-      return KeyLookups.getColumn(scan, field);
-    }
-  }
-
-  private HistoryBinder() {}
-
-  /**
-   * Returns the rows of {@code scan}, which are live in {@code version}, that were not erased
-   * since.
-   */
-  static PlanNode hideErasedRows(PlanNode.Scan scan, ScanVersion.Past version, BindState state) {
-    Catalog catalog = state.getContext().getCatalog();
-    Catalog.Erasures erasures = catalog.findErasures(scan.tableId(), version.sequence());
-    if (erasures == null) {
-      return scan;
-    }
-    Field key = requireNonNull(TableKeys.findEraseKey(erasures.table()));
-    if (scan.columns().stream().noneMatch(column -> column.field().id() == key.id())) {
-      return scan;
-    }
-    PlanNode.Scan tombstones =
-        KeyLookups.scanTombstones(
-            erasures.table(),
-            new ScanVersion.Difference(new ScanVersion.Past(erasures.sequence()), version),
-            state);
-    return KeyLookups.filterByMatch(
-        JoinKind.ANTI,
-        scan,
-        tombstones,
-        KeyLookups.equate(
-            KeyLookups.hashKey(erasures.table(), KeyLookups.getColumn(scan, key)),
-            tombstones.outputs().getFirst()));
-  }
-
-  /** Binds the net changes between two versions, with the columns that the later one has. */
+/** Binds the net changes between two versions, with the columns that the later one has. */
   static BoundQuery bindChanges(Expr.FunctionCall call, BindState state) {
     List<Expr> arguments = call.arguments();
     if (arguments.size() != 3) {
@@ -109,11 +65,12 @@ final class HistoryBinder {
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table", name);
     }
     state.getAccess().require(table, Privilege.SELECT);
-    PlanNode removed =
-        describeChanges(table, compare(table, from, to, state), "delete", "update_preimage", state);
+    VersionComparison comparison = new VersionComparison(table, from, to, state);
+PlanNode removed =
+        describeChanges(table, comparison.selectRemovedRows(), "delete", "update_preimage", state);
     PlanNode added =
         describeChanges(
-            table, compare(table, to, from, state), "insert", "update_postimage", state);
+            table, comparison.selectAddedRows(), "insert", "update_postimage", state);
     List<Variable> outputs = state.copyVariables(added.outputs());
     return new BoundQuery(
         new PlanNode.UnionAll(List.of(removed, added), outputs),
@@ -130,18 +87,19 @@ final class HistoryBinder {
         .getAccess()
         .require(table, Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
     ScanVersion.Past version = resolveVersion(restore.asOf(), state);
-    if (!state.getContext().getCatalog().getVersion(version.sequence()).hasTable(table.id())) {
+    if (state.getContext().getCatalog().getVersion(version.sequence()).findDefinition(table.id()) == null) {
       throw WharfException.format(
           SqlState.UNDEFINED_TABLE,
           "table \"%s\" does not exist in version %d",
           table.name(),
           version.sequence());
     }
-    Side added = compare(table, PlanNode.Scan.CURRENT_VERSION, version, state);
+    VersionComparison comparison = new VersionComparison(table, version, new ScanVersion.Unvalidated(), state);
+Side added = comparison.selectAddedRows();
     PlanNode deletions = tagRows(added, RowOperation.DELETE, state);
     PlanNode insertions =
         tagRows(
-            compare(table, version, PlanNode.Scan.CURRENT_VERSION, state),
+            comparison.selectRemovedRows(),
             RowOperation.INSERT,
             state);
     List<Variable> outputs = state.copyVariables(deletions.outputs());
@@ -170,55 +128,22 @@ final class HistoryBinder {
     return new ScanVersion.Past(RelationBinder.resolveVersion(asOf, state));
   }
 
-  private static Side compare(
-      TableDefinition table, ScanVersion own, ScanVersion other, BindState state) {
-    PlanNode.Scan ownScan =
-        RelationBinder.createScan(
-            table, new ScanVersion.Difference(own, other), LINEAGE_FIELDS, state);
-    PlanNode.Scan otherScan =
-        RelationBinder.createScan(
-            table, new ScanVersion.Difference(other, own), LINEAGE_FIELDS, state);
-    Variable otherRowId = KeyLookups.getColumn(otherScan, Field.ROW_ID);
-    PlanNode pairs =
-        Plans.createJoin(
-            JoinKind.LEFT,
-            selectVisibleRows(ownScan, own, state),
-            selectVisibleRows(otherScan, other, state),
-            KeyLookups.equate(KeyLookups.getColumn(ownScan, Field.ROW_ID), otherRowId));
-    Expression isUnpaired = new Expression.IsNull(otherRowId);
-    Expression isUpdated =
-        new Expression.Not(
-            new Expression.Comparison(
-                ComparisonOperator.NOT_DISTINCT,
-                KeyLookups.getColumn(ownScan, Field.LAST_UPDATED_SEQUENCE),
-                KeyLookups.getColumn(otherScan, Field.LAST_UPDATED_SEQUENCE)));
-    return new Side(
-        new PlanNode.Filter(pairs, new Expression.Or(List.of(isUnpaired, isUpdated))),
-        ownScan,
-        isUnpaired);
-  }
-
-  private static PlanNode selectVisibleRows(
-      PlanNode.Scan scan, ScanVersion version, BindState state) {
-    return version instanceof ScanVersion.Past past ? hideErasedRows(scan, past, state) : scan;
-  }
-
   private static PlanNode describeChanges(
       TableDefinition table, Side side, String unpairedType, String pairedType, BindState state) {
     Projection projection = new Projection(side.rows(), state);
-    table.fields().forEach(field -> projection.append(field.name(), side.getColumn(field)));
+    side.columns().subList(0, table.fields().size()).forEach(column -> projection.append(column.name(), column));
     projection.append(
         "_change_type",
         Plans.createCase(
             List.of(new Expression.When(side.isUnpaired(), Plans.createText(unpairedType))),
             Plans.createText(pairedType)));
-    projection.append(Field.ROW_ID.name(), side.getColumn(Field.ROW_ID));
+    projection.append(Field.ROW_ID.name(), KeyLookups.getColumn(side.scan(), Field.ROW_ID));
     return projection.build();
   }
 
   private static PlanNode tagRows(Side side, RowOperation operation, BindState state) {
     Projection projection = new Projection(side.rows(), state);
-    side.scan().outputs().forEach(column -> projection.append(column.name(), column));
+    side.columns().forEach(column -> projection.append(column.name(), column));
     projection.append("operation", Plans.createInteger(operation.getCode()));
     return projection.build();
   }

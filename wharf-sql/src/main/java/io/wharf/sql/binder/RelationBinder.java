@@ -50,12 +50,8 @@ final class RelationBinder {
         switch (match.relation()) {
           case Catalog.Table(TableDefinition table) -> {
             state.getAccess().require(table, Privilege.SELECT);
-            PlanNode.Scan scan = createScan(table, version, List.of(), state);
-            yield exposeOutputs(
-                version instanceof ScanVersion.Past past
-                    ? HistoryBinder.hideErasedRows(scan, past, state)
-                    : scan);
-          }
+            yield exposeOutputs(version instanceof ScanVersion.Past past ? PastRows.scanVersion(table, past, state) : createScan(table, version, List.of(), state));
+}
           case Catalog.View(ViewDefinition view) ->
               state.getAccess().bindInView(view, () -> bindView(view, name.position(), state));
           case Catalog.Empty(List<ResultColumn> columns) ->

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -27,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the next definition of a table, and keeps it valid after every change. */
 final class TableDefinitionBuilder {
-  private static final Set<String> SYSTEM_COLUMN_NAMES =
-      Stream.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION)
+  /** Without {@code _row_id}, so that a table can store the result of {@code table_changes}. */
+private static final Set<String> SYSTEM_COLUMN_NAMES =
+      Stream.of(Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION)
           .map(Field::name)
           .collect(Collectors.toUnmodifiableSet());
   private static final Set<TypeKind> PERIODIC_KINDS =
@@ -141,13 +143,8 @@ final class TableDefinitionBuilder {
           partitioning = parseEntries(option, value, this::resolvePartitionField);
       case "sorted_by" -> sortFieldIds = parseEntries(option, value, this::resolveFieldId);
       case "index_columns" -> indexFieldIds = parseEntries(option, value, this::resolveFieldId);
-      case "unique_key" ->
-          properties.put(
-              TableKeys.UNIQUE_FIELD_IDS,
-              parseEntries(option, value, this::resolveFieldId).stream()
-                  .map(String::valueOf)
-                  .collect(Collectors.joining(",")));
-      case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId));
+      case "unique_key" -> setUniqueKey(parseEntries(option, value, this::resolveFieldId));
+case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId));
       default -> {
         TableProperty<?> property =
             TableProperty.ALL.stream()
@@ -162,6 +159,29 @@ final class TableDefinitionBuilder {
         properties.put(option, String.valueOf(property.parse(value)));
       }
     }
+  }
+
+  /** Copies the keys of {@code source}, whose columns this table has, and what looks them up. */
+  void copyKeys(TableDefinition source) {
+    Function<Integer, Integer> mapFieldId = id -> resolveField(source.getField(id).name()).id();
+    sortFieldIds = Lists.mapAll(source.sortFieldIds(), mapFieldId);
+    indexFieldIds = Lists.mapAll(source.indexFieldIds(), mapFieldId);
+    setUniqueKey(Lists.mapAll(TableKeys.getUniqueKey(source), field -> mapFieldId.apply(field.id())));
+    Field eraseKey = TableKeys.findEraseKey(source);
+    if (eraseKey != null) {
+      setEraseKey(List.of(mapFieldId.apply(eraseKey.id())));
+      copyEraseSecret(source);
+      TableProperty<?> deadline = TableProperty.PURGE_DEADLINE_DAYS;
+      setOption(deadline.name(), String.valueOf(source.getProperty(deadline)));
+    }
+  }
+
+  void copyEraseSecret(TableDefinition source) {
+    properties.put(TableKeys.ERASE_SECRET, requireNonNull(source.properties().get(TableKeys.ERASE_SECRET)));
+  }
+
+  private void setUniqueKey(List<Integer> fieldIds) {
+    properties.put(TableKeys.UNIQUE_FIELD_IDS, fieldIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   private void setEraseKey(List<Integer> fieldIds) {

@@ -129,15 +129,14 @@ final class DefinitionParser {
     QualifiedName name = tokens.parseQualifiedName();
     if (tokens.accept("(", "like")) {
       QualifiedName source = tokens.parseQualifiedName();
-      boolean copiesDefaults =
-          tokens.accept("including", "defaults") || tokens.accept("including", "all");
+      boolean copiesKeys = tokens.accept("including", "all");
+boolean copiesDefaults = copiesKeys || tokens.accept("including", "defaults");
       if (!tokens.accept(")")) {
         throw tokens.createUnsupportedError("LIKE with more than INCLUDING DEFAULTS or ALL");
       }
       return new Definition.CreateTableLike(
           new TableHeader(name, temporary, ifNotExists, parseTableOptions()),
-          source,
-          copiesDefaults);
+          source, copiesDefaults, copiesKeys);
     }
     if (tokens.accept("from", "iceberg")) {
       return new Definition.ImportTable(

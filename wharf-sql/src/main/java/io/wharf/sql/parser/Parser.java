@@ -116,8 +116,10 @@ public final class Parser {
         tokens.next();
         tokens.expect("from");
         QualifiedName table = tokens.parseQualifiedName();
-        tokens.expect("where");
-        yield new Command.Erase(table, queries.getExpressionParser().parseExpression());
+        if (tokens.accept("like")) {
+yield new Command.EraseLike(table, tokens.parseQualifiedName());
+}
+tokens.expect("where"); yield new Command.Erase(table, queries.getExpressionParser().parseExpression());
       }
       case "restore" -> parseRestore();
       case "analyze", "analyse" -> {

@@ -10,6 +10,14 @@ public sealed interface ScanVersion {
     }
   }
 
+  /** The statement's snapshot, without a read set. */
+  record Unvalidated() implements ScanVersion {
+    @Override
+    public String toString() {
+      return "current version, not validated";
+    }
+  }
+
   /** The committed snapshot {@code sequence}. */
   record Past(long sequence) implements ScanVersion {
     @Override

@@ -96,9 +96,7 @@ public final class FakeSession implements BindContext, Catalog {
   }
 
   @Override
-  public boolean hasTable(long tableId) {
-    return true;
-  }
+  public @Nullable TableDefinition findDefinition(long tableId) { return null; }
 
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {

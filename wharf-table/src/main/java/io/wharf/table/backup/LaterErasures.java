@@ -1,5 +1,7 @@
 package io.wharf.table.backup;
 
+import io.wharf.schema.TableKind;
+import io.wharf.table.ErasureRetention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -119,19 +121,18 @@ final class LaterErasures {
 
   private void addChanges(TableState table, Snapshot saved, Snapshot newer) throws IOException {
     TableDefinition definition = table.getDefinition();
-    if (countErasedKeys(newer, definition) == 0) {
+    if (newer.findTable(definition.id()) == null) {
+requireNoErasuresAfterDrop(definition, newer);
+}
+if (countErasedKeys(newer, definition) == 0) {
       return;
     }
-    long tombstoneTableId = TableKeys.getCompanionId(definition.id());
+    long tombstoneTableId = TableKind.KEY_TOMBSTONES.getTableId(definition.id());
     TableState savedTombstones = saved.findTable(tombstoneTableId);
     TableState newerTombstones = newer.findTable(tombstoneTableId);
     if (savedTombstones == null || newerTombstones == null) {
       if (countErasedKeys(newer, definition) > countErasedKeys(saved, definition)) {
-        throw WharfException.format(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "cannot repeat the erasures of table \"%s\": since the backup it %s",
-            definition.name(),
-            savedTombstones == null ? "got its erase key" : "was dropped, with its tombstones");
+        throw createUnrepeatableError(definition, savedTombstones == null ? "got its erase key" : "was dropped, with its tombstones");
       }
       return;
     }
@@ -161,9 +162,24 @@ final class LaterErasures {
           new Change.WriteRows(
               tombstoneTableId,
               savedTombstones.getDefinition().schemaVersion(),
-              addedFiles,
-              Map.of()));
+              addedFiles, Map.of()));
+changes.add(new Change.Erase(definition.id(), addedHashes.size()));
     }
+  }
+
+  /** A rebuilt table has a new id, so its erasures are not those of the backup's table. */
+  private static void requireNoErasuresAfterDrop(TableDefinition dropped, Snapshot newer) {
+    TableState successor = newer.findTable(dropped.schemaName(), dropped.name());
+    if (successor != null && countErasedKeys(newer, successor.getDefinition()) > 0) {
+      throw createUnrepeatableError(dropped, "was replaced by a table that has erasures");
+    }
+    if (newer.getErasures(dropped.id()).isEmpty() && ErasureRetention.mayOmitDroppedTables(newer)) {
+      throw createUnrepeatableError(dropped, "was dropped, and its erasures are no longer known");
+    }
+  }
+
+  private static WharfException createUnrepeatableError(TableDefinition table, String cause) {
+    return WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "cannot repeat the erasures of table \"%s\": since the backup it %s", table.name(), cause);
   }
 
   private static long countErasedKeys(Snapshot snapshot, TableDefinition table) {

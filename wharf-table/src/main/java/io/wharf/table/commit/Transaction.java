@@ -1,5 +1,7 @@
 package io.wharf.table.commit;
 
+import java.util.Set;
+import io.wharf.error.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
@@ -164,14 +166,27 @@ public final class Transaction {
     Rebase rebase = new Rebase(id, reads, changes);
     try {
       for (CommitRecord commit : validator.log.readCommits(from.getSequence(), to.getSequence())) {
-        rebase.passCommit(commit, validator.loader);
+        rebase.passCommit(commit, validator.loader); }
+      rebase.resolveChecks(validator.checker);
+    } catch (IOException | RuntimeException e) {
+      WharfException failure = WharfException.from(e);
+      if (failure.getSqlState() == SqlState.UNDEFINED_FILE) {
+        requireRetained(rebase.getTableIds(), from.getSequence());
       }
+      throw failure;
+    }
+    reads = rebase.getReads();
+    changes = rebase.getChanges();
+  }
+
+  /** Throws 72000 if a collection may have deleted what the commits after {@code sequence} name. */
+  private void requireRetained(Set<Long> tableIds, long sequence) {
+    try {
+      Snapshot newest = validator.log.readToTail();
+      tableIds.forEach(tableId -> newest.requireRetained(tableId, sequence));
     } catch (IOException e) {
       throw WharfException.from(e);
     }
-    rebase.resolveChecks(validator.checker);
-    reads = rebase.getReads();
-    changes = rebase.getChanges();
   }
 
   private Snapshot updateOverlay() {

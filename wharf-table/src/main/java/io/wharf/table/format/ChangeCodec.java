@@ -1,5 +1,6 @@
 package io.wharf.table.format;
 
+import io.wharf.table.format.Stored;
 import static io.wharf.table.format.ValueCodec.convertAll;
 
 import io.wharf.error.SqlState;
@@ -65,7 +66,8 @@ public final class ChangeCodec {
           case Change.Reserve(Reservation reservation) ->
               stored.setReserve(DefinitionCodec.encodeReservation(reservation));
           case Change.Release(UUID ownerId) -> stored.setRelease(ValueCodec.encodeUuid(ownerId));
-          case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
+          case Change.Erase erase -> stored.setErase(Stored.Change.Erase.newBuilder().setTableId(erase.tableId()).setKeyCount(erase.keyCount()));
+case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
           case Change.RaiseFence raise -> stored.setRaiseFence(encodeFence(raise));
           case Change.ProposeCoordinators(List<String> proposed) ->
               stored.setProposeCoordinators(
@@ -123,7 +125,8 @@ public final class ChangeCodec {
       case REPLACE_INDEXES -> SpanningIndexCodec.decodeChange(stored.getReplaceIndexes());
       case RESERVE -> new Change.Reserve(DefinitionCodec.decodeReservation(stored.getReserve()));
       case RELEASE -> new Change.Release(ValueCodec.decodeUuid(stored.getRelease()));
-      case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
+      case ERASE -> new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
+case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
       case RAISE_FENCE -> decodeFence(stored.getRaiseFence());
       case PROPOSE_COORDINATORS ->
           new Change.ProposeCoordinators(

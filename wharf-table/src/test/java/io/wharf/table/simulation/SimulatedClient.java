@@ -1,5 +1,6 @@
 package io.wharf.table.simulation;
 
+import io.wharf.schema.TableKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
@@ -298,7 +299,7 @@ final class SimulatedClient {
     commit(
         simulation.createRequest(
             snapshot,
-            new Change.WriteRows(TableKeys.getCompanionId(tableId), 1, List.of(), Map.of())));
+            new Change.WriteRows(TableKind.KEY_TOMBSTONES.getTableId(tableId), 1, List.of(), Map.of())));
     commit(
         simulation.createRequest(
             snapshot,

@@ -1,0 +1,61 @@
+package io.wharf.schema;
+
+import java.util.Map;
+import java.util.List;
+import io.wharf.type.Type;
+/**
+ * What a stored table holds. A user's table with an erase key owns one table of each other kind.
+ * Those have no name in any schema, and are compacted, cached and validated like all tables.
+ *
+ * <p>The stored format has no field for the kind: it follows from the schema and name. An owned
+ * table's id is its owner's with the bits of a mask inverted. Only this class knows both rules.
+ */
+public enum TableKind {
+  USER("", 0),
+
+  /** The keyed hashes of the erased keys, which bar them from later writes and from history. */
+  KEY_TOMBSTONES("tombstones_", Long.MAX_VALUE),
+
+  /** The row ids of erased rows, which hide their past versions with another key. */
+  ROW_TOMBSTONES("row_tombstones_", Long.MAX_VALUE - (1L << 32));
+
+  public static final List<TableKind> TOMBSTONE_KINDS = List.of(KEY_TOMBSTONES, ROW_TOMBSTONES);
+
+  private static final String TOMBSTONE_SCHEMA = "system";
+
+  public static TableKind of(TableDefinition table) {
+    if (!table.schemaName().equals(TOMBSTONE_SCHEMA)) {
+      return USER;
+    }
+    return table.name().startsWith(ROW_TOMBSTONES.namePrefix) ? ROW_TOMBSTONES : KEY_TOMBSTONES;
+  }
+
+  private final String namePrefix;
+  private final long idMask;
+
+  TableKind(String namePrefix, long idMask) {
+    this.namePrefix = namePrefix;
+    this.idMask = idMask;
+  }
+
+  /** Returns the id of the table of this kind that belongs to the user's table {@code ownerId}. */
+  public long getTableId(long ownerId) {
+    return ownerId ^ idMask;
+  }
+
+  /** The inverse of {@link #getTableId}. */
+public long getOwnerId(long tableId) {
+return tableId ^ idMask;
+}
+
+/** Returns the definition of the tombstone table of this kind, which has one column. */
+  public TableDefinition describeTable(long ownerId) {
+    Field field = switch (this) {
+      case USER -> throw new IllegalStateException("a user's table has no fixed definition");
+      case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
+      case ROW_TOMBSTONES -> new Field(1, "row_id", Type.BIGINT, false, null);
+    };
+    List<Integer> fieldIds = List.of(field.id());
+    return new TableDefinition(getTableId(ownerId), TOMBSTONE_SCHEMA, namePrefix + ownerId, 1, List.of(field), field.id(), List.of(), fieldIds, this == KEY_TOMBSTONES ? fieldIds : List.of(), Map.of());
+  }
+}

@@ -1,5 +1,6 @@
 package io.wharf.coordinator;
 
+import io.wharf.coordinator.maintenance.DroppedTableEvictor;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.adopt.TableImporter;
@@ -12,7 +13,7 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.Indexer;
 import io.wharf.coordinator.maintenance.MaintenanceLoop;
-import io.wharf.coordinator.maintenance.Purger;
+import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
@@ -92,9 +93,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
     FileFinder fileFinder = new FileFinder(node.store());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
     this.maintenance =
-        Stream.concat(
-                MaintenanceLoop.start(commits, compactor, indexer).stream(),
-                purger.startTasks().stream())
+        Stream.of(MaintenanceLoop.start(commits, compactor, indexer), purger.startTasks(), List.of(DroppedTableEvictor.start(commits, node.rpc(), membership))).flatMap(List::stream)
             .toList();
     this.sessions = new SessionDirectory(node.rpc(), configuration.coordinators());
     SystemTables systemTables = new SystemTables(commits, monitoring, sessions);

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.worker.protocol.EvictCachedFiles;
 import io.wharf.exec.cache.DiskCachingObjectStore;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.RpcNode;
@@ -93,8 +94,14 @@ public record Node(
               .forEach((tableId, sequence) -> purgeSequences.merge(tableId, sequence, Math::max));
           return Acknowledgement.INSTANCE;
         });
-    rpc.register(
-        HasMissedPurge.class,
+    rpc.register(EvictCachedFiles.class, request -> {
+          tasks.evictFiles(fileId -> Arrays.binarySearch(request.fileIds(), fileId) >= 0);
+          if (scannedStore instanceof DiskCachingObjectStore diskCache) {
+            diskCache.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) < 0);
+          }
+          return Acknowledgement.INSTANCE;
+        });
+    rpc.register( HasMissedPurge.class,
         request ->
             request.purgeSequences().entrySet().stream()
                 .anyMatch(

@@ -441,4 +441,8 @@ public final class TaskService implements AutoCloseable {
       }
     };
   }
+
+void evictFiles(LongPredicate isEvicted) {
+scanService.evictFiles(isEvicted);
+}
 }

@@ -12,7 +12,7 @@ import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
-import io.wharf.sql.binder.EraseBinder;
+
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.table.ScanRead;
 import io.wharf.type.Value;

@@ -125,4 +125,8 @@ public final class ByteBoundedCache {
       runningLoads.remove(key, ownLoad);
     }
   }
+
+void evictFiles(LongPredicate isEvicted) {
+entries.asMap().keySet().removeIf(key -> key.belongsToFile(isEvicted));
+}
 }

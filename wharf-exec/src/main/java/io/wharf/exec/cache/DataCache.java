@@ -404,4 +404,10 @@ public final class DataCache {
   private RangeReader loadObject(String name, long size, LongAdder storeBytes) {
     return RangeReader.of(name, store.read(name, 0, size, storeBytes));
   }
+
+/** Drops the entries of single files by file id. It keeps those that span several files. */
+public void evictFiles(LongPredicate isEvicted) {
+cache.evictFiles(isEvicted);
+contents.evictFiles(isEvicted);
+}
 }

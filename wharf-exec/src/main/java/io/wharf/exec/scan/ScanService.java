@@ -184,4 +184,9 @@ public final class ScanService {
     }
     workspace.release();
   }
+
+/** See {@link DataCache#evictFiles}. */
+public void evictFiles(LongPredicate isEvicted) {
+cache.evictFiles(isEvicted);
+}
 }

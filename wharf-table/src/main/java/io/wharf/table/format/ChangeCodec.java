@@ -1,6 +1,6 @@
 package io.wharf.table.format;
 
-import io.wharf.table.format.Stored;
+
 import static io.wharf.table.format.ValueCodec.convertAll;
 
 import io.wharf.error.SqlState;

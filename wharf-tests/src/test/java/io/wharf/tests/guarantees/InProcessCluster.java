@@ -3,7 +3,7 @@ package io.wharf.tests.guarantees;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.Coordinator;
-import io.wharf.coordinator.maintenance.Purger;
+import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.iceberg.IcebergImporter;

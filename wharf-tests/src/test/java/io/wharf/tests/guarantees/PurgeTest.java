@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
-import io.wharf.coordinator.maintenance.Purger;
+import io.wharf.coordinator.erasure.Purger;
 import io.wharf.exec.cache.DiskCachingObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
@@ -241,6 +241,26 @@ class PurgeTest {
 
     assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
+  }
+
+  @Test
+  void droppedTableLeavesCachesAndOtherTablesStay() throws IOException {
+    client.execute("SELECT max(name) FROM t");
+    List<Path> keptFiles = listCacheFiles();
+    client.execute("CREATE TABLE large AS SELECT md5(n::text) AS v FROM generate_series(1, 200000) n", "SELECT max(v) FROM large");
+    List<Path> droppedFiles = listCacheFiles().stream().filter(file -> !keptFiles.contains(file)).toList();
+    assertThat(droppedFiles).isNotEmpty();
+
+    client.execute("DROP TABLE large");
+
+    Concurrency.waitUntil("the nodes have deleted " + droppedFiles, () -> droppedFiles.stream().noneMatch(Files::exists));
+    assertThat(keptFiles).isNotEmpty().allMatch(Files::exists);
+  }
+
+  private List<Path> listCacheFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().endsWith(".range")).toList();
+    }
   }
 
   private TableState getTable() throws IOException {

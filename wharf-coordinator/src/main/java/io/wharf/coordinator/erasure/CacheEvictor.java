@@ -1,5 +1,9 @@
-package io.wharf.coordinator.maintenance;
+package io.wharf.coordinator.erasure;
 
+import java.util.concurrent.Executor;
+import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.QueryRegistry;
 import io.wharf.error.SqlState;
@@ -30,6 +34,9 @@ import java.util.stream.LongStream;
 /** Removes purged rows from the nodes' memory and disks. Thread-safe. */
 final class CacheEvictor {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+private static final int MAX_ATTEMPT_COUNT = 3;
+private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
+private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class);
 
   /** Makes a coordinator drop its statement history, and its commits up to {@code sequence}. */
   record ForgetHistory(long sequence) implements Request<Acknowledgement> {}
@@ -64,12 +71,12 @@ final class CacheEvictor {
     ForgetHistory forgetHistory = new ForgetHistory(Collections.max(purgeSequences.values()));
     List<CompletableFuture<Acknowledgement>> replies = new ArrayList<>();
     for (String coordinator : snapshot.getCoordinators().active()) {
-      replies.add(rpc.call(NodeAddress.parse(coordinator), forgetHistory));
-      replies.add(rpc.call(NodeAddress.parse(coordinator), request));
+      replies.add(callWithRetries(NodeAddress.parse(coordinator), forgetHistory));
+      replies.add(callWithRetries(NodeAddress.parse(coordinator), request));
     }
     membership
         .getStatuses()
-        .forEach(status -> replies.add(rpc.call(status.member().address(), request)));
+        .forEach(status -> replies.add(callWithRetries(status.member().address(), request)));
     awaitEvictions(replies);
   }
 
@@ -84,11 +91,11 @@ final class CacheEvictor {
     Map<NodeAddress, CompletableFuture<Boolean>> answers =
         membership.getReachableMembers().stream()
             .map(Membership.Member::address)
-            .collect(Collectors.toMap(worker -> worker, worker -> rpc.call(worker, question)));
-    answers.values().removeIf(answer -> !answer.exceptionally(_ -> false).join());
+            .collect(Collectors.toMap(worker -> worker, worker -> callWithRetries(worker, question)));
+    answers.values().removeIf(answer -> !answer.exceptionally(failure -> { LOGGER.debug("a worker did not report its purges: {}", failure.toString()); return false; }).join());
     if (!answers.isEmpty()) {
       RetainCachedFiles request = createRequest(commits.getFreshSnapshot(), purgeSequences);
-      awaitEvictions(answers.keySet().stream().map(worker -> rpc.call(worker, request)).toList());
+      awaitEvictions(answers.keySet().stream().map(worker -> callWithRetries(worker, request)).toList());
     }
   }
 
@@ -124,10 +131,20 @@ final class CacheEvictor {
         purgeSequences);
   }
 
+  /** The requests are idempotent, so a node that is paused or restarting can be asked again. */
+  private <R> CompletableFuture<R> callWithRetries(NodeAddress node, Request<R> request) {
+    Supplier<CompletableFuture<R>> attempt = () -> rpc.call(node, request).orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    CompletableFuture<R> reply = attempt.get();
+    for (int attemptCount = 1; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+      reply = reply.exceptionallyComposeAsync(_ -> attempt.get(), RETRY_EXECUTOR);
+    }
+    return reply;
+  }
+
   private static void awaitEvictions(List<CompletableFuture<Acknowledgement>> replies) {
     try {
       CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-          .orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          
           .join();
     } catch (CompletionException e) {
       throw new WharfException(

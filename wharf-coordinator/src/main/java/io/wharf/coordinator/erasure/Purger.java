@@ -1,5 +1,8 @@
-package io.wharf.coordinator.maintenance;
+package io.wharf.coordinator.erasure;
 
+import io.wharf.coordinator.maintenance.TableJobs;
+import io.wharf.coordinator.maintenance.MaintenanceCommits;
+import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DeletedSet;

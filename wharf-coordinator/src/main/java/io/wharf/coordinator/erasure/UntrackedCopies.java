@@ -1,4 +1,4 @@
-package io.wharf.coordinator.maintenance;
+package io.wharf.coordinator.erasure;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;

@@ -1,6 +1,5 @@
 package io.wharf.coordinator;
 
-import io.wharf.coordinator.maintenance.DroppedTableEvictor;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.adopt.TableImporter;
@@ -10,10 +9,11 @@ import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.SessionService;
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.DroppedTableEvictor;
 import io.wharf.coordinator.maintenance.Indexer;
 import io.wharf.coordinator.maintenance.MaintenanceLoop;
-import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
@@ -93,7 +93,11 @@ public final class Coordinator implements SessionService, AutoCloseable {
     FileFinder fileFinder = new FileFinder(node.store());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
     this.maintenance =
-        Stream.of(MaintenanceLoop.start(commits, compactor, indexer), purger.startTasks(), List.of(DroppedTableEvictor.start(commits, node.rpc(), membership))).flatMap(List::stream)
+        Stream.of(
+                MaintenanceLoop.start(commits, compactor, indexer),
+                purger.startTasks(),
+                List.of(DroppedTableEvictor.start(commits, node.rpc(), membership)))
+            .flatMap(List::stream)
             .toList();
     this.sessions = new SessionDirectory(node.rpc(), configuration.coordinators());
     SystemTables systemTables = new SystemTables(commits, monitoring, sessions);

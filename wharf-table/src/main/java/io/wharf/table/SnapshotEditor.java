@@ -1,13 +1,13 @@
 package io.wharf.table;
 
-import io.wharf.schema.TableKind;
-import io.wharf.storage.FileVersion;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.DataFile;
+import io.wharf.storage.FileVersion;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.access.Securable;
 import java.util.ArrayList;
@@ -74,7 +74,11 @@ public final class SnapshotEditor {
   public CommitRecord applyStatement(int position, StatementSummary summary, List<Change> changes) {
     Map<Long, DataFile> markedFiles = new HashMap<>();
     boolean declaresErasures = changes.stream().anyMatch(Change.Erase.class::isInstance);
-for (Change change : changes) { applyChange(change, sequence, markedFiles); if (!declaresErasures) { inferErasure(change); }
+    for (Change change : changes) {
+      applyChange(change, sequence, markedFiles);
+      if (!declaresErasures) {
+        inferErasure(change);
+      }
     }
     release(summary.id());
     if (summary.idempotencyKey() != null) {
@@ -140,10 +144,14 @@ for (Change change : changes) { applyChange(change, sequence, markedFiles); if (
       }
       case Change.AccessChange step -> access = access.apply(step, this::hasObject);
       case Change.CreateTable(TableDefinition definition) -> addTable(createEmptyTable(definition));
-case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
+      case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
       case Change.DropTable(long tableId) -> dropTable(tableId);
-      case Change.Erase erase -> { if (dataSequence != FileVersion.UNASSIGNED) { addErasure(erase); } }
-case Change.AdvancePurge step -> advancePurge(step);
+      case Change.Erase erase -> {
+        if (dataSequence != FileVersion.UNASSIGNED) {
+          addErasure(erase);
+        }
+      }
+      case Change.AdvancePurge step -> advancePurge(step);
       case Change.Truncate(long tableId) -> {
         TableState table = getTable(tableId);
         putTable(new TableState(table.definition, FileIndex.EMPTY, table.nextRowId, Map.of()));
@@ -189,13 +197,14 @@ case Change.AdvancePurge step -> advancePurge(step);
 
   private void addTombstoneTables(TableDefinition owner) {
     for (TableKind kind : TableKind.TOMBSTONE_KINDS) {
-      if (TableKeys.findEraseKey(owner) != null && !tables.containsKey(kind.getTableId(owner.id()))) {
+      if (TableKeys.findEraseKey(owner) != null
+          && !tables.containsKey(kind.getTableId(owner.id()))) {
         putTable(createEmptyTable(kind.describeTable(owner.id())));
       }
     }
   }
 
-/** Without its tombstones, the history of a table with erased rows must not be readable. */
+  /** Without its tombstones, the history of a table with erased rows must not be readable. */
   private void dropTable(long tableId) {
     TableDefinition definition = getTable(tableId).definition;
     namespace = namespace.removeTable(definition);
@@ -211,28 +220,45 @@ case Change.AdvancePurge step -> advancePurge(step);
     }
   }
 
-  /** A stored statement may lack {@link Change.Erase}. Its writes of key tombstones then imply one. */
+  /**
+   * A stored statement may lack {@link Change.Erase}. Its writes of key tombstones then imply one.
+   */
   private void inferErasure(Change change) {
-    if (change instanceof Change.WriteRows write && TableKind.of(getTable(write.tableId()).definition) == TableKind.KEY_TOMBSTONES) {
-      addErasure(new Change.Erase(TableKind.KEY_TOMBSTONES.getOwnerId(write.tableId()), write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()));
+    if (change instanceof Change.WriteRows write
+        && TableKind.of(getTable(write.tableId()).definition) == TableKind.KEY_TOMBSTONES) {
+      addErasure(
+          new Change.Erase(
+              TableKind.KEY_TOMBSTONES.getOwnerId(write.tableId()),
+              write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()));
     }
   }
 
   private void addErasure(Change.Erase erase) {
     long tableId = erase.tableId();
     if (erase.keyCount() > 0) {
-      erasures = erasures.plus(tableId, ErasureBatch.addErasure(erasures.getOrDefault(tableId, List.of()), getTable(tableId).definition.name(), sequence, timestampMillis, erase.keyCount()));
+      erasures =
+          erasures.plus(
+              tableId,
+              ErasureBatch.addErasure(
+                  erasures.getOrDefault(tableId, List.of()),
+                  getTable(tableId).definition.name(),
+                  sequence,
+                  timestampMillis,
+                  erase.keyCount()));
     }
   }
 
-private void advancePurge(Change.AdvancePurge step) {
+  private void advancePurge(Change.AdvancePurge step) {
     List<ErasureBatch> batches = erasures.get(step.tableId());
     if (batches != null) {
       erasures =
           erasures.plus(
               step.tableId(),
-              ErasureRetention.mergeOldestBatches(batches.stream().map(batch -> batch.advance(step, sequence, timestampMillis)).toList()));
-erasures = ErasureRetention.removeOldestDroppedTables(erasures, tables.keySet());
+              ErasureRetention.mergeOldestBatches(
+                  batches.stream()
+                      .map(batch -> batch.advance(step, sequence, timestampMillis))
+                      .toList()));
+      erasures = ErasureRetention.removeOldestDroppedTables(erasures, tables.keySet());
     }
     if (step.state() == ErasureBatch.State.REWRITTEN && tables.containsKey(step.tableId())) {
       putTable(getTable(step.tableId()).forgetErasedRows(step.lastSequence()));
@@ -251,7 +277,7 @@ erasures = ErasureRetention.removeOldestDroppedTables(erasures, tables.keySet())
     putTable(table);
   }
 
-private void putTable(TableState table) {
+  private void putTable(TableState table) {
     tables = tables.plus(table.definition.id(), table);
   }
 

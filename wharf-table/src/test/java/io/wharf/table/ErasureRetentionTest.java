@@ -1,13 +1,15 @@
 package io.wharf.table;
 
-import java.util.Map;
-import java.util.HashMap;
-import io.wharf.schema.TableKeys;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ErasureRetentionTest {
   private Snapshot snapshot = Snapshot.createEmpty(new UUID(1, 1));
 
@@ -16,7 +18,11 @@ class ErasureRetentionTest {
     applyChanges(new Change.CreateSchema("s"), createTable(1));
 
     for (int index = 0; index < 300; index++) {
-      applyChanges(new Change.Erase(1, 2), advance(1, ErasureBatch.State.CLOSED), advance(1, ErasureBatch.State.REWRITTEN), advance(1, ErasureBatch.State.PURGED));
+      applyChanges(
+          new Change.Erase(1, 2),
+          advance(1, ErasureBatch.State.CLOSED),
+          advance(1, ErasureBatch.State.REWRITTEN),
+          advance(1, ErasureBatch.State.PURGED));
     }
 
     List<ErasureBatch> batches = snapshot.getErasures(1);
@@ -27,11 +33,19 @@ class ErasureRetentionTest {
 
   @Test
   void removesOldestDroppedTablesOnlyOnceTheyArePurged() {
-    applyChanges(new Change.CreateSchema("s"), createTable(1), new Change.Erase(1, 1), new Change.DropTable(1));
+    applyChanges(
+        new Change.CreateSchema("s"),
+        createTable(1),
+        new Change.Erase(1, 1),
+        new Change.DropTable(1));
     assertThat(ErasureRetention.mayOmitDroppedTables(snapshot)).isFalse();
 
     for (long id = 2; id <= 1002; id++) {
-      applyChanges(createTable(id), new Change.Erase(id, 1), new Change.DropTable(id), advance(id, ErasureBatch.State.PURGED));
+      applyChanges(
+          createTable(id),
+          new Change.Erase(id, 1),
+          new Change.DropTable(id),
+          advance(id, ErasureBatch.State.PURGED));
     }
 
     assertThat(snapshot.getErasures()).hasSize(1001).containsKey(1L).doesNotContainKey(2L);
@@ -51,6 +65,17 @@ class ErasureRetentionTest {
   }
 
   private static Change createTable(long id) {
-    return new Change.CreateTable(new TableDefinition(id, "s", "t" + id, 1, List.of(TableKeys.KEY_HASH), 1, List.of(), List.of(), List.of(), Map.of()));
+    return new Change.CreateTable(
+        new TableDefinition(
+            id,
+            "s",
+            "t" + id,
+            1,
+            List.of(TableKeys.KEY_HASH),
+            1,
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of()));
   }
 }

@@ -1,7 +1,7 @@
 package io.wharf.schema;
 
-import java.util.List;
 import io.wharf.type.Type;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,10 @@ public record Field(
   /** The row's 0-based position in its data file. Computed by scans and never stored. */
   public static final Field POSITION = new Field(2147483645, "_position", Type.BIGINT, false, null);
 
-/** Returns this field under a name that none of {@code others} has. Readers match it by id. */
-public Field withUniqueName(List<Field> others) {
-return others.stream().anyMatch(other -> other.name.equals(name)) ? new Field(id, name + "_", type, nullable, defaultExpression).withUniqueName(others) : this;
-}
+  /** Returns this field under a name that none of {@code others} has. Readers match it by id. */
+  public Field withUniqueName(List<Field> others) {
+    return others.stream().anyMatch(other -> other.name.equals(name))
+        ? new Field(id, name + "_", type, nullable, defaultExpression).withUniqueName(others)
+        : this;
+  }
 }

@@ -3,7 +3,6 @@ package io.wharf.schema;
 import io.wharf.type.Type;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +18,6 @@ public final class TableKeys {
 
   /** The only column of a table of {@link TableKind#KEY_TOMBSTONES}. */
   public static final Field KEY_HASH = new Field(1, "key_hash", Type.UUID, false, null);
-
-  
 
   private TableKeys() {}
 
@@ -39,5 +36,4 @@ public final class TableKeys {
     String fieldId = table.properties().get(ERASE_FIELD_ID);
     return fieldId == null ? null : table.getField(Integer.parseInt(fieldId));
   }
-
-  }
+}

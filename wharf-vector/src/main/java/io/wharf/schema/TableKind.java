@@ -1,8 +1,9 @@
 package io.wharf.schema;
 
-import java.util.Map;
-import java.util.List;
 import io.wharf.type.Type;
+import java.util.List;
+import java.util.Map;
+
 /**
  * What a stored table holds. A user's table with an erase key owns one table of each other kind.
  * Those have no name in any schema, and are compacted, cached and validated like all tables.
@@ -44,18 +45,29 @@ public enum TableKind {
   }
 
   /** The inverse of {@link #getTableId}. */
-public long getOwnerId(long tableId) {
-return tableId ^ idMask;
-}
+  public long getOwnerId(long tableId) {
+    return tableId ^ idMask;
+  }
 
-/** Returns the definition of the tombstone table of this kind, which has one column. */
+  /** Returns the definition of the tombstone table of this kind, which has one column. */
   public TableDefinition describeTable(long ownerId) {
-    Field field = switch (this) {
-      case USER -> throw new IllegalStateException("a user's table has no fixed definition");
-      case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
-      case ROW_TOMBSTONES -> new Field(1, "row_id", Type.BIGINT, false, null);
-    };
+    Field field =
+        switch (this) {
+          case USER -> throw new IllegalStateException("a user's table has no fixed definition");
+          case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
+          case ROW_TOMBSTONES -> new Field(1, "row_id", Type.BIGINT, false, null);
+        };
     List<Integer> fieldIds = List.of(field.id());
-    return new TableDefinition(getTableId(ownerId), TOMBSTONE_SCHEMA, namePrefix + ownerId, 1, List.of(field), field.id(), List.of(), fieldIds, this == KEY_TOMBSTONES ? fieldIds : List.of(), Map.of());
+    return new TableDefinition(
+        getTableId(ownerId),
+        TOMBSTONE_SCHEMA,
+        namePrefix + ownerId,
+        1,
+        List.of(field),
+        field.id(),
+        List.of(),
+        fieldIds,
+        this == KEY_TOMBSTONES ? fieldIds : List.of(),
+        Map.of());
   }
 }

@@ -1,6 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.worker.protocol.EvictCachedFiles;
 import io.wharf.exec.cache.DiskCachingObjectStore;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.RpcNode;
@@ -8,6 +7,7 @@ import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
+import io.wharf.worker.protocol.EvictCachedFiles;
 import io.wharf.worker.protocol.HasMissedPurge;
 import io.wharf.worker.protocol.RetainCachedFiles;
 import java.io.IOException;
@@ -94,14 +94,17 @@ public record Node(
               .forEach((tableId, sequence) -> purgeSequences.merge(tableId, sequence, Math::max));
           return Acknowledgement.INSTANCE;
         });
-    rpc.register(EvictCachedFiles.class, request -> {
+    rpc.register(
+        EvictCachedFiles.class,
+        request -> {
           tasks.evictFiles(fileId -> Arrays.binarySearch(request.fileIds(), fileId) >= 0);
           if (scannedStore instanceof DiskCachingObjectStore diskCache) {
             diskCache.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) < 0);
           }
           return Acknowledgement.INSTANCE;
         });
-    rpc.register( HasMissedPurge.class,
+    rpc.register(
+        HasMissedPurge.class,
         request ->
             request.purgeSequences().entrySet().stream()
                 .anyMatch(

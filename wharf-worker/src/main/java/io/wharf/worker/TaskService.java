@@ -442,7 +442,7 @@ public final class TaskService implements AutoCloseable {
     };
   }
 
-void evictFiles(LongPredicate isEvicted) {
-scanService.evictFiles(isEvicted);
-}
+  void evictFiles(LongPredicate isEvicted) {
+    scanService.evictFiles(isEvicted);
+  }
 }

@@ -1,11 +1,10 @@
 package io.wharf.coordinator.access;
 
-import io.wharf.schema.TableKind;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.binder.Catalog;

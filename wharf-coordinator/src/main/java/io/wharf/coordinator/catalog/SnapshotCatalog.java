@@ -1,10 +1,10 @@
 package io.wharf.coordinator.catalog;
 
-import io.wharf.schema.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.optimizer.DomainExtractor;
@@ -33,7 +33,6 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   /** The one snapshot whose tombstones apply to all past versions; null until one is read. */
   private @Nullable Snapshot erasureSnapshot;
-
 
   private final Map<Long, Snapshot> pastSnapshots = new HashMap<>();
   private final Map<Selection, TableState> selections = new HashMap<>();
@@ -64,16 +63,17 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   @Override
   public @Nullable TableDefinition findDefinition(long tableId) {
-TableState table = snapshot.findTable(tableId);
-return table == null ? null : table.getDefinition(); }
+    TableState table = snapshot.findTable(tableId);
+    return table == null ? null : table.getDefinition();
+  }
 
   /** An ERASE also hides rows from the transactions that began before it. */
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {
     if (erasureSnapshot == null) {
-erasureSnapshot = services.commits().getLastKnownSnapshot();
-}
-Snapshot newest = erasureSnapshot;
+      erasureSnapshot = services.commits().getLastKnownSnapshot();
+    }
+    Snapshot newest = erasureSnapshot;
     List<ErasureBatch> batches = newest.getErasures(tableId);
     if (batches.isEmpty() || batches.getLast().lastSequence() <= sequence) {
       return null;

@@ -1,9 +1,5 @@
 package io.wharf.coordinator.erasure;
 
-import java.util.concurrent.Executor;
-import org.slf4j.LoggerFactory;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.QueryRegistry;
 import io.wharf.error.SqlState;
@@ -27,16 +23,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Removes purged rows from the nodes' memory and disks. Thread-safe. */
 final class CacheEvictor {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
-private static final int MAX_ATTEMPT_COUNT = 3;
-private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
-private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class);
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
+  private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class);
 
   /** Makes a coordinator drop its statement history, and its commits up to {@code sequence}. */
   record ForgetHistory(long sequence) implements Request<Acknowledgement> {}
@@ -91,11 +92,24 @@ private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class)
     Map<NodeAddress, CompletableFuture<Boolean>> answers =
         membership.getReachableMembers().stream()
             .map(Membership.Member::address)
-            .collect(Collectors.toMap(worker -> worker, worker -> callWithRetries(worker, question)));
-    answers.values().removeIf(answer -> !answer.exceptionally(failure -> { LOGGER.debug("a worker did not report its purges: {}", failure.toString()); return false; }).join());
+            .collect(
+                Collectors.toMap(worker -> worker, worker -> callWithRetries(worker, question)));
+    answers
+        .values()
+        .removeIf(
+            answer ->
+                !answer
+                    .exceptionally(
+                        failure -> {
+                          LOGGER.debug(
+                              "a worker did not report its purges: {}", failure.toString());
+                          return false;
+                        })
+                    .join());
     if (!answers.isEmpty()) {
       RetainCachedFiles request = createRequest(commits.getFreshSnapshot(), purgeSequences);
-      awaitEvictions(answers.keySet().stream().map(worker -> callWithRetries(worker, request)).toList());
+      awaitEvictions(
+          answers.keySet().stream().map(worker -> callWithRetries(worker, request)).toList());
     }
   }
 
@@ -133,7 +147,8 @@ private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class)
 
   /** The requests are idempotent, so a node that is paused or restarting can be asked again. */
   private <R> CompletableFuture<R> callWithRetries(NodeAddress node, Request<R> request) {
-    Supplier<CompletableFuture<R>> attempt = () -> rpc.call(node, request).orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    Supplier<CompletableFuture<R>> attempt =
+        () -> rpc.call(node, request).orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     CompletableFuture<R> reply = attempt.get();
     for (int attemptCount = 1; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       reply = reply.exceptionallyComposeAsync(_ -> attempt.get(), RETRY_EXECUTOR);
@@ -143,9 +158,8 @@ private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class)
 
   private static void awaitEvictions(List<CompletableFuture<Acknowledgement>> replies) {
     try {
-      CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-          
-          .join();
+      CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)).join();
+
     } catch (CompletionException e) {
       throw new WharfException(
           SqlState.IO_ERROR,

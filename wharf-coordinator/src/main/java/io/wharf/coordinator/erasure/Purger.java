@@ -1,14 +1,9 @@
 package io.wharf.coordinator.erasure;
 
-import io.wharf.coordinator.maintenance.TableJobs;
-import io.wharf.coordinator.maintenance.MaintenanceCommits;
-import io.wharf.coordinator.maintenance.Compactor;
-import io.wharf.schema.TableKind;
-import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DeletedSet;
-import java.util.stream.Collectors;
-import org.roaringbitmap.RoaringBitmap;
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.MaintenanceCommits;
+import io.wharf.coordinator.maintenance.TableJobs;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
@@ -16,6 +11,8 @@ import io.wharf.error.WharfException;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
+import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Change;
@@ -35,6 +32,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Takes erasure batches through their states. Every step is logged and can be repeated, so any
@@ -165,7 +164,7 @@ public final class Purger {
       UntrackedCopies.deleteAll(store, fenced, purgeSequences.keySet());
       evictor.evictOnAllNodes(purgeSequences);
       commit(steps.toArray(Change[]::new));
-purgeSequences.keySet().forEach(this::deleteExpiredRowTombstones);
+      purgeSequences.keySet().forEach(this::deleteExpiredRowTombstones);
     }
     return report;
   }
@@ -278,19 +277,33 @@ purgeSequences.keySet().forEach(this::deleteExpiredRowTombstones);
     }
   }
 
-  /** A row tombstone hides only versions before it. If this is superseded, the next purge does it. */
+  /**
+   * A row tombstone hides only versions before it. If this is superseded, the next purge does it.
+   */
   private void deleteExpiredRowTombstones(long tableId) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     TableState tombstones = snapshot.findTable(TableKind.ROW_TOMBSTONES.getTableId(tableId));
     if (tombstones == null) {
       return;
     }
-    Map<Long, DeletedSet> positions = tombstones.getFiles().stream()
-        .filter(version -> version.dataSequence() <= snapshot.getFence(tableId).snapshotSequence() && version.deleted().cardinality() == 0)
-        .collect(Collectors.toMap(version -> version.file().id(), version -> DeletedSet.of(RoaringBitmap.bitmapOfRange(0, version.file().rowCount()))));
+    Map<Long, DeletedSet> positions =
+        tombstones.getFiles().stream()
+            .filter(
+                version ->
+                    version.dataSequence() <= snapshot.getFence(tableId).snapshotSequence()
+                        && version.deleted().cardinality() == 0)
+            .collect(
+                Collectors.toMap(
+                    version -> version.file().id(),
+                    version ->
+                        DeletedSet.of(RoaringBitmap.bitmapOfRange(0, version.file().rowCount()))));
     if (!positions.isEmpty()) {
       TableDefinition definition = tombstones.getDefinition();
-      MaintenanceCommits.tryCommit(commits, snapshot, "PURGE", new Change.WriteRows(definition.id(), definition.schemaVersion(), List.of(), positions));
+      MaintenanceCommits.tryCommit(
+          commits,
+          snapshot,
+          "PURGE",
+          new Change.WriteRows(definition.id(), definition.schemaVersion(), List.of(), positions));
     }
   }
 

@@ -1,30 +1,32 @@
 package io.wharf.coordinator.maintenance;
 
-import java.util.stream.Stream;
-import java.util.Queue;
-import io.wharf.table.CommitRecord;
-import io.wharf.table.Change;
+import java.util.Optional;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.exec.cache.DiskCachingObjectStore;
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
-import java.time.Duration;
-import java.util.ArrayList;
-import io.wharf.storage.DataFile;
 import io.wharf.rpc.PeriodicTask;
-import org.slf4j.LoggerFactory;
+import io.wharf.rpc.RpcNode;
+import io.wharf.storage.DataFile;
+import io.wharf.table.Change;
+import io.wharf.table.CommitRecord;
+import io.wharf.table.ObjectReferences;
+import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.log.AppliedEntry;
-import java.util.List;
 import io.wharf.worker.protocol.EvictCachedFiles;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.stream.LongStream;
-import io.wharf.table.Snapshot;
-import io.wharf.table.ObjectReferences;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import io.wharf.exec.cache.DiskCachingObjectStore;
-import io.wharf.rpc.RpcNode;
-import io.wharf.rpc.Membership;
-import io.wharf.coordinator.commit.CommitService;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
-import io.wharf.rpc.Acknowledgement;
+import org.slf4j.LoggerFactory;
+
 /**
  * Frees the cache space of dropped tables. It only saves memory, so a node that misses the request
  * is not asked again. Thread-safe.
@@ -41,8 +43,8 @@ public final class DroppedTableEvictor {
   private final Membership membership;
   private final Queue<TableState> droppedTables = new ConcurrentLinkedQueue<>();
 
-@GuardedBy("this")
-private Snapshot previous;
+  @GuardedBy("this")
+  private Snapshot previous;
 
   private DroppedTableEvictor(CommitService commits, RpcNode rpc, Membership membership) {
     this.commits = commits;
@@ -60,8 +62,8 @@ private Snapshot previous;
   private synchronized void recordEntry(AppliedEntry entry) {
     for (CommitRecord commit : entry.commits()) {
       for (Change change : commit.changes()) {
-        if (change instanceof Change.DropTable(long tableId) && previous.findTable(tableId) instanceof TableState table) {
-          droppedTables.add(table);
+        if (change instanceof Change.DropTable(long tableId)
+            ) { Optional.ofNullable(previous.findTable(tableId)).ifPresent(droppedTables::add);
         }
       }
     }
@@ -73,18 +75,33 @@ private Snapshot previous;
     LongStream.Builder objectHashes = LongStream.builder();
     for (TableState table = droppedTables.poll(); table != null; table = droppedTables.poll()) {
       table.getFiles().forEach(version -> files.add(version.file()));
-      ObjectReferences.visitTable(table, name -> objectHashes.add(DiskCachingObjectStore.hashObjectName(name)));
+      ObjectReferences.visitTable(
+          table, name -> objectHashes.add(DiskCachingObjectStore.hashObjectName(name)));
     }
-    if (files.stream().mapToLong(DataFile::byteSize).sum() < MIN_EVICTED_BYTES || !commits.isCommitter()) {
+    if (files.stream().mapToLong(DataFile::byteSize).sum() < MIN_EVICTED_BYTES
+        || !commits.isCommitter()) {
       return;
     }
-    EvictCachedFiles request = new EvictCachedFiles(files.stream().mapToLong(DataFile::id).sorted().toArray(), objectHashes.build().sorted().toArray());
-    Stream.concat(commits.getLastKnownSnapshot().getCoordinators().active().stream().map(NodeAddress::parse), membership.getReachableMembers().stream().map(Membership.Member::address))
-        .forEach(node -> {
-          var _ = rpc.call(node, request).exceptionally(failure -> {
-            LOGGER.info("node {} did not evict dropped tables: {}", node, failure.toString());
-            return Acknowledgement.INSTANCE;
-          });
-        });
+    EvictCachedFiles request =
+        new EvictCachedFiles(
+            files.stream().mapToLong(DataFile::id).sorted().toArray(),
+            objectHashes.build().sorted().toArray());
+    Stream.concat(
+            commits.getLastKnownSnapshot().getCoordinators().active().stream()
+                .map(NodeAddress::parse),
+            membership.getReachableMembers().stream().map(Membership.Member::address))
+        .forEach(
+            node -> {
+              var _ =
+                  rpc.call(node, request)
+                      .exceptionally(
+                          failure -> {
+                            LOGGER.info(
+                                "node {} did not evict dropped tables: {}",
+                                node,
+                                failure.toString());
+                            return Acknowledgement.INSTANCE;
+                          });
+            });
   }
 }

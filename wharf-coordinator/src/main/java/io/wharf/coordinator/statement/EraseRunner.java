@@ -1,20 +1,19 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.schema.TableKind;
-import io.wharf.schema.TableDefinition;
-import io.wharf.table.TableState;
-import io.wharf.sql.binder.EraseSteps;
-import io.wharf.table.Change;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
 import io.wharf.sql.binder.BoundStatement;
-
+import io.wharf.sql.binder.EraseSteps;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.table.Change;
 import io.wharf.table.ScanRead;
+import io.wharf.table.TableState;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +21,7 @@ import java.util.List;
 /** Runs ERASE as a DELETE and INSERTs of tombstones, which commit together. */
 public final class EraseRunner {
   private static final int MAX_KEY_COUNT = 100_000;
-private static final int ROW_TOMBSTONES_PER_FILE = 100_000;
+  private static final int ROW_TOMBSTONES_PER_FILE = 100_000;
 
   private final StatementExecutor executor;
   private final ModificationRunner modifications;
@@ -58,8 +57,11 @@ private static final int ROW_TOMBSTONES_PER_FILE = 100_000;
     scope.transactions().getTransaction().record(keyReads, List.of());
     long rowCount = 0;
     if (!keys.isEmpty()) {
-      rowCount = deleteRows(scope, erase.table(), EraseSteps.bindDeletion(erase.table(), keys, scope.binding()));
-      long keyCount = runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
+      rowCount =
+          deleteRows(
+              scope, erase.table(), EraseSteps.bindDeletion(erase.table(), keys, scope.binding()));
+      long keyCount =
+          runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
       recordChange(scope, new Change.Erase(erase.table().id(), keyCount));
     }
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
@@ -70,15 +72,18 @@ private static final int ROW_TOMBSTONES_PER_FILE = 100_000;
     TableDefinition table = copy.table();
     initialScope.transactions().requireWritable(copy.createsTable() ? "CREATE TABLE" : "ERASE");
     if (copy.createsTable()) {
-initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTable(table)));
+      initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTable(table)));
       long _ = copyTombstones(initialScope.refreshSnapshot(), copy);
       recordChange(initialScope, new Change.Erase(table.id(), 0));
       return Results.ofWrite(new WriteResult("CREATE TABLE", 0));
     }
     replaceSecret(initialScope, copy);
     StatementScope scope = initialScope.refreshSnapshot();
-    long rowCount = deleteRows(scope, table, EraseSteps.bindCopiedDeletion(table, copy.source(), scope.binding()));
-    recordChange(scope, new Change.Erase(table.id(), copyTombstones(scope.refreshSnapshot(), copy)));
+    long rowCount =
+        deleteRows(
+            scope, table, EraseSteps.bindCopiedDeletion(table, copy.source(), scope.binding()));
+    recordChange(
+        scope, new Change.Erase(table.id(), copyTombstones(scope.refreshSnapshot(), copy)));
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
 
@@ -86,17 +91,33 @@ initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTa
     return runPart(scope, EraseSteps.bindCopiedTombstones(copy, scope.binding()));
   }
 
-  /** Gives the table the source's secret if it has another, which requires that it has no tombstone. */
+  /**
+   * Gives the table the source's secret if it has another, which requires that it has no tombstone.
+   */
   private static void replaceSecret(StatementScope scope, BoundStatement.CopyErasures copy) {
     TableDefinition table = copy.table();
     if (table.equals(scope.catalog().findDefinition(table.id()))) {
       return;
     }
-    TableState tombstones = requireNonNull(scope.catalog().getSnapshot().findTable(TableKind.KEY_TOMBSTONES.getTableId(table.id())));
+    TableState tombstones =
+        requireNonNull(
+            scope
+                .catalog()
+                .getSnapshot()
+                .findTable(TableKind.KEY_TOMBSTONES.getTableId(table.id())));
     if (tombstones.getLiveRowCount() > 0) {
-      throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot copy the tombstones of table \"%s\", because table \"%s\" has tombstones under another secret", copy.source().name(), table.name());
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot copy the tombstones of table \"%s\", because table \"%s\" has tombstones under another secret",
+          copy.source().name(),
+          table.name());
     }
-    scope.transactions().getTransaction().record(List.of(ScanRead.ofWholeTable(tombstones.getDefinition())), List.of(new Change.AlterTable(table)));
+    scope
+        .transactions()
+        .getTransaction()
+        .record(
+            List.of(ScanRead.ofWholeTable(tombstones.getDefinition())),
+            List.of(new Change.AlterTable(table)));
   }
 
   /**
@@ -107,19 +128,23 @@ initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTa
     long oldestSequence = scope.catalog().getSnapshot().getFence(table.id()).snapshotSequence();
     List<Value> rowIds = new ArrayList<>();
     try (Results results = modifications.run(scope, deletion)) {
-      long rowCount = results.drain(batch -> {
-        for (int row = 0; row < batch.rowCount(); row++) {
-          // Either is NULL for a row that this transaction wrote.
-          Value rowId = batch.getColumn(0).getValue(row);
-          boolean precedesHistory = batch.getColumn(1).getValue(row) instanceof Value.LongValue(long sequence) && sequence <= oldestSequence;
-          if (!rowId.isNull() && !precedesHistory) {
-            rowIds.add(rowId);
-          }
-        }
-        if (rowIds.size() >= ROW_TOMBSTONES_PER_FILE) {
-          flushRowTombstones(scope, table, rowIds);
-        }
-      });
+      long rowCount =
+          results.drain(
+              batch -> {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                  // Either is NULL for a row that this transaction wrote.
+                  Value rowId = batch.getColumn(0).getValue(row);
+                  boolean precedesHistory =
+                      batch.getColumn(1).getValue(row) instanceof Value.LongValue(long sequence)
+                          && sequence <= oldestSequence;
+                  if (!rowId.isNull() && !precedesHistory) {
+                    rowIds.add(rowId);
+                  }
+                }
+                if (rowIds.size() >= ROW_TOMBSTONES_PER_FILE) {
+                  flushRowTombstones(scope, table, rowIds);
+                }
+              });
       flushRowTombstones(scope, table, rowIds);
       return rowCount;
     }
@@ -136,7 +161,7 @@ initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTa
     scope.transactions().getTransaction().record(List.of(), List.of(change));
   }
 
-private long runPart(StatementScope scope, BoundStatement part) {
+  private long runPart(StatementScope scope, BoundStatement part) {
     try (Results results = modifications.run(scope, part)) {
       return requireNonNull(results.getWrite()).rowCount();
     }

@@ -1,7 +1,7 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.erasure.Purger;
+import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;

@@ -1,13 +1,12 @@
 package io.wharf.coordinator.system;
 
-import io.wharf.schema.TableKind;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BuiltinCatalog;

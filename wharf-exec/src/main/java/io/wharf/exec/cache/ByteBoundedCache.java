@@ -126,7 +126,7 @@ public final class ByteBoundedCache {
     }
   }
 
-void evictFiles(LongPredicate isEvicted) {
-entries.asMap().keySet().removeIf(key -> key.belongsToFile(isEvicted));
-}
+  void evictFiles(LongPredicate isEvicted) {
+    entries.asMap().keySet().removeIf(key -> key.belongsToFile(isEvicted));
+  }
 }

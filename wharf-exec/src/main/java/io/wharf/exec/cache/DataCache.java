@@ -405,9 +405,9 @@ public final class DataCache {
     return RangeReader.of(name, store.read(name, 0, size, storeBytes));
   }
 
-/** Drops the entries of single files by file id. It keeps those that span several files. */
-public void evictFiles(LongPredicate isEvicted) {
-cache.evictFiles(isEvicted);
-contents.evictFiles(isEvicted);
-}
+  /** Drops the entries of single files by file id. It keeps those that span several files. */
+  public void evictFiles(LongPredicate isEvicted) {
+    cache.evictFiles(isEvicted);
+    contents.evictFiles(isEvicted);
+  }
 }

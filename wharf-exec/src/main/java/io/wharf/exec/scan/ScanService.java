@@ -185,8 +185,8 @@ public final class ScanService {
     workspace.release();
   }
 
-/** See {@link DataCache#evictFiles}. */
-public void evictFiles(LongPredicate isEvicted) {
-cache.evictFiles(isEvicted);
-}
+  /** See {@link DataCache#evictFiles}. */
+  public void evictFiles(LongPredicate isEvicted) {
+    cache.evictFiles(isEvicted);
+  }
 }

@@ -46,9 +46,9 @@ public sealed interface Command extends Statement {
   record Erase(QualifiedName table, Expr condition) implements Command {}
 
   /** ERASE of the keys that were erased from {@code source}. */
-record EraseLike(QualifiedName table, QualifiedName source) implements Command {}
+  record EraseLike(QualifiedName table, QualifiedName source) implements Command {}
 
-/** RESTORE TABLE. */
+  /** RESTORE TABLE. */
   record Restore(QualifiedName table, FromItem.AsOf asOf) implements Command {}
 
   /**

@@ -25,7 +25,8 @@ public sealed interface Definition extends Statement {
   record CreateTable(TableHeader header, List<ColumnDefinition> columns) implements Definition {}
 
   /** CREATE TABLE with the columns of {@code source}. */
-  record CreateTableLike(TableHeader header, QualifiedName source, boolean copiesDefaults, boolean copiesKeys)
+  record CreateTableLike(
+      TableHeader header, QualifiedName source, boolean copiesDefaults, boolean copiesKeys)
       implements Definition {}
 
   /** CREATE TABLE AS. */

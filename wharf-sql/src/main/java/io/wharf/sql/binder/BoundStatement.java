@@ -118,7 +118,8 @@ public sealed interface BoundStatement {
    * @param table has the secret of {@code source}, so it may be the next version of its definition
    * @param createsTable whether this is CREATE TABLE with LIKE
    */
-  record CopyErasures(TableDefinition table, TableDefinition source, boolean createsTable) implements BoundStatement {}
+  record CopyErasures(TableDefinition table, TableDefinition source, boolean createsTable)
+      implements BoundStatement {}
 
   /** CREATE TABLE AS. The new table is that of {@code modification}. */
   record CreateTableAs(LogicalStatement.Modification modification, List<Type> parameterTypes)

@@ -26,7 +26,7 @@ public interface Catalog {
   boolean hasSchema(String schemaName);
 
   /** Returns null if there is no such table. */
-@Nullable TableDefinition findDefinition(long tableId);
+  @Nullable TableDefinition findDefinition(long tableId);
 
   /** Returns null if the schema or the relation does not exist. */
   @Nullable Relation findRelation(String schemaName, String name);
@@ -37,7 +37,10 @@ public interface Catalog {
   /** A table's present definition, and a committed snapshot with all of its known tombstones. */
   record Erasures(TableDefinition table, long sequence) {}
 
-  /** Returns null if no ERASE on the table has committed after {@code sequence}. All calls answer from one snapshot. */
+  /**
+   * Returns null if no ERASE on the table has committed after {@code sequence}. All calls answer
+   * from one snapshot.
+   */
   @Nullable Erasures findErasures(long tableId, long sequence);
 
   /** Returns the sequence of the newest snapshot at {@code epochMicroseconds}, or throws. */

@@ -57,7 +57,7 @@ final class CommandBinder {
           new BoundStatement.Optimize(
               state.getRelations().resolveTable(optimize.table()), optimize.purge());
       case Command.EraseLike erase -> EraseBinder.bind(erase, state);
-case Command.Erase erase -> EraseBinder.bind(erase, state);
+      case Command.Erase erase -> EraseBinder.bind(erase, state);
       case Command.Restore restore -> HistoryBinder.bindRestore(restore, state);
       case Command.Vacuum vacuum ->
           new BoundStatement.Vacuum(

@@ -115,10 +115,12 @@ final class DefinitionBinder {
       }
     }
     if (create.copiesKeys()) {
-definition.copyKeys(source);
-}
-create.header().options().forEach(definition::setOption);
-return create.copiesKeys() && TableKeys.findEraseKey(source) != null ? new BoundStatement.CopyErasures(definition.build(), source, true) : new BoundStatement.CreateTable(definition.build());
+      definition.copyKeys(source);
+    }
+    create.header().options().forEach(definition::setOption);
+    return create.copiesKeys() && TableKeys.findEraseKey(source) != null
+        ? new BoundStatement.CopyErasures(definition.build(), source, true)
+        : new BoundStatement.CreateTable(definition.build());
   }
 
   private void setDefault(

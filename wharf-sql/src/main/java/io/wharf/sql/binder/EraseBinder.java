@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -14,12 +12,9 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.LogicalStatement;
-import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.RowOperation;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
 import java.util.List;
 
 /**
@@ -29,10 +24,13 @@ import java.util.List;
 final class EraseBinder {
   private EraseBinder() {}
 
-    static Field requireEraseKey(TableDefinition table) {
+  static Field requireEraseKey(TableDefinition table) {
     Field field = TableKeys.findEraseKey(table);
     if (field == null) {
-      throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "ERASE cannot use table \"%s\", because it has no erase_key", table.name());
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "ERASE cannot use table \"%s\", because it has no erase_key",
+          table.name());
     }
     return field;
   }
@@ -46,13 +44,14 @@ final class EraseBinder {
     TableDefinitionBuilder builder = new TableDefinitionBuilder(table);
     builder.copyEraseSecret(source);
     TableDefinition altered = builder.build();
-    return new BoundStatement.CopyErasures(altered.properties().equals(table.properties()) ? table : altered, source, false);
+    return new BoundStatement.CopyErasures(
+        altered.properties().equals(table.properties()) ? table : altered, source, false);
   }
 
   static BoundStatement bind(Command.Erase erase, BindState state) {
     TableDefinition table = state.getRelations().resolveTable(erase.table());
     Field field = requireEraseKey(table);
-BoundQuery source =
+    BoundQuery source =
         bindKeys(
             erase.condition(),
             field,
@@ -149,6 +148,8 @@ BoundQuery source =
    * integer key may exceed its column's range, so that one list of keys serves all tables.
    */
   static Type getKeyType(Field field) {
-    return field.type().isString() ? Type.TEXT : field.type().isInteger() ? Type.BIGINT : field.type();
+    return field.type().isString()
+        ? Type.TEXT
+        : field.type().isInteger() ? Type.BIGINT : field.type();
   }
 }

@@ -1,85 +1,143 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.LogicalStatement.Modification;
-import io.wharf.sql.plan.ScanVersion;
-import io.wharf.schema.TableKind;
-import java.util.List;
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import java.util.function.BiFunction;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
+import io.wharf.schema.TableKind;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
-import io.wharf.type.Type;
-import io.wharf.schema.Field;
+import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.util.List;
+import java.util.function.BiFunction;
+
 /** Builds the DELETE and INSERT statements of which an ERASE consists. */
 public final class EraseSteps {
-private EraseSteps() {}
+  private EraseSteps() {}
 
-/** Returns the DELETE of the rows with {@code keys}. It returns each row's id and update sequence. */
-  public static BoundStatement bindDeletion(TableDefinition table, List<Value> keys, BindContext context) {
-    return bindDeletion(table, createState(context), (scan, key) -> {
-      List<Expression> constants = keys.stream().filter(value -> isInRange(value, key.type())).<Expression>map(value -> new Expression.Constant(key.type(), value)).toList();
-      return new PlanNode.Filter(scan, constants.isEmpty() ? Expression.FALSE : new Expression.InList(key, constants));
-    });
+  /**
+   * Returns the DELETE of the rows with {@code keys}. It returns each row's id and update sequence.
+   */
+  public static BoundStatement bindDeletion(
+      TableDefinition table, List<Value> keys, BindContext context) {
+    return bindDeletion(
+        table,
+        createState(context),
+        (scan, key) -> {
+          List<Expression> constants =
+              keys.stream()
+                  .filter(value -> isInRange(value, key.type()))
+                  .<Expression>map(value -> new Expression.Constant(key.type(), value))
+                  .toList();
+          return new PlanNode.Filter(
+              scan, constants.isEmpty() ? Expression.FALSE : new Expression.InList(key, constants));
+        });
   }
 
   /** Like {@link #bindDeletion}, for the keys that {@code source} has erased. */
-  public static BoundStatement bindCopiedDeletion(TableDefinition table, TableDefinition source, BindContext context) {
+  public static BoundStatement bindCopiedDeletion(
+      TableDefinition table, TableDefinition source, BindContext context) {
     BindState state = createState(context);
     PlanNode hashes = KeyLookups.scanTombstones(source, PlanNode.Scan.CURRENT_VERSION, state);
-    return bindDeletion(table, state, (scan, key) -> KeyLookups.filterByMatch(PlanNode.JoinKind.SEMI, scan, hashes, KeyLookups.equate(KeyLookups.hashKey(table, key), hashes.outputs().getFirst())));
+    return bindDeletion(
+        table,
+        state,
+        (scan, key) ->
+            KeyLookups.filterByMatch(
+                PlanNode.JoinKind.SEMI,
+                scan,
+                hashes,
+                KeyLookups.equate(KeyLookups.hashKey(table, key), hashes.outputs().getFirst())));
   }
 
   /**
    * Returns the INSERT of the tombstones of {@code keys}. It reads nothing, so it never conflicts.
    */
-  public static BoundStatement bindKeyTombstones(TableDefinition table, List<Value> keys, BindContext context) {
+  public static BoundStatement bindKeyTombstones(
+      TableDefinition table, List<Value> keys, BindContext context) {
     BindState state = createState(context);
-    PlanNode rows = listValues(EraseBinder.getKeyType(EraseBinder.requireEraseKey(table)), keys, state);
-    return bindInsertion(TableKind.KEY_TOMBSTONES.describeTable(table.id()), rows, KeyLookups.hashKey(table, rows.outputs().getFirst()), state);
+    PlanNode rows =
+        listValues(EraseBinder.getKeyType(EraseBinder.requireEraseKey(table)), keys, state);
+    return bindInsertion(
+        TableKind.KEY_TOMBSTONES.describeTable(table.id()),
+        rows,
+        KeyLookups.hashKey(table, rows.outputs().getFirst()),
+        state);
   }
 
   /** Returns the INSERT of the tombstones of {@code rowIds}. */
-  public static BoundStatement bindRowTombstones(TableDefinition table, List<Value> rowIds, BindContext context) {
+  public static BoundStatement bindRowTombstones(
+      TableDefinition table, List<Value> rowIds, BindContext context) {
     BindState state = createState(context);
     PlanNode rows = listValues(Type.BIGINT, rowIds, state);
-    return bindInsertion(TableKind.ROW_TOMBSTONES.describeTable(table.id()), rows, rows.outputs().getFirst(), state);
+    return bindInsertion(
+        TableKind.ROW_TOMBSTONES.describeTable(table.id()), rows, rows.outputs().getFirst(), state);
   }
 
   /** Returns the INSERT of the source's key tombstones that the table lacks. */
-  public static BoundStatement bindCopiedTombstones(BoundStatement.CopyErasures copy, BindContext context) {
+  public static BoundStatement bindCopiedTombstones(
+      BoundStatement.CopyErasures copy, BindContext context) {
     BindState state = createState(context);
     // A transaction that creates a staging table must not conflict with every later ERASE.
-    ScanVersion version = copy.createsTable() ? new ScanVersion.Unvalidated() : PlanNode.Scan.CURRENT_VERSION;
+    ScanVersion version =
+        copy.createsTable() ? new ScanVersion.Unvalidated() : PlanNode.Scan.CURRENT_VERSION;
     PlanNode hashes = KeyLookups.scanTombstones(copy.source(), version, state);
-    PlanNode existing = KeyLookups.scanTombstones(copy.table(), new ScanVersion.Unvalidated(), state);
+    PlanNode existing =
+        KeyLookups.scanTombstones(copy.table(), new ScanVersion.Unvalidated(), state);
     Variable hash = hashes.outputs().getFirst();
-    return bindInsertion(TableKind.KEY_TOMBSTONES.describeTable(copy.table().id()),
-        KeyLookups.filterByMatch(PlanNode.JoinKind.ANTI, hashes, existing, KeyLookups.equate(hash, existing.outputs().getFirst())), hash, state);
+    return bindInsertion(
+        TableKind.KEY_TOMBSTONES.describeTable(copy.table().id()),
+        KeyLookups.filterByMatch(
+            PlanNode.JoinKind.ANTI,
+            hashes,
+            existing,
+            KeyLookups.equate(hash, existing.outputs().getFirst())),
+        hash,
+        state);
   }
 
   /** {@code selectRows} gets the table's scan and its erase key. */
-  private static BoundStatement bindDeletion(TableDefinition table, BindState state, BiFunction<PlanNode, Variable, PlanNode> selectRows) {
-    PlanNode.Scan scan = RelationBinder.createScan(table, PlanNode.Scan.CURRENT_VERSION, VersionComparison.LINEAGE_FIELDS, state);
-    TargetScan target = new TargetScan(scan, List.copyOf(scan.outputs().subList(0, table.fields().size())),
-        KeyLookups.getColumn(scan, Field.FILE_ID), KeyLookups.getColumn(scan, Field.POSITION), KeyLookups.getColumn(scan, Field.ROW_ID));
-    PlanNode rows = selectRows.apply(scan, KeyLookups.getColumn(scan, EraseBinder.requireEraseKey(table)));
-    List<NamedValue> returning = Lists.mapAll(List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE), field -> new NamedValue(field.name(), KeyLookups.getColumn(scan, field)));
-    Modification deletion = new ModificationBuilder(table, rows, RowOperation.DELETE, target.row(), state).build(target, returning);
+  private static BoundStatement bindDeletion(
+      TableDefinition table, BindState state, BiFunction<PlanNode, Variable, PlanNode> selectRows) {
+    PlanNode.Scan scan =
+        RelationBinder.createScan(
+            table, PlanNode.Scan.CURRENT_VERSION, VersionComparison.LINEAGE_FIELDS, state);
+    TargetScan target =
+        new TargetScan(
+            scan,
+            List.copyOf(scan.outputs().subList(0, table.fields().size())),
+            KeyLookups.getColumn(scan, Field.FILE_ID),
+            KeyLookups.getColumn(scan, Field.POSITION),
+            KeyLookups.getColumn(scan, Field.ROW_ID));
+    PlanNode rows =
+        selectRows.apply(scan, KeyLookups.getColumn(scan, EraseBinder.requireEraseKey(table)));
+    List<NamedValue> returning =
+        Lists.mapAll(
+            List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE),
+            field -> new NamedValue(field.name(), KeyLookups.getColumn(scan, field)));
+    Modification deletion =
+        new ModificationBuilder(table, rows, RowOperation.DELETE, target.row(), state)
+            .build(target, returning);
     return new BoundStatement.Modify(BoundStatement.ModifyKind.DELETE, deletion, List.of(), false);
   }
 
-  private static BoundStatement bindInsertion(TableDefinition tombstones, PlanNode rows, Expression value, BindState state) {
-    Modification insertion = new ModificationBuilder(tombstones, rows, RowOperation.INSERT, List.of(value), state).build(null, List.of());
+  private static BoundStatement bindInsertion(
+      TableDefinition tombstones, PlanNode rows, Expression value, BindState state) {
+    Modification insertion =
+        new ModificationBuilder(tombstones, rows, RowOperation.INSERT, List.of(value), state)
+            .build(null, List.of());
     return new BoundStatement.Modify(BoundStatement.ModifyKind.INSERT, insertion, List.of(), false);
   }
 
   private static PlanNode listValues(Type type, List<Value> values, BindState state) {
-    return new PlanNode.Values(Lists.mapAll(values, value -> List.of(new Expression.Constant(type, value))), List.of(state.allocateVariable("value", type)));
+    return new PlanNode.Values(
+        Lists.mapAll(values, value -> List.of(new Expression.Constant(type, value))),
+        List.of(state.allocateVariable("value", type)));
   }
 
   /** No row has an integer key outside the range of its column. */

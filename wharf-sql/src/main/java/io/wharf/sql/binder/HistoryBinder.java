@@ -1,26 +1,22 @@
 package io.wharf.sql.binder;
 
-import static java.util.Objects.requireNonNull;
-
 import static io.wharf.sql.binder.VersionComparison.LINEAGE_FIELDS;
-import io.wharf.sql.binder.VersionComparison.Side;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.binder.VersionComparison.Side;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.type.Type;
@@ -30,10 +26,9 @@ import java.util.List;
 final class HistoryBinder {
   static final String CHANGES_FUNCTION_NAME = "table_changes";
 
-  
-private HistoryBinder() {}
+  private HistoryBinder() {}
 
-/** Binds the net changes between two versions, with the columns that the later one has. */
+  /** Binds the net changes between two versions, with the columns that the later one has. */
   static BoundQuery bindChanges(Expr.FunctionCall call, BindState state) {
     List<Expr> arguments = call.arguments();
     if (arguments.size() != 3) {
@@ -66,11 +61,10 @@ private HistoryBinder() {}
     }
     state.getAccess().require(table, Privilege.SELECT);
     VersionComparison comparison = new VersionComparison(table, from, to, state);
-PlanNode removed =
+    PlanNode removed =
         describeChanges(table, comparison.selectRemovedRows(), "delete", "update_preimage", state);
     PlanNode added =
-        describeChanges(
-            table, comparison.selectAddedRows(), "insert", "update_postimage", state);
+        describeChanges(table, comparison.selectAddedRows(), "insert", "update_postimage", state);
     List<Variable> outputs = state.copyVariables(added.outputs());
     return new BoundQuery(
         new PlanNode.UnionAll(List.of(removed, added), outputs),
@@ -87,21 +81,19 @@ PlanNode removed =
         .getAccess()
         .require(table, Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
     ScanVersion.Past version = resolveVersion(restore.asOf(), state);
-    if (state.getContext().getCatalog().getVersion(version.sequence()).findDefinition(table.id()) == null) {
+    if (state.getContext().getCatalog().getVersion(version.sequence()).findDefinition(table.id())
+        == null) {
       throw WharfException.format(
           SqlState.UNDEFINED_TABLE,
           "table \"%s\" does not exist in version %d",
           table.name(),
           version.sequence());
     }
-    VersionComparison comparison = new VersionComparison(table, version, new ScanVersion.Unvalidated(), state);
-Side added = comparison.selectAddedRows();
+    VersionComparison comparison =
+        new VersionComparison(table, version, new ScanVersion.Unvalidated(), state);
+    Side added = comparison.selectAddedRows();
     PlanNode deletions = tagRows(added, RowOperation.DELETE, state);
-    PlanNode insertions =
-        tagRows(
-            comparison.selectRemovedRows(),
-            RowOperation.INSERT,
-            state);
+    PlanNode insertions = tagRows(comparison.selectRemovedRows(), RowOperation.INSERT, state);
     List<Variable> outputs = state.copyVariables(deletions.outputs());
     int fieldCount = table.fields().size();
     List<Variable> lineage = outputs.subList(fieldCount, outputs.size());
@@ -131,7 +123,9 @@ Side added = comparison.selectAddedRows();
   private static PlanNode describeChanges(
       TableDefinition table, Side side, String unpairedType, String pairedType, BindState state) {
     Projection projection = new Projection(side.rows(), state);
-    side.columns().subList(0, table.fields().size()).forEach(column -> projection.append(column.name(), column));
+    side.columns()
+        .subList(0, table.fields().size())
+        .forEach(column -> projection.append(column.name(), column));
     projection.append(
         "_change_type",
         Plans.createCase(

@@ -1,11 +1,11 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.TableKind;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableKind;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
@@ -113,10 +113,11 @@ public final class KeyLookups {
   }
 
   static PlanNode.Scan scanTombstones(TableDefinition table, ScanVersion version, BindState state) {
-    return RelationBinder.createScan(TableKind.KEY_TOMBSTONES.describeTable(table.id()), version, List.of(), state);
+    return RelationBinder.createScan(
+        TableKind.KEY_TOMBSTONES.describeTable(table.id()), version, List.of(), state);
   }
 
-/** Returns the tombstone of {@code key}, which is a keyed hash of its text. */
+  /** Returns the tombstone of {@code key}, which is a keyed hash of its text. */
   static Expression hashKey(TableDefinition table, Expression key) {
     Expression secret =
         Plans.createText(requireNonNull(table.properties().get(TableKeys.ERASE_SECRET)));

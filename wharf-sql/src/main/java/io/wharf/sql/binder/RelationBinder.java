@@ -50,8 +50,11 @@ final class RelationBinder {
         switch (match.relation()) {
           case Catalog.Table(TableDefinition table) -> {
             state.getAccess().require(table, Privilege.SELECT);
-            yield exposeOutputs(version instanceof ScanVersion.Past past ? PastRows.scanVersion(table, past, state) : createScan(table, version, List.of(), state));
-}
+            yield exposeOutputs(
+                version instanceof ScanVersion.Past past
+                    ? PastRows.scanVersion(table, past, state)
+                    : createScan(table, version, List.of(), state));
+          }
           case Catalog.View(ViewDefinition view) ->
               state.getAccess().bindInView(view, () -> bindView(view, name.position(), state));
           case Catalog.Empty(List<ResultColumn> columns) ->

@@ -1,6 +1,7 @@
 package io.wharf.sql.binder;
 
 import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -29,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Builds the next definition of a table, and keeps it valid after every change. */
 final class TableDefinitionBuilder {
   /** Without {@code _row_id}, so that a table can store the result of {@code table_changes}. */
-private static final Set<String> SYSTEM_COLUMN_NAMES =
+  private static final Set<String> SYSTEM_COLUMN_NAMES =
       Stream.of(Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION)
           .map(Field::name)
           .collect(Collectors.toUnmodifiableSet());
+
   private static final Set<TypeKind> PERIODIC_KINDS =
       Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
@@ -144,7 +146,7 @@ private static final Set<String> SYSTEM_COLUMN_NAMES =
       case "sorted_by" -> sortFieldIds = parseEntries(option, value, this::resolveFieldId);
       case "index_columns" -> indexFieldIds = parseEntries(option, value, this::resolveFieldId);
       case "unique_key" -> setUniqueKey(parseEntries(option, value, this::resolveFieldId));
-case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId));
+      case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId));
       default -> {
         TableProperty<?> property =
             TableProperty.ALL.stream()
@@ -166,7 +168,8 @@ case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId
     Function<Integer, Integer> mapFieldId = id -> resolveField(source.getField(id).name()).id();
     sortFieldIds = Lists.mapAll(source.sortFieldIds(), mapFieldId);
     indexFieldIds = Lists.mapAll(source.indexFieldIds(), mapFieldId);
-    setUniqueKey(Lists.mapAll(TableKeys.getUniqueKey(source), field -> mapFieldId.apply(field.id())));
+    setUniqueKey(
+        Lists.mapAll(TableKeys.getUniqueKey(source), field -> mapFieldId.apply(field.id())));
     Field eraseKey = TableKeys.findEraseKey(source);
     if (eraseKey != null) {
       setEraseKey(List.of(mapFieldId.apply(eraseKey.id())));
@@ -177,11 +180,14 @@ case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId
   }
 
   void copyEraseSecret(TableDefinition source) {
-    properties.put(TableKeys.ERASE_SECRET, requireNonNull(source.properties().get(TableKeys.ERASE_SECRET)));
+    properties.put(
+        TableKeys.ERASE_SECRET, requireNonNull(source.properties().get(TableKeys.ERASE_SECRET)));
   }
 
   private void setUniqueKey(List<Integer> fieldIds) {
-    properties.put(TableKeys.UNIQUE_FIELD_IDS, fieldIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    properties.put(
+        TableKeys.UNIQUE_FIELD_IDS,
+        fieldIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   private void setEraseKey(List<Integer> fieldIds) {

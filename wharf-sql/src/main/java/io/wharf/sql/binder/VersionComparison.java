@@ -1,29 +1,29 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.ScanVersion;
-import java.util.List;
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import java.util.ArrayList;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.plan.PlanNode;
-import java.util.Map;
+import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
-import java.util.LinkedHashMap;
-import io.wharf.type.Type;
-import io.wharf.schema.Field;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
-
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.type.Type;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Compares two versions of a table by row id. It reads only the rows whose positions differ, unless
  * a column was replaced by another of its name, which can change every row.
  */
 final class VersionComparison {
-  static final List<Field> LINEAGE_FIELDS = List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION);
+  static final List<Field> LINEAGE_FIELDS =
+      List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION);
 
   /**
    * The rows of one version that the other one lacks, or has with other content.
@@ -43,16 +43,24 @@ final class VersionComparison {
   /** For a column that was added since {@link #earlier}, the dropped one that had its name. */
   private final Map<Field, Field> replacedFields = new LinkedHashMap<>();
 
-  /** {@code table} is the definition in {@code later}, which is a past or an unvalidated version. */
-  VersionComparison(TableDefinition table, ScanVersion.Past earlier, ScanVersion later, BindState state) {
+  /**
+   * {@code table} is the definition in {@code later}, which is a past or an unvalidated version.
+   */
+  VersionComparison(
+      TableDefinition table, ScanVersion.Past earlier, ScanVersion later, BindState state) {
     this.table = table;
     this.earlier = earlier;
     this.later = later;
     this.state = state;
-    TableDefinition previous = state.getContext().getCatalog().getVersion(earlier.sequence()).findDefinition(table.id());
+    TableDefinition previous =
+        state.getContext().getCatalog().getVersion(earlier.sequence()).findDefinition(table.id());
     for (Field field : table.fields()) {
-      Field replaced = previous != null && field.id() > previous.lastFieldId() ? previous.findField(field.name()) : null;
-      if (replaced != null && table.fields().stream().noneMatch(kept -> kept.id() == replaced.id())) {
+      Field replaced =
+          previous != null && field.id() > previous.lastFieldId()
+              ? previous.findField(field.name())
+              : null;
+      if (replaced != null
+          && table.fields().stream().noneMatch(kept -> kept.id() == replaced.id())) {
         replacedFields.put(field, replaced);
       }
     }
@@ -70,28 +78,49 @@ final class VersionComparison {
     Input own = scanRows(ownVersion, otherVersion);
     Input other = scanRows(otherVersion, ownVersion);
     Variable otherRowId = KeyLookups.getColumn(other.scan(), Field.ROW_ID);
-    PlanNode pairs = Plans.createJoin(JoinKind.LEFT, own.rows(), other.rows(), KeyLookups.equate(KeyLookups.getColumn(own.scan(), Field.ROW_ID), otherRowId));
+    PlanNode pairs =
+        Plans.createJoin(
+            JoinKind.LEFT,
+            own.rows(),
+            other.rows(),
+            KeyLookups.equate(KeyLookups.getColumn(own.scan(), Field.ROW_ID), otherRowId));
     Expression isUnpaired = new Expression.IsNull(otherRowId);
     List<Expression> differences = new ArrayList<>(List.of(isUnpaired));
     if (later instanceof ScanVersion.Past || !replacedFields.isEmpty()) {
       for (int index = 0; index < table.fields().size(); index++) {
-        differences.add(testDistinct(own.rows().outputs().get(index), other.rows().outputs().get(index)));
+        differences.add(
+            testDistinct(own.rows().outputs().get(index), other.rows().outputs().get(index)));
       }
     } else {
       // RESTORE may write an equal row again, which is cheaper than a join of all columns.
-      differences.add(testDistinct(KeyLookups.getColumn(own.scan(), Field.LAST_UPDATED_SEQUENCE), KeyLookups.getColumn(other.scan(), Field.LAST_UPDATED_SEQUENCE)));
+      differences.add(
+          testDistinct(
+              KeyLookups.getColumn(own.scan(), Field.LAST_UPDATED_SEQUENCE),
+              KeyLookups.getColumn(other.scan(), Field.LAST_UPDATED_SEQUENCE)));
     }
-    return new Side(new PlanNode.Filter(pairs, new Expression.Or(differences)), own.scan(), own.rows().outputs(), isUnpaired);
+    return new Side(
+        new PlanNode.Filter(pairs, new Expression.Or(differences)),
+        own.scan(),
+        own.rows().outputs(),
+        isUnpaired);
   }
 
   private Input scanRows(ScanVersion version, ScanVersion otherVersion) {
     Map<Field, Field> sourceFields = version.equals(earlier) ? replacedFields : Map.of();
-    PlanNode.Scan scan = RelationBinder.createScan(table, replacedFields.isEmpty() ? new ScanVersion.Difference(version, otherVersion) : version,
-        Lists.concatenate(LINEAGE_FIELDS, List.copyOf(sourceFields.values())), state);
+    PlanNode.Scan scan =
+        RelationBinder.createScan(
+            table,
+            replacedFields.isEmpty() ? new ScanVersion.Difference(version, otherVersion) : version,
+            Lists.concatenate(LINEAGE_FIELDS, List.copyOf(sourceFields.values())),
+            state);
     Projection projection = new Projection(hideErasures(scan, version), state);
     for (Field field : Lists.concatenate(table.fields(), LINEAGE_FIELDS)) {
       Field source = sourceFields.get(field);
-      projection.append(field.name(), source == null ? KeyLookups.getColumn(scan, field) : TargetColumns.convertValue(KeyLookups.getColumn(scan, source), field, state));
+      projection.append(
+          field.name(),
+          source == null
+              ? KeyLookups.getColumn(scan, field)
+              : TargetColumns.convertValue(KeyLookups.getColumn(scan, source), field, state));
     }
     return new Input(projection.build(), scan);
   }
@@ -101,12 +130,18 @@ final class VersionComparison {
     if (!(version instanceof ScanVersion.Past past)) {
       return scan;
     }
-    return later instanceof ScanVersion.Past ? PastRows.hideCommittedErasures(scan, past, state) : PastRows.hideErasures(scan, table, new ScanVersion.Difference(later, past), state);
+    return later instanceof ScanVersion.Past
+        ? PastRows.hideCommittedErasures(scan, past, state)
+        : PastRows.hideErasures(scan, table, new ScanVersion.Difference(later, past), state);
   }
 
   /** Also distinguishes equal values that print differently, such as 1 month and 30 days. */
   private static Expression testDistinct(Variable left, Variable right) {
     Type type = left.type().hasUnequalEquivalents() ? Type.TEXT : left.type();
-    return new Expression.Not(new Expression.Comparison(ComparisonOperator.NOT_DISTINCT, Coercions.coerce(left, type, CastContext.EXPLICIT), Coercions.coerce(right, type, CastContext.EXPLICIT)));
+    return new Expression.Not(
+        new Expression.Comparison(
+            ComparisonOperator.NOT_DISTINCT,
+            Coercions.coerce(left, type, CastContext.EXPLICIT),
+            Coercions.coerce(right, type, CastContext.EXPLICIT)));
   }
 }

@@ -130,13 +130,15 @@ final class DefinitionParser {
     if (tokens.accept("(", "like")) {
       QualifiedName source = tokens.parseQualifiedName();
       boolean copiesKeys = tokens.accept("including", "all");
-boolean copiesDefaults = copiesKeys || tokens.accept("including", "defaults");
+      boolean copiesDefaults = copiesKeys || tokens.accept("including", "defaults");
       if (!tokens.accept(")")) {
         throw tokens.createUnsupportedError("LIKE with more than INCLUDING DEFAULTS or ALL");
       }
       return new Definition.CreateTableLike(
           new TableHeader(name, temporary, ifNotExists, parseTableOptions()),
-          source, copiesDefaults, copiesKeys);
+          source,
+          copiesDefaults,
+          copiesKeys);
     }
     if (tokens.accept("from", "iceberg")) {
       return new Definition.ImportTable(

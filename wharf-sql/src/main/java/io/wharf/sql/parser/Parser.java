@@ -117,9 +117,10 @@ public final class Parser {
         tokens.expect("from");
         QualifiedName table = tokens.parseQualifiedName();
         if (tokens.accept("like")) {
-yield new Command.EraseLike(table, tokens.parseQualifiedName());
-}
-tokens.expect("where"); yield new Command.Erase(table, queries.getExpressionParser().parseExpression());
+          yield new Command.EraseLike(table, tokens.parseQualifiedName());
+        }
+        tokens.expect("where");
+        yield new Command.Erase(table, queries.getExpressionParser().parseExpression());
       }
       case "restore" -> parseRestore();
       case "analyze", "analyse" -> {

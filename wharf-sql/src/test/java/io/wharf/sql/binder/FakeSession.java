@@ -96,7 +96,9 @@ public final class FakeSession implements BindContext, Catalog {
   }
 
   @Override
-  public @Nullable TableDefinition findDefinition(long tableId) { return null; }
+  public @Nullable TableDefinition findDefinition(long tableId) {
+    return null;
+  }
 
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {

@@ -1,7 +1,5 @@
 package io.wharf.table.backup;
 
-import io.wharf.schema.TableKind;
-import io.wharf.table.ErasureRetention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.KeyedHash;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableKind;
 import io.wharf.storage.Adoption;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
@@ -24,6 +23,7 @@ import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.table.Change;
 import io.wharf.table.ErasureBatch;
+import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.StatementSummary;
@@ -87,7 +87,9 @@ final class LaterErasures {
     Snapshot base =
         PortableSnapshots.rebase(
             saved, saved.getWarehouseId(), Math.max(saved.getSequence(), newer.getSequence()));
-    SnapshotEditor editor = SnapshotEditor.beginEntry(base, newer.getTimestampMillis(), "");
+    // Every later ERASE follows the backup, so a deadline that counts from it misses none of
+    // theirs.
+    SnapshotEditor editor = SnapshotEditor.beginEntry(base, saved.getTimestampMillis(), "");
     editor.applyStatement(
         0, new StatementSummary(UUID.randomUUID(), "ERASE", 0, null), erasures.changes);
     return editor.build();
@@ -122,9 +124,9 @@ final class LaterErasures {
   private void addChanges(TableState table, Snapshot saved, Snapshot newer) throws IOException {
     TableDefinition definition = table.getDefinition();
     if (newer.findTable(definition.id()) == null) {
-requireNoErasuresAfterDrop(definition, newer);
-}
-if (countErasedKeys(newer, definition) == 0) {
+      requireNoErasuresAfterDrop(definition, newer);
+    }
+    if (countErasedKeys(newer, definition) == 0) {
       return;
     }
     long tombstoneTableId = TableKind.KEY_TOMBSTONES.getTableId(definition.id());
@@ -132,7 +134,9 @@ if (countErasedKeys(newer, definition) == 0) {
     TableState newerTombstones = newer.findTable(tombstoneTableId);
     if (savedTombstones == null || newerTombstones == null) {
       if (countErasedKeys(newer, definition) > countErasedKeys(saved, definition)) {
-        throw createUnrepeatableError(definition, savedTombstones == null ? "got its erase key" : "was dropped, with its tombstones");
+        throw createUnrepeatableError(
+            definition,
+            savedTombstones == null ? "got its erase key" : "was dropped, with its tombstones");
       }
       return;
     }
@@ -162,8 +166,9 @@ if (countErasedKeys(newer, definition) == 0) {
           new Change.WriteRows(
               tombstoneTableId,
               savedTombstones.getDefinition().schemaVersion(),
-              addedFiles, Map.of()));
-changes.add(new Change.Erase(definition.id(), addedHashes.size()));
+              addedFiles,
+              Map.of()));
+      changes.add(new Change.Erase(definition.id(), addedHashes.size()));
     }
   }
 
@@ -179,7 +184,11 @@ changes.add(new Change.Erase(definition.id(), addedHashes.size()));
   }
 
   private static WharfException createUnrepeatableError(TableDefinition table, String cause) {
-    return WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "cannot repeat the erasures of table \"%s\": since the backup it %s", table.name(), cause);
+    return WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "cannot repeat the erasures of table \"%s\": since the backup it %s",
+        table.name(),
+        cause);
   }
 
   private static long countErasedKeys(Snapshot snapshot, TableDefinition table) {

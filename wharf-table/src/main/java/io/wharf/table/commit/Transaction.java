@@ -1,9 +1,8 @@
 package io.wharf.table.commit;
 
-import java.util.Set;
-import io.wharf.error.SqlState;
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.Change;
 import io.wharf.table.CommitRecord;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -166,7 +166,8 @@ public final class Transaction {
     Rebase rebase = new Rebase(id, reads, changes);
     try {
       for (CommitRecord commit : validator.log.readCommits(from.getSequence(), to.getSequence())) {
-        rebase.passCommit(commit, validator.loader); }
+        rebase.passCommit(commit, validator.loader);
+      }
       rebase.resolveChecks(validator.checker);
     } catch (IOException | RuntimeException e) {
       WharfException failure = WharfException.from(e);

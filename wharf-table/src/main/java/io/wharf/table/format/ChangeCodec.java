@@ -1,6 +1,5 @@
 package io.wharf.table.format;
 
-
 import static io.wharf.table.format.ValueCodec.convertAll;
 
 import io.wharf.error.SqlState;
@@ -66,8 +65,12 @@ public final class ChangeCodec {
           case Change.Reserve(Reservation reservation) ->
               stored.setReserve(DefinitionCodec.encodeReservation(reservation));
           case Change.Release(UUID ownerId) -> stored.setRelease(ValueCodec.encodeUuid(ownerId));
-          case Change.Erase erase -> stored.setErase(Stored.Change.Erase.newBuilder().setTableId(erase.tableId()).setKeyCount(erase.keyCount()));
-case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
+          case Change.Erase erase ->
+              stored.setErase(
+                  Stored.Change.Erase.newBuilder()
+                      .setTableId(erase.tableId())
+                      .setKeyCount(erase.keyCount()));
+          case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
           case Change.RaiseFence raise -> stored.setRaiseFence(encodeFence(raise));
           case Change.ProposeCoordinators(List<String> proposed) ->
               stored.setProposeCoordinators(
@@ -125,8 +128,9 @@ case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(
       case REPLACE_INDEXES -> SpanningIndexCodec.decodeChange(stored.getReplaceIndexes());
       case RESERVE -> new Change.Reserve(DefinitionCodec.decodeReservation(stored.getReserve()));
       case RELEASE -> new Change.Release(ValueCodec.decodeUuid(stored.getRelease()));
-      case ERASE -> new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
-case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
+      case ERASE ->
+          new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
+      case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
       case RAISE_FENCE -> decodeFence(stored.getRaiseFence());
       case PROPOSE_COORDINATORS ->
           new Change.ProposeCoordinators(

@@ -1,11 +1,10 @@
 package io.wharf.table.simulation;
 
-import io.wharf.schema.TableKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableKind;
 import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
@@ -299,7 +298,8 @@ final class SimulatedClient {
     commit(
         simulation.createRequest(
             snapshot,
-            new Change.WriteRows(TableKind.KEY_TOMBSTONES.getTableId(tableId), 1, List.of(), Map.of())));
+            new Change.WriteRows(
+                TableKind.KEY_TOMBSTONES.getTableId(tableId), 1, List.of(), Map.of())));
     commit(
         simulation.createRequest(
             snapshot,

@@ -140,6 +140,34 @@ class BackupTest {
   }
 
   @Test
+  void keepsDeadlineOfLaterErasuresAndRefusesThoseOfRebuiltTable(@TempDir Path ownDirectory)
+      throws IOException {
+    try (InProcessCluster own = new InProcessCluster(ownDirectory)) {
+      SqlClient ownClient = own.connect(0);
+      ownClient.execute(
+          "CREATE TABLE people WITH (erase_key = 'id') AS SELECT generate_series(1, 3) id");
+      Backup.run(own.store, backup, false);
+      ownClient.execute(
+          "ALTER TABLE people RENAME TO old",
+          "CREATE TABLE people (LIKE old INCLUDING ALL)",
+          "INSERT INTO people SELECT * FROM old",
+          "DROP TABLE old",
+          "ERASE FROM people WHERE id = 1");
+      assertThatThrownBy(() -> Restore.run(backup, new MemoryObjectStore(), own.store, false))
+          .hasMessageContaining("was replaced by a table that has erasures");
+
+      ownClient.execute("OPTIMIZE people PURGE");
+      long updateMillis = Backup.run(own.store, backup, true).snapshot().getTimestampMillis();
+      ownClient.execute("ERASE FROM people WHERE id = 2");
+      Restore.run(backup, restored, own.store, false);
+      assertThat(StoreAudit.openLog(restored).getLatest().getErasures().values())
+          .map(batches -> batches.getLast().firstMillis())
+          .containsExactly(updateMillis);
+      own.reset();
+    }
+  }
+
+  @Test
   void movesToANewerSnapshotWhenACollectorDeletesItsFiles() throws IOException {
     AtomicBoolean hasCollected = new AtomicBoolean();
     ObjectStore racingSource =

@@ -1,18 +1,22 @@
 package io.wharf.tests.guarantees;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** What past versions, RESTORE and rebuilt tables show after ERASE and changes of columns. */
 class ErasedHistoryTest extends InProcessClusterTest {
   @ParameterizedTest
-  @ValueSource(strings = {
-    "UPDATE t SET customer = 42 WHERE id < 3; COMMIT; OPTIMIZE t; ERASE FROM t WHERE customer = 42",
-    "BEGIN; UPDATE t SET customer = 42 WHERE id < 3; INSERT INTO t VALUES (4, 42); ERASE FROM t WHERE customer = 42; COMMIT"})
+  @ValueSource(
+      strings = {
+        "UPDATE t SET customer = 42 WHERE id < 3; COMMIT; OPTIMIZE t; ERASE FROM t WHERE customer = 42",
+        "BEGIN; UPDATE t SET customer = 42 WHERE id < 3; INSERT INTO t VALUES (4, 42); ERASE FROM t WHERE customer = 42; COMMIT"
+      })
   void hidesVersionsFromBeforeRowHadErasedKey(String statements) {
     long start = createKeyedTable();
 
@@ -31,7 +35,12 @@ class ErasedHistoryTest extends InProcessClusterTest {
     String scan = "SELECT id FROM t FOR VERSION AS OF " + getVersion();
     // The list separates the binding of the two references.
     String query = scan + " WHERE id NOT IN (" + "0 - 1, ".repeat(3000) + "0) EXCEPT " + scan;
-    CompletableFuture<Void> erasures = Concurrency.startThreads(1, _ -> IntStream.range(1, 80).forEach(id -> first.execute("ERASE FROM t WHERE id = " + id)));
+    CompletableFuture<Void> erasures =
+        Concurrency.startThreads(
+            1,
+            _ ->
+                IntStream.range(1, 80)
+                    .forEach(id -> first.execute("ERASE FROM t WHERE id = " + id)));
 
     do {
       assertThat(second.query(query)).isEmpty();
@@ -43,7 +52,8 @@ class ErasedHistoryTest extends InProcessClusterTest {
   void validationAgainstCollectedFilesFailsAsSnapshotTooOld() {
     createKeyedTable();
     first.execute("BEGIN", "INSERT INTO t VALUES (7, 70)");
-    second.execute("INSERT INTO t VALUES (6, 60), (8, 80)", "OPTIMIZE t", "VACUUM t RETAIN '0 seconds'");
+    second.execute(
+        "INSERT INTO t VALUES (6, 60), (8, 80)", "OPTIMIZE t", "VACUUM t RETAIN '0 seconds'");
 
     assertThat(first.tryExecute("SELECT 1 FROM t")).isEqualTo("72000");
   }
@@ -51,9 +61,11 @@ class ErasedHistoryTest extends InProcessClusterTest {
   @Test
   void likeIncludingAllKeepsKeysAndTombstones() {
     createKeyedTable();
-    first.execute("ERASE FROM t WHERE customer = 20", "BEGIN", "CREATE TABLE u (LIKE t INCLUDING ALL)");
+    first.execute(
+        "ERASE FROM t WHERE customer = 20", "BEGIN", "CREATE TABLE u (LIKE t INCLUDING ALL)");
     second.execute("ERASE FROM t WHERE customer = 99");
-    first.execute("COMMIT", "INSERT INTO u SELECT * FROM t", "DROP TABLE t", "ALTER TABLE u RENAME TO t");
+    first.execute(
+        "COMMIT", "INSERT INTO u SELECT * FROM t", "DROP TABLE t", "ALTER TABLE u RENAME TO t");
 
     assertThat(first.execute("INSERT INTO t VALUES (2, 20)")).isZero();
     assertThat(first.tryExecute("INSERT INTO t VALUES (3, 31)")).isEqualTo("23505");
@@ -64,7 +76,10 @@ class ErasedHistoryTest extends InProcessClusterTest {
   @Test
   void copyOfTombstonesNeedsInsertPrivilegeAndBelongsToItsCreator() {
     createKeyedTable();
-    first.execute("CREATE ROLE copier", "GRANT ALL ON SCHEMA " + getSchemaName() + " TO copier", "GRANT SELECT ON t TO copier");
+    first.execute(
+        "CREATE ROLE copier",
+        "GRANT ALL ON SCHEMA " + getSchemaName() + " TO copier",
+        "GRANT SELECT ON t TO copier");
     second.execute("SET ROLE copier");
     assertThat(second.tryExecute("CREATE TABLE u (LIKE t INCLUDING ALL)")).isEqualTo("42501");
 
@@ -76,7 +91,9 @@ class ErasedHistoryTest extends InProcessClusterTest {
   @Test
   void eraseLikeRepeatsErasuresOnRebuiltTable() {
     createKeyedTable();
-    first.execute("CREATE TABLE u WITH (erase_key = 'customer') AS SELECT id, customer::bigint FROM t", "CREATE TABLE w WITH (erase_key = 'customer') AS SELECT * FROM t");
+    first.execute(
+        "CREATE TABLE u WITH (erase_key = 'customer') AS SELECT id, customer::bigint FROM t",
+        "CREATE TABLE w WITH (erase_key = 'customer') AS SELECT * FROM t");
     long copied = getVersion();
     first.execute("ERASE FROM t WHERE customer IN (20, 5000000000)");
 
@@ -84,7 +101,8 @@ class ErasedHistoryTest extends InProcessClusterTest {
 
     assertThat(first.execute("INSERT INTO u VALUES (2, 20), (5, 5000000000)")).isZero();
     assertThat(first.query("SELECT id FROM u ORDER BY id")).isEqualTo("1, 3");
-    assertThat(first.query("SELECT id FROM u FOR VERSION AS OF " + copied + " ORDER BY id")).isEqualTo("1, 3");
+    assertThat(first.query("SELECT id FROM u FOR VERSION AS OF " + copied + " ORDER BY id"))
+        .isEqualTo("1, 3");
     assertThat(queryBatches()).isEqualTo("t 2, u 2");
     first.execute("ERASE FROM w WHERE customer = 1");
     assertThat(first.tryExecute("ERASE FROM w LIKE t")).isEqualTo("55000");
@@ -94,17 +112,30 @@ class ErasedHistoryTest extends InProcessClusterTest {
   void keyOutsideColumnRangeErasesNoOtherKey() {
     createKeyedTable();
 
-    first.execute("ERASE FROM t WHERE customer = 4294967326", "ERASE FROM t WHERE customer IN (20, 4294967326)");
+    first.execute(
+        "ERASE FROM t WHERE customer = 4294967326",
+        "ERASE FROM t WHERE customer IN (20, 4294967326)");
 
     assertDurableResult("SELECT id FROM t ORDER BY id", "1, 3");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"UPDATE t SET wide = charge + id - 1|2 20.00, 2 21.00", "UPDATE t SET wide = charge WHERE id = 1|2 20.00, 2 null"})
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "UPDATE t SET wide = charge + id - 1|2 20.00, 2 21.00",
+        "UPDATE t SET wide = charge WHERE id = 1|2 20.00, 2 null"
+      })
   void replacedColumnHasValuesOfItsPredecessor(String update, String expectedChanges) {
-    first.execute("CREATE TABLE t (id integer, charge numeric(8, 2))", "INSERT INTO t VALUES (1, 10), (2, 20)");
+    first.execute(
+        "CREATE TABLE t (id integer, charge numeric(8, 2))",
+        "INSERT INTO t VALUES (1, 10), (2, 20)");
     long start = getVersion();
-    first.execute("ALTER TABLE t ADD wide numeric(24, 2)", update, "ALTER TABLE t DROP charge", "ALTER TABLE t RENAME wide TO charge");
+    first.execute(
+        "ALTER TABLE t ADD wide numeric(24, 2)",
+        update,
+        "ALTER TABLE t DROP charge",
+        "ALTER TABLE t RENAME wide TO charge");
     assertThat(queryChanges("id, charge", start)).isEqualTo(expectedChanges);
 
     first.execute("RESTORE TABLE t TO VERSION AS OF " + start);
@@ -117,16 +148,23 @@ class ErasedHistoryTest extends InProcessClusterTest {
     first.execute("CREATE TABLE t AS SELECT 1 AS id, interval '1 month' AS term");
     long start = getVersion();
     first.execute("UPDATE t SET term = '30 days'");
-    first.execute("CREATE TABLE feed AS SELECT * FROM table_changes('t', %d, %d)".formatted(start, getVersion()), "RESTORE TABLE t TO VERSION AS OF " + start);
+    first.execute(
+        "CREATE TABLE feed AS SELECT * FROM table_changes('t', %d, %d)"
+            .formatted(start, getVersion()),
+        "RESTORE TABLE t TO VERSION AS OF " + start);
 
     assertThat(queryChanges("id", start)).isEmpty();
     first.execute("UPDATE feed SET id = 2", "DROP TABLE t", "ALTER TABLE feed RENAME TO t");
-    assertDurableResult("SELECT * FROM t ORDER BY _change_type", "2 30 days update_postimage 0, 2 1 mon update_preimage 0");
+    assertDurableResult(
+        "SELECT * FROM t ORDER BY _change_type",
+        "2 30 days update_postimage 0, 2 1 mon update_preimage 0");
   }
 
   /** Returns the version that has the table's rows. */
   private long createKeyedTable() {
-    first.execute("CREATE TABLE t (id integer, customer integer) WITH (unique_key = 'id', erase_key = 'customer', auto_compaction = false)", "INSERT INTO t VALUES (1, NULL), (2, 20), (3, 30)");
+    first.execute(
+        "CREATE TABLE t (id integer, customer integer) WITH (unique_key = 'id', erase_key = 'customer', auto_compaction = false)",
+        "INSERT INTO t VALUES (1, NULL), (2, 20), (3, 30)");
     return getVersion();
   }
 
@@ -135,10 +173,13 @@ class ErasedHistoryTest extends InProcessClusterTest {
   }
 
   private String queryBatches() {
-    return first.query("SELECT table_name, key_count FROM system.erasures WHERE schema_name = current_schema() ORDER BY 1");
+    return first.query(
+        "SELECT table_name, key_count FROM system.erasures WHERE schema_name = current_schema() ORDER BY 1");
   }
 
   private String queryChanges(String columns, long startVersion) {
-    return second.query("SELECT %s FROM table_changes('t', %d, %d) ORDER BY %s".formatted(columns, startVersion, getVersion(), columns));
+    return second.query(
+        "SELECT %s FROM table_changes('t', %d, %d) ORDER BY %s"
+            .formatted(columns, startVersion, getVersion(), columns));
   }
 }

@@ -247,13 +247,18 @@ class PurgeTest {
   void droppedTableLeavesCachesAndOtherTablesStay() throws IOException {
     client.execute("SELECT max(name) FROM t");
     List<Path> keptFiles = listCacheFiles();
-    client.execute("CREATE TABLE large AS SELECT md5(n::text) AS v FROM generate_series(1, 200000) n", "SELECT max(v) FROM large");
-    List<Path> droppedFiles = listCacheFiles().stream().filter(file -> !keptFiles.contains(file)).toList();
+    client.execute(
+        "CREATE TABLE large AS SELECT md5(n::text) AS v FROM generate_series(1, 200000) n",
+        "SELECT max(v) FROM large");
+    List<Path> droppedFiles =
+        listCacheFiles().stream().filter(file -> !keptFiles.contains(file)).toList();
     assertThat(droppedFiles).isNotEmpty();
 
     client.execute("DROP TABLE large");
 
-    Concurrency.waitUntil("the nodes have deleted " + droppedFiles, () -> droppedFiles.stream().noneMatch(Files::exists));
+    Concurrency.waitUntil(
+        "the nodes have deleted " + droppedFiles,
+        () -> droppedFiles.stream().noneMatch(Files::exists));
     assertThat(keptFiles).isNotEmpty().allMatch(Files::exists);
   }
 

@@ -1,11 +1,13 @@
 package io.wharf.worker.protocol;
 
-import io.wharf.rpc.Request;
 import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Request;
+
 /**
  * Makes a node drop the content of some files from its memory and disk caches.
  *
  * @param fileIds sorted
  * @param objectHashes sorted; see {@code DiskCachingObjectStore.hashObjectName}
  */
-public record EvictCachedFiles(long[] fileIds, long[] objectHashes) implements Request<Acknowledgement> {}
+public record EvictCachedFiles(long[] fileIds, long[] objectHashes)
+    implements Request<Acknowledgement> {}

@@ -55,7 +55,25 @@ public final class ObjectReferences {
       case Change.ReplaceIndexes replace -> visitIndex(replace.added(), visitor);
       case Change.Reserve(Reservation reservation) ->
           reservation.reads().forEach(read -> visitRead(read, visitor));
-      default -> {}
+      case Change.CreateSchema _,
+          Change.DropSchema _,
+          Change.CreateTable _,
+          Change.AlterTable _,
+          Change.DropTable _,
+          Change.CreateView _,
+          Change.ReplaceView _,
+          Change.PutRole _,
+          Change.DropRole _,
+          Change.SetOwner _,
+          Change.Grant _,
+          Change.DropView _,
+          Change.Truncate _,
+          Change.Release _,
+          Change.RaiseFence _,
+          Change.Erase _,
+          Change.AdvancePurge _,
+          Change.ProposeCoordinators _,
+          Change.ActivateCoordinators _ -> {}
     }
   }
 

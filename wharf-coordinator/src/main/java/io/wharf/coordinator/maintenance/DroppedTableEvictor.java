@@ -1,6 +1,5 @@
 package io.wharf.coordinator.maintenance;
 
-import java.util.Optional;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.exec.cache.DiskCachingObjectStore;
@@ -20,6 +19,7 @@ import io.wharf.worker.protocol.EvictCachedFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
@@ -62,8 +62,8 @@ public final class DroppedTableEvictor {
   private synchronized void recordEntry(AppliedEntry entry) {
     for (CommitRecord commit : entry.commits()) {
       for (Change change : commit.changes()) {
-        if (change instanceof Change.DropTable(long tableId)
-            ) { Optional.ofNullable(previous.findTable(tableId)).ifPresent(droppedTables::add);
+        if (change instanceof Change.DropTable(long tableId)) {
+          Optional.ofNullable(previous.findTable(tableId)).ifPresent(droppedTables::add);
         }
       }
     }

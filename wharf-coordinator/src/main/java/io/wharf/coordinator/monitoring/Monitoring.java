@@ -99,6 +99,7 @@ public record Monitoring(
     return switch (change) {
       case Change.Rewrite _,
           Change.Fold _,
+          Change.ReplaceIndexes _,
           Change.Reserve _,
           Change.Release _,
           Change.RaiseFence _,
@@ -106,7 +107,22 @@ public record Monitoring(
           Change.ProposeCoordinators _,
           Change.ActivateCoordinators _ ->
           false;
-      default -> true;
+      case Change.CreateSchema _,
+          Change.DropSchema _,
+          Change.CreateTable _,
+          Change.AlterTable _,
+          Change.DropTable _,
+          Change.CreateView _,
+          Change.ReplaceView _,
+          Change.PutRole _,
+          Change.DropRole _,
+          Change.SetOwner _,
+          Change.Grant _,
+          Change.DropView _,
+          Change.WriteRows _,
+          Change.Truncate _,
+          Change.Erase _ ->
+          true;
     };
   }
 }

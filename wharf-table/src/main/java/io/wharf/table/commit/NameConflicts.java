@@ -30,7 +30,27 @@ final class NameConflicts {
       case Change.SetOwner set -> set.ownerName().equals(roleName);
       case Change.Grant grant -> grant.granteeName().equals(roleName);
       case Change.PutRole put -> put.role().groupNames().contains(roleName);
-      default -> false;
+      case Change.CreateSchema _,
+          Change.DropSchema _,
+          Change.CreateTable _,
+          Change.AlterTable _,
+          Change.DropTable _,
+          Change.CreateView _,
+          Change.ReplaceView _,
+          Change.DropView _,
+          Change.WriteRows _,
+          Change.Truncate _,
+          Change.Rewrite _,
+          Change.Fold _,
+          Change.ReplaceIndexes _,
+          Change.Reserve _,
+          Change.Release _,
+          Change.RaiseFence _,
+          Change.Erase _,
+          Change.AdvancePurge _,
+          Change.ProposeCoordinators _,
+          Change.ActivateCoordinators _ ->
+          false;
     };
   }
 
@@ -41,7 +61,26 @@ final class NameConflicts {
       case Change.ReplaceView(String name, var view) -> Securable.ofView(view.schemaName(), name);
       case Change.SetOwner set -> set.object();
       case Change.Grant grant -> grant.object();
-      default -> null;
+      case Change.CreateSchema _,
+          Change.CreateTable _,
+          Change.AlterTable _,
+          Change.DropTable _,
+          Change.CreateView _,
+          Change.PutRole _,
+          Change.DropRole _,
+          Change.WriteRows _,
+          Change.Truncate _,
+          Change.Rewrite _,
+          Change.Fold _,
+          Change.ReplaceIndexes _,
+          Change.Reserve _,
+          Change.Release _,
+          Change.RaiseFence _,
+          Change.Erase _,
+          Change.AdvancePurge _,
+          Change.ProposeCoordinators _,
+          Change.ActivateCoordinators _ ->
+          null;
     };
   }
 }

@@ -8,6 +8,7 @@ import uuid
 import pandas
 import psycopg
 import psycopg.types
+import psycopg.types.numeric
 import sqlalchemy
 
 
@@ -28,6 +29,37 @@ class PsycopgTest(unittest.TestCase):
         texts = ["a b", "", "NULL", None, '"\\{,}']
         self.assertEqual(
             (texts,), self.connection.execute("SELECT %b::text[]", [texts], binary=True).fetchone())
+
+    def test_binary_copy_preserves_values(self):
+        cursor = self.connection.cursor()
+        types = ["text", "int8", "numeric", "bytea", "timestamptz", "float8"]
+        rows = [
+            ("\ufeffa\tb\r\n\\N", 2**40, decimal.Decimal("12.34"), b"\0\xff",
+             datetime.datetime(2026, 1, 2, 3, 4, 5, 6, datetime.UTC), 0.1),
+            ("", None, None, None, None, None),
+        ]
+        cursor.execute("SET TIME ZONE 'Asia/Tokyo'")
+        cursor.execute(
+            "CREATE TEMP TABLE copied (a text, b int8, c numeric(9, 2), d bytea, e timestamptz, f float8)")
+        with cursor.copy("COPY copied FROM STDIN (FORMAT binary)") as copy:
+            copy.set_types(types)
+            for row in rows:
+                copy.write_row(row)
+        with cursor.copy("COPY (SELECT * FROM copied ORDER BY b) TO STDOUT (FORMAT binary)") as copy:
+            copy.set_types(types)
+            self.assertEqual(rows, list(copy.rows()))
+        with cursor.copy("COPY copied (a) FROM STDIN (FORMAT binary)") as copy:
+            for text in ("", "\\.", ""):
+                copy.write_row((text,))
+        self.assertEqual(3, cursor.rowcount)
+        with self.assertRaises(psycopg.errors.BadCopyFileFormat):
+            with cursor.copy("COPY copied FROM STDIN (FORMAT binary)") as copy:
+                copy.write_row(("one field",))
+        self.connection.rollback()
+
+    def test_accepts_oid_parameters(self):
+        oid = psycopg.types.numeric.Oid(2**32 - 1)
+        self.assertEqual((oid, oid), self.connection.execute("SELECT %t, %b", [oid, oid]).fetchone())
 
     def test_changes_rows_by_list_parameter_and_copy(self):
         cursor = self.connection.cursor()

@@ -1,8 +1,12 @@
 package io.wharf.coordinator.client;
 
 import io.wharf.error.WharfException;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.type.Type;
+import io.wharf.vector.BatchSink;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +31,17 @@ public interface ClientChannel {
   }
 
   /** Starts COPY FROM STDIN and returns its bytes. Reading throws if the client aborts the copy. */
-  InputStream beginCopyIn(int columnCount);
+  InputStream beginCopyIn(int columnCount, boolean isBinary);
+
+  /** Starts a binary COPY FROM STDIN, and returns its rows in the text format. */
+  default InputStream beginBinaryCopyIn(List<Type> columnTypes) {
+    throw new UnsupportedOperationException("the channel has no binary COPY");
+  }
+
+  /** Starts a binary COPY TO STDOUT. Finishing the sink completes the copy. */
+  default BatchSink beginBinaryCopyOut(List<ResultColumn> columns) {
+    throw new UnsupportedOperationException("the channel has no binary COPY");
+  }
 
   /** Fails the reads of the current COPY FROM STDIN, if any. Called from any thread. */
   default void abortCopyIn() {}
@@ -36,7 +50,7 @@ public interface ClientChannel {
   default void terminate(WharfException cause) {}
 
   /** Starts COPY TO STDOUT. Each write is one row, and closing the stream completes the copy. */
-  OutputStream beginCopyOut(int columnCount);
+  OutputStream beginCopyOut(int columnCount, boolean isBinary);
 
   /**
    * Closes the protocol's prepared statement with this name, or all if it is null. Returns whether

@@ -6,6 +6,7 @@ import io.wharf.coordinator.transaction.DigestBuilder;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
 import io.wharf.exec.copy.RejectedRow;
+import io.wharf.schema.Field;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.storage.ExternalFiles;
@@ -16,10 +17,15 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One run of COPY FROM, whose rows come from the client or from files. */
 final class CopyModification implements ModificationKind {
+  private static final Map<String, String> CONVERTED_OPTIONS =
+      Map.of("header", "false", "delimiter", "\t");
+
   private final BoundStatement.CopyFrom copy;
+  private final boolean isBinary;
   private final SessionContext session;
   private final ExternalFiles externalFiles;
   private final DigestBuilder clientRowsDigest = new DigestBuilder();
@@ -31,7 +37,8 @@ final class CopyModification implements ModificationKind {
     this.externalFiles = externalFiles;
     this.copy = copy;
     this.session = session;
-    this.options = CopyOptions.parse(copy.options());
+    this.isBinary = copy.location() == null && CopyOptions.isBinaryFormat(copy.options());
+    this.options = CopyOptions.parse(isBinary ? CONVERTED_OPTIONS : copy.options());
   }
 
   @Override
@@ -59,7 +66,15 @@ final class CopyModification implements ModificationKind {
     session.objects().setRejectedRows(List.of());
     if (copy.location() == null) {
       InputStream input =
-          clientRowsDigest.wrapStream(session.channel().beginCopyIn(copy.fields().size()));
+          clientRowsDigest.wrapStream(
+              isBinary
+                  ? session
+                      .channel()
+                      .beginBinaryCopyIn(copy.fields().stream().map(Field::type).toList())
+                  : session
+                      .channel()
+                      .beginCopyIn(
+                          copy.fields().size(), options.format() == CopyOptions.Format.PARQUET));
       return new PlanInputs(
           tableInputs.fileLister(),
           (_, task) -> CopyReaders.openStream(input, copy.fields(), options, rejectedRows, task),

@@ -49,6 +49,9 @@ public final class QueryRunner {
   }
 
   Results runCopyTo(StatementScope scope, BoundStatement.CopyTo copy) {
+    if (copy.location() == null && CopyOptions.isBinaryFormat(copy.options())) {
+      return runBinaryCopyTo(scope, copy.select());
+    }
     CopyOptions options = CopyOptions.parse(copy.options());
     AtomicLong rowCount = new AtomicLong();
     try (Results rows = runSelect(scope, copy.select());
@@ -64,7 +67,11 @@ public final class QueryRunner {
             writer.finish();
           };
       if (copy.location() == null) {
-        OutputStream output = scope.session().channel().beginCopyOut(columns.size());
+        OutputStream output =
+            scope
+                .session()
+                .channel()
+                .beginCopyOut(columns.size(), options.format() == CopyOptions.Format.PARQUET);
         content.writeTo(output);
         output.close();
       } else {
@@ -73,6 +80,15 @@ public final class QueryRunner {
       return Results.ofTag("COPY " + rowCount);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private Results runBinaryCopyTo(StatementScope scope, BoundStatement.Select select) {
+    try (Results rows = runSelect(scope, select)) {
+      BatchSink writer = scope.session().channel().beginBinaryCopyOut(select.resultColumns());
+      long rowCount = rows.drain(writer::accept);
+      writer.finish();
+      return Results.ofTag("COPY " + rowCount);
     }
   }
 

@@ -78,6 +78,13 @@ public record CopyOptions(
     KEEP
   }
 
+  /**
+   * Returns whether {@code options} name PostgreSQL's binary format, which the protocol converts.
+   */
+  public static boolean isBinaryFormat(Map<String, String> options) {
+    return options.size() == 1 && "binary".equalsIgnoreCase(options.get("format"));
+  }
+
   /** Validates options by lower-case name. */
   public static CopyOptions parse(Map<String, String> options) {
     Format format = parseFormat(options.getOrDefault("format", "text"));
@@ -183,7 +190,7 @@ public record CopyOptions(
       case "binary" ->
           throw new WharfException(
               SqlState.FEATURE_NOT_SUPPORTED,
-              "COPY format \"binary\" is not supported: use text, csv or parquet");
+              "COPY format \"binary\" needs STDIN or STDOUT, and takes no other option");
       default -> throw createValueError("format", text, "text, csv or parquet");
     };
   }

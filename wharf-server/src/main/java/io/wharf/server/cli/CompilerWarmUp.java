@@ -151,12 +151,12 @@ final class CompilerWarmUp implements ClientChannel {
   public void sendNotice(String message) {}
 
   @Override
-  public InputStream beginCopyIn(int columnCount) {
+  public InputStream beginCopyIn(int columnCount, boolean isBinary) {
     return InputStream.nullInputStream();
   }
 
   @Override
-  public OutputStream beginCopyOut(int columnCount) {
+  public OutputStream beginCopyOut(int columnCount, boolean isBinary) {
     return OutputStream.nullOutputStream();
   }
 

@@ -6,6 +6,7 @@ import io.wharf.error.WharfException;
 /** The format codes of a Bind message: none for text, one for all values, or one for each. */
 record Formats(boolean[] binaryFlags) {
   static final Formats TEXT = new Formats(new boolean[0]);
+  static final Formats BINARY = new Formats(new boolean[] {true});
 
   static Formats read(FrontendMessage message) {
     boolean[] binaryFlags = new boolean[message.readUnsignedShort()];

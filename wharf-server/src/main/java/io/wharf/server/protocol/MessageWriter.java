@@ -88,14 +88,15 @@ final class MessageWriter {
   /**
    * Writes CopyInResponse or CopyOutResponse, for data that is not in PostgreSQL's binary format.
    */
-  void writeCopyResponse(char type, int columnCount) {
+  void writeCopyResponse(char type, int columnCount, boolean isBinary) {
+    int format = isBinary ? 1 : 0;
     write(
         type,
         body -> {
-          body.appendByte(0);
+          body.appendByte(format);
           NetworkOrder.appendShort(body, columnCount);
           for (int i = 0; i < columnCount; i++) {
-            NetworkOrder.appendShort(body, 0);
+            NetworkOrder.appendShort(body, format);
           }
         });
   }

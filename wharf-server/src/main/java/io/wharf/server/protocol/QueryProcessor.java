@@ -199,7 +199,7 @@ final class QueryProcessor implements AutoCloseable {
   private void bindPortal(FrontendMessage message) {
     String name = message.readString();
     ParsedStatement statement = getStatement(message.readString());
-    List<Constant> parameters = getCodec().readParameters(message, statement.getParameterTypes());
+    List<Constant> parameters = getCodec().readParameters(message, statement);
     Formats resultFormats = Formats.read(message);
     message.requireEnd();
     List<ResultColumn> columns = statement.getResultColumns();

@@ -45,7 +45,8 @@ final class RowCodec {
   }
 
   /** Reads the parameter formats and values of a Bind message. */
-  List<Constant> readParameters(FrontendMessage message, List<Type> types) {
+  List<Constant> readParameters(FrontendMessage message, ParsedStatement statement) {
+    List<Type> types = statement.getParameterTypes();
     Formats formats = Formats.read(message);
     int parameterCount = message.readUnsignedShort();
     formats.requireCount(parameterCount, "parameters");
@@ -65,6 +66,13 @@ final class RowCodec {
         continue;
       }
       int start = message.skipBytes(length);
+      if (statement.parameterOids()[parameters.size()] == TypeOids.OID
+          && formats.isBinary(parameters.size())
+          && length == Integer.BYTES) {
+        int oid = ByteBuffer.wrap(message.getBody()).getInt(start);
+        parameters.add(new Constant(type, Value.of(Integer.toUnsignedLong(oid))));
+        continue;
+      }
       try {
         parameters.add(
             decodeParameter(
@@ -82,7 +90,7 @@ final class RowCodec {
     return parameters;
   }
 
-  private Constant decodeParameter(
+  Constant decodeParameter(
       Type type,
       boolean binary,
       byte[] data,

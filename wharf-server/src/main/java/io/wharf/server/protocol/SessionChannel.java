@@ -3,6 +3,9 @@ package io.wharf.server.protocol;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.error.WharfException;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.type.Type;
+import io.wharf.vector.BatchSink;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.HashMap;
@@ -71,12 +74,23 @@ final class SessionChannel implements ClientChannel {
   }
 
   @Override
-  public InputStream beginCopyIn(int columnCount) {
+  public InputStream beginCopyIn(int columnCount, boolean isBinary) {
     CopyInStream stream = new CopyInStream(queue);
     copyIn = stream;
-    writer.writeCopyResponse('G', columnCount);
+    writer.writeCopyResponse('G', columnCount, isBinary);
     writer.flush();
     return stream;
+  }
+
+  @Override
+  public InputStream beginBinaryCopyIn(List<Type> columnTypes) {
+    return new BinaryCopyReader(beginCopyIn(columnTypes.size(), true), columnTypes);
+  }
+
+  @Override
+  public BatchSink beginBinaryCopyOut(List<ResultColumn> columns) {
+    writer.writeCopyResponse('H', columns.size(), true);
+    return new BinaryCopyWriter(columns, writer);
   }
 
   /** Fails the reads of the current COPY FROM STDIN, if any, so that they take no later message. */
@@ -106,8 +120,8 @@ final class SessionChannel implements ClientChannel {
   }
 
   @Override
-  public OutputStream beginCopyOut(int columnCount) {
-    writer.writeCopyResponse('H', columnCount);
+  public OutputStream beginCopyOut(int columnCount, boolean isBinary) {
+    writer.writeCopyResponse('H', columnCount, isBinary);
     return new OutputStream() {
       private boolean closed;
 

@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
 
 /** The types of parameters that clients declare by OID. */
 final class TypeOids {
+  static final int OID = 26;
+
   private static final int CHAR = 18;
   private static final int NAME = 19;
   private static final int BPCHAR = 1042;
@@ -32,6 +34,7 @@ final class TypeOids {
     TypeKind kind =
         switch (oid) {
           case 0 -> TypeKind.UNKNOWN;
+          case OID -> TypeKind.BIGINT;
           case CHAR, NAME, BPCHAR -> TypeKind.TEXT;
           default -> KINDS_BY_OID.get(oid);
         };

@@ -178,18 +178,18 @@ final class FakeSession implements ClientSession {
   private Result copyBytes(String text) {
     try {
       if (text.contains("STDOUT")) {
-        try (OutputStream output = channel.beginCopyOut(1)) {
+        try (OutputStream output = channel.beginCopyOut(1, false)) {
           output.write(copiedBytes);
         }
       } else if (text.contains("refusing")) {
         // Like an engine's thread that still reads when the statement fails.
-        InputStream input = channel.beginCopyIn(1);
+        InputStream input = channel.beginCopyIn(1, false);
         var _ =
             CompletableFuture.runAsync(
                 () -> assertThatThrownBy(input::readAllBytes).isInstanceOf(WharfException.class));
         throw new WharfException(SqlState.BAD_COPY_FILE_FORMAT, "refused");
       } else {
-        copiedBytes = channel.beginCopyIn(1).readAllBytes();
+        copiedBytes = channel.beginCopyIn(1, false).readAllBytes();
       }
       return new Result("COPY " + copiedBytes.length);
     } catch (IOException e) {

@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGStatement;
 
@@ -84,6 +86,56 @@ class SessionTest extends InProcessClusterTest {
     Concurrency.waitUntil("the session has ended", () -> second.query(state).isEmpty());
     assertThat(first.tryExecute("COMMIT")).isEqualTo("25P03");
     assertThat(second.query("SELECT id FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void shortQueryPassesHeavyQueriesOfTheSameUser() {
+    int heavyCount = AdmissionLimits.DEFAULT.maxRunningCount() + 1;
+    List<CompletableFuture<String>> heavyQueries =
+        Stream.generate(() -> cluster.connect(0).startExecution("SELECT pg_sleep(600)"))
+            .limit(heavyCount)
+            .toList();
+    String heavySessions = " FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(600)'";
+    Concurrency.waitUntil(
+        "all have arrived",
+        () -> second.queryLong("SELECT count(*)" + heavySessions) == heavyCount);
+
+    assertThat(first.query("SELECT 1")).isEqualTo("1");
+    assertThat(heavyQueries).noneMatch(CompletableFuture::isDone);
+    second.query("SELECT pg_cancel_backend(pid)" + heavySessions);
+    assertThat(heavyQueries).map(CompletableFuture::join).containsOnly("57014");
+  }
+
+  /**
+   * The idle transaction reserves later, so the active one's reservation has outlived an expiry.
+   */
+  @Test
+  void shortStatementsKeepReservation() {
+    createTable(2);
+
+    reserveRow(first, 1);
+    second.execute("SET lock_timeout = 200");
+    for (int round = 0; round < 2; round++) {
+      SqlClient idle = connect(0);
+      reserveRow(idle, 2);
+      Concurrency.waitUntil(
+          "the idle reservation has expired",
+          () -> {
+            first.execute("SAVEPOINT s");
+            return second.tryExecute("UPDATE t SET v = 9 WHERE id = 2").equals(SqlClient.SUCCESS);
+          });
+      idle.execute("ROLLBACK");
+    }
+    assertThat(second.tryExecute("UPDATE t SET v = 9 WHERE id = 1")).isEqualTo("55P03");
+  }
+
+  /** The retry after a conflict reserves its rows. */
+  private void reserveRow(SqlClient client, int id) {
+    String update = "UPDATE t SET v = v + 1 WHERE id = " + id;
+    client.execute("BEGIN", update);
+    second.execute(update);
+    assertThat(client.tryExecute("COMMIT")).isEqualTo("40001");
+    client.execute("BEGIN", update);
   }
 
   @Test

@@ -99,6 +99,12 @@ final class Options {
   Optional<Integer> mergeSecond = Optional.empty();
 
   @Option(
+      names = "--after-merge",
+      description =
+          "Seconds for which mixed continues after the MERGE, even past --duration. Default: 60, or half of a --duration of at most 60")
+  Optional<Long> afterMergeSeconds = Optional.empty();
+
+  @Option(
       names = "--write-multiplier",
       description =
           "Scales the rates of W1, W2 and W3; 0 runs no write and no MERGE. Default: ${DEFAULT-VALUE}")
@@ -189,6 +195,7 @@ final class Options {
     }
     requirePositive("--verify-connections", verificationConnectionCount);
     ingestRate.ifPresent(rate -> requirePositive("--ingest-rate", rate));
+    afterMergeSeconds.ifPresent(seconds -> requirePositive("--after-merge", seconds));
     mergeSecond.ifPresent(second -> requirePositive("--merge-at", second));
     durationSeconds.ifPresent(seconds -> requirePositive("--duration", seconds));
   }
@@ -222,7 +229,9 @@ final class Options {
         ingestRate.orElse(writeMultiplier),
         warmUp,
         duration,
-        mergeOffset.filter(_ -> writeMultiplier > 0));
+        mergeOffset.filter(_ -> writeMultiplier > 0),
+        Duration.ofSeconds(
+            afterMergeSeconds.orElse(duration.toSeconds() <= 60 ? duration.toSeconds() / 2 : 60)));
   }
 
   Duration getWarmUp() {

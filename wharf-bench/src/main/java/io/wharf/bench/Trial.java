@@ -162,6 +162,8 @@ final class Trial {
     System.out.println("reading the final table");
     try (SessionPool pool =
         new SessionPool(options.getEndpoints(), options.verificationConnectionCount)) {
+      report.addToCounter("resolved_writes", client.getUnknownWriteCount());
+      pool.submit(client::resolveUnknownWrites).join();
       List<CompletableFuture<?>> reads = new ArrayList<>();
       Oracle.getFinalQueries(dataset, client.history)
           .forEach(query -> reads.add(pool.submit(session -> client.read(session, query))));
@@ -175,6 +177,7 @@ final class Trial {
     report.addToCounter("refusals", client.refusalCount.sum());
     report.addToCounter("connection_errors", client.connectionErrorCount.sum());
     report.addToCounter("failed_statements", client.getFailures().size());
+    report.metrics.put("max_writes_in_flight", client.getMaxInFlightWriteCount());
     report.errors.addAll(client.getFailures());
     HistoryFile record = new HistoryFile(dataset, client.history);
     if (options.recordDirectory.isPresent()) {

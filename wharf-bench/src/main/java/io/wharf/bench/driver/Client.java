@@ -4,6 +4,7 @@ import io.wharf.bench.oracle.Answer;
 import io.wharf.bench.oracle.History;
 import io.wharf.bench.oracle.History.ReadEvent;
 import io.wharf.bench.oracle.History.WriteEvent;
+import io.wharf.bench.oracle.LogPosition;
 import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Write;
 import java.sql.PreparedStatement;
@@ -11,13 +12,20 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * Executes statements and records them in a history. Refusals and lost connections are retried,
@@ -30,6 +38,9 @@ public final class Client {
   public final LongAdder refusalCount = new LongAdder();
   public final LongAdder connectionErrorCount = new LongAdder();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+  private final Map<UUID, WriteEvent> unknownWritesByKey = new ConcurrentHashMap<>();
+  private final AtomicLong inFlightWriteCount = new AtomicLong();
+  private final LongAccumulator maxInFlightWriteCount = new LongAccumulator(Math::max, 0);
 
   /** Returns whether the query was answered. */
   public boolean read(Session session, Query query) {
@@ -40,7 +51,12 @@ public final class Client {
         long sentNanos = System.nanoTime();
         try (ResultSet resultSet = statement.executeQuery()) {
           String text = Answer.readText(resultSet);
-          history.add(new ReadEvent(query, sentNanos, System.nanoTime(), new Answer(text)));
+          long completedNanos = System.nanoTime();
+          Optional<LogPosition> position =
+              session.dialect.reportsOrder()
+                  ? Optional.of(OrderReports.getSnapshot(statement))
+                  : Optional.empty();
+          history.add(new ReadEvent(query, sentNanos, completedNanos, new Answer(text), position));
           return true;
         }
       } catch (SQLException error) {
@@ -55,22 +71,44 @@ public final class Client {
   public boolean write(Session session, Write write) {
     long startNanos = System.nanoTime();
     for (int attempt = 0; ; attempt++) {
+      UUID key = UUID.randomUUID();
       OptionalLong sentNanos = OptionalLong.empty();
       try {
         session.closeIfBroken(connectionErrorCount.sum());
         PreparedStatement statement = session.bind(write.getSql(), write.getParameters());
+        if (session.dialect.reportsOrder()) {
+          OrderReports.setKey(session, key);
+        }
         sentNanos = OptionalLong.of(System.nanoTime());
-        long rowCount = statement.executeLargeUpdate();
+        long rowCount = executeWrite(statement);
+        long completedNanos = System.nanoTime();
+        Optional<LogPosition> position =
+            session.dialect.reportsOrder()
+                ? Optional.of(OrderReports.getCommit(statement))
+                : Optional.empty();
         history.add(
             new WriteEvent(
-                write, sentNanos.orElseThrow(), System.nanoTime(), OptionalLong.of(rowCount)));
+                write,
+                sentNanos.orElseThrow(),
+                completedNanos,
+                OptionalLong.of(rowCount),
+                position));
         return true;
       } catch (SQLException error) {
         boolean isUnknown = sentNanos.isPresent() && isConnectionError(error);
         if (isUnknown) {
-          history.add(
+          WriteEvent event =
               new WriteEvent(
-                  write, sentNanos.orElseThrow(), System.nanoTime(), OptionalLong.empty()));
+                  write,
+                  sentNanos.orElseThrow(),
+                  System.nanoTime(),
+                  OptionalLong.empty(),
+                  Optional.empty());
+          if (session.dialect.reportsOrder()) {
+            unknownWritesByKey.put(key, event);
+          } else {
+            history.add(event);
+          }
         }
         if (!prepareRetry(session, write, error, attempt, startNanos) || isUnknown) {
           return false;
@@ -79,9 +117,60 @@ public final class Client {
     }
   }
 
+  /**
+   * Learns the outcome of each write that lost its connection, and records those that committed.
+   * Call it after the last write, and before the final reads. It is not done earlier because it
+   * fences the write, which would hide commits that outlive their connections.
+   */
+  public void resolveUnknownWrites(Session session) {
+    unknownWritesByKey.forEach((key, event) -> resolveWrite(session, key, event));
+    unknownWritesByKey.clear();
+  }
+
+  /** Returns the number of writes that await {@link #resolveUnknownWrites}. */
+  public int getUnknownWriteCount() {
+    return unknownWritesByKey.size();
+  }
+
+  /** Returns whether {@code write} was acknowledged, or has an unknown outcome. */
+  public boolean mayHaveCommitted(Write write) {
+    return Stream.concat(history.getWrites().stream(), unknownWritesByKey.values().stream())
+        .anyMatch(event -> event.write().equals(write));
+  }
+
+  /** Returns the largest number of writes that were sent and unanswered at one time. */
+  public long getMaxInFlightWriteCount() {
+    return maxInFlightWriteCount.get();
+  }
+
   /** Returns a message for each statement that ended in an error. */
   public List<String> getFailures() {
     return List.copyOf(failures);
+  }
+
+  private long executeWrite(PreparedStatement statement) throws SQLException {
+    maxInFlightWriteCount.accumulate(inFlightWriteCount.incrementAndGet());
+    try {
+      return statement.executeLargeUpdate();
+    } finally {
+      inFlightWriteCount.decrementAndGet();
+    }
+  }
+
+  private void resolveWrite(Session session, UUID key, WriteEvent event) {
+    long startNanos = System.nanoTime();
+    for (int attempt = 0; ; attempt++) {
+      try {
+        OrderReports.resolveKey(session, key, event).ifPresent(history::add);
+        return;
+      } catch (SQLException error) {
+        if (!prepareRetry(session, "resolving " + event.write(), error, attempt, startNanos)) {
+          // The oracle rejects a write without a position.
+          history.add(event);
+          return;
+        }
+      }
+    }
   }
 
   private boolean prepareRetry(

@@ -89,6 +89,11 @@ public enum Dialect {
             .formatted(name, layout));
   }
 
+  /** Returns whether the engine supports {@link OrderReports}. */
+  boolean reportsOrder() {
+    return this == WHARF;
+  }
+
   String formatSetting(String name, String value) {
     return this == TRINO
         ? "SET SESSION %s = %s".formatted(name, value)

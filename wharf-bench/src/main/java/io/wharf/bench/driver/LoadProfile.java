@@ -9,6 +9,7 @@ import java.util.Optional;
  *
  * @param writeMultiplier scales the rates of W1, W2 and W3; 0 means no write at all
  * @param mergeOffset empty if the run has no MERGE
+ * @param afterMerge the least time for which the run continues after the MERGE is acknowledged
  */
 public record LoadProfile(
     double readRate,
@@ -17,7 +18,8 @@ public record LoadProfile(
     double ingestRate,
     Duration warmUp,
     Duration duration,
-    Optional<Duration> mergeOffset) {
+    Optional<Duration> mergeOffset,
+    Duration afterMerge) {
 
   /** A period with its own dashboard rate, whose latencies are also reported separately. */
   public record Burst(int startSecond, int durationSeconds, double readRate) {

@@ -1,20 +1,19 @@
 package io.wharf.bench.driver;
 
 import io.wharf.bench.workload.Dataset.Corrections;
+import io.wharf.bench.workload.MergeOverlap;
 import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Query.Kind;
 import io.wharf.bench.workload.StatementGenerator;
 import io.wharf.bench.workload.Write;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -26,11 +25,17 @@ import java.util.function.Supplier;
  * scheduled arrival, so a stall is charged to every statement that it delays.
  */
 public final class OpenLoopRun {
-  private static final long SECOND = 1_000_000_000;
+  private static final long SECOND = RunSamples.SECOND;
   private static final long SLOW_PERIOD = 30 * SECOND;
   private static final long PROGRESS_PERIOD = 5 * SECOND;
   private static final int MAX_BACKLOG_SECONDS = 10;
-  private static final int TIMELINE_DIGIT_COUNT = 2;
+  private static final Write.Merge MERGE = new Write.Merge(Corrections.RECENT);
+
+  /** How long after the planned end the load continues for a MERGE that is still running. */
+  private static final Duration MERGE_TIMEOUT = Duration.ofMinutes(10);
+
+  /** The gap of an arrival that does not repeat. Adding it to a time does not overflow. */
+  private static final long INFINITE_GAP = Long.MAX_VALUE / 2;
 
   /** Writes kept their rate if this fraction committed by the end of the run plus a second. */
   private static final double MIN_COMMITTED_FRACTION = 0.95;
@@ -40,18 +45,16 @@ public final class OpenLoopRun {
   private final SessionPool readers;
   private final SessionPool writers;
   private final LoadProfile profile;
-  private final Latencies latencies = new Latencies();
-  private final Map<Long, Latencies> latenciesBySecond = new ConcurrentSkipListMap<>();
+  private final RunSamples samples;
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
   private final PriorityQueue<Arrival> arrivals =
       new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
-  private final LongAdder timelyCommitCount = new LongAdder();
+  private final LongAdder failedReadCount = new LongAdder();
+  private final LongAdder failedWriteCount = new LongAdder();
   private long offeredWriteCount;
   private long startNanos;
   private long startEpochMillis;
-  private long endNanos;
-  private volatile long mergeStartNanos = Long.MAX_VALUE;
-  private volatile long mergeEndNanos = Long.MAX_VALUE;
+  private volatile boolean isMergeRunning;
   private volatile boolean isOverloaded;
 
   private record Arrival(long nanos, LongUnaryOperator gap, LongConsumer action) {}
@@ -71,13 +74,13 @@ public final class OpenLoopRun {
     this.generator = generator;
     this.readers = readers;
     this.writers = writers;
+    samples = new RunSamples(profile);
   }
 
   public Result run() {
     long originNanos = System.nanoTime();
     startNanos = originNanos + profile.warmUp().toNanos();
     startEpochMillis = Instant.now().plus(profile.warmUp()).toEpochMilli();
-    endNanos = startNanos + profile.duration().toNanos();
     System.out.println("second 0 is at " + Instant.ofEpochMilli(startEpochMillis));
     arrivals.add(
         new Arrival(
@@ -103,7 +106,7 @@ public final class OpenLoopRun {
     // A burst may exceed the capacity: the run goes on, to show how its backlog drains.
     double maxBacklogSize =
         profile.bursts().isEmpty() ? MAX_BACKLOG_SECONDS * profile.readRate() : Double.MAX_VALUE;
-    while (arrivals.element().nanos() < endNanos && !isOverloaded) {
+    while (arrivals.element().nanos() < getEndNanos() && !isOverloaded) {
       Arrival arrival = arrivals.remove();
       while (System.nanoTime() < arrival.nanos()) {
         LockSupport.parkNanos(arrival.nanos() - System.nanoTime());
@@ -117,8 +120,9 @@ public final class OpenLoopRun {
       isOverloaded = readers.getBacklogSize() > maxBacklogSize;
     }
     isOverloaded |= readers.getBacklogSize() > MAX_BACKLOG_SECONDS * profile.getPeakReadRate();
+    long durationNanos = (isOverloaded ? System.nanoTime() : getEndNanos()) - startNanos;
     tasks.forEach(CompletableFuture::join);
-    return summarize();
+    return summarize(durationNanos);
   }
 
   private void scheduleAllWrites(long originNanos) {
@@ -143,110 +147,106 @@ public final class OpenLoopRun {
             offset ->
                 arrivals.add(
                     new Arrival(
-                        startNanos + offset.toNanos(), _ -> durationNanos, this::submitMerge)));
+                        startNanos + offset.toNanos(), _ -> INFINITE_GAP, this::submitMerge)));
   }
 
   private long getSecond(long nanos) {
     return Math.floorDiv(nanos - startNanos, SECOND);
   }
 
-  private Result summarize() {
+  /** The run lasts until {@code afterMerge} has passed since the MERGE's acknowledgement. */
+  private long getEndNanos() {
+    long plannedNanos = startNanos + profile.duration().toNanos();
+    if (isMergeRunning) {
+      return plannedNanos + MERGE_TIMEOUT.toNanos();
+    }
+    return samples.mergeEndNanos == RunSamples.NEVER
+        ? plannedNanos
+        : Math.max(
+            plannedNanos, startNanos + samples.mergeEndNanos + profile.afterMerge().toNanos());
+  }
+
+  private Result summarize(long durationNanos) {
     List<String> violations = new ArrayList<>();
-    Map<String, Object> metrics = new LinkedHashMap<>(latencies.summarize());
-    metrics.put(
-        "commits_per_second",
-        (double) timelyCommitCount.sum() * SECOND / (double) profile.duration().toNanos());
+    Map<String, Object> metrics =
+        samples.summarize(
+            profile.mergeOffset().isPresent()
+                ? new MergeOverlap(generator.getDataset(), MERGE.corrections())::sharesRow
+                : _ -> false);
+    long timelyCommitCount = samples.countCommitsUntil(durationNanos + SECOND);
+    metrics.put("commits_per_second", (double) timelyCommitCount * SECOND / (double) durationNanos);
+    metrics.put("failed_reads", failedReadCount.sum());
+    metrics.put("failed_writes", failedWriteCount.sum());
     metrics.put("start_epoch_ms", startEpochMillis);
+    metrics.put("run_seconds", (double) durationNanos / SECOND);
     if (isOverloaded) {
       violations.add("reads fell more than " + MAX_BACKLOG_SECONDS + " s behind their arrivals");
     }
-    if (timelyCommitCount.doubleValue()
-        < Math.floor(MIN_COMMITTED_FRACTION * (double) offeredWriteCount)) {
+    if (timelyCommitCount < (long) (MIN_COMMITTED_FRACTION * (double) offeredWriteCount)) {
       violations.add(
           "writes did not keep their rate: %d of %d committed in time"
-              .formatted(timelyCommitCount.sum(), offeredWriteCount));
+              .formatted(timelyCommitCount, offeredWriteCount));
     }
-    if (mergeEndNanos != Long.MAX_VALUE) {
-      metrics.put("merge_start_second", getSecond(mergeStartNanos));
-      metrics.put("merge_seconds", (double) (mergeEndNanos - mergeStartNanos) / SECOND);
+    if (samples.mergeEndNanos != RunSamples.NEVER) {
+      metrics.put("merge_start_second", samples.mergeStartNanos / SECOND);
+      metrics.put(
+          "merge_seconds", (double) (samples.mergeEndNanos - samples.mergeStartNanos) / SECOND);
     }
-    if (profile.mergeOffset().isPresent() && mergeEndNanos > endNanos) {
+    if (profile.mergeOffset().isPresent() && samples.mergeEndNanos > durationNanos) {
       violations.add("the MERGE did not commit while the other writes were running");
     }
-    List<Map<String, Object>> timeline = new ArrayList<>();
-    latenciesBySecond.forEach(
-        (second, sample) -> {
-          Map<String, Object> point = sample.summarize();
-          point.put("second", second);
-          timeline.add(point);
-        });
-    metrics.put("timeline", timeline);
-    return new Result(latencies.getPercentileMillis("dashboard", 99), metrics, violations);
+    return new Result(RunSamples.getDashboardP99(samples.totals), metrics, violations);
   }
 
   private void submitRead(Query query, long arrivalNanos) {
     tasks.add(
         readers.submit(
             session -> {
-              if (isOverloaded || !client.read(session, query) || arrivalNanos < startNanos) {
+              if (isOverloaded) {
                 return;
               }
-              long now = System.nanoTime();
-              latencies.record(query.kind().name().toLowerCase(Locale.ROOT), now - arrivalNanos);
-              if (query.kind().isDashboard()) {
-                recordInTimeline("dashboard", arrivalNanos, now);
-                boolean overlapsMerge = now >= mergeStartNanos && arrivalNanos <= mergeEndNanos;
-                latencies.record(
-                    overlapsMerge ? "dashboard_during_merge" : "dashboard_outside_merge",
-                    now - arrivalNanos);
-                if (!profile.bursts().isEmpty()) {
-                  int burst = profile.findBurst(getSecond(arrivalNanos));
-                  latencies.record(
-                      burst < 0 ? "dashboard_outside_bursts" : "dashboard_burst" + (burst + 1),
-                      now - arrivalNanos);
-                }
+              if (!client.read(session, query)) {
+                failedReadCount.increment();
+              } else if (arrivalNanos >= startNanos) {
+                samples.recordRead(
+                    query.kind(), arrivalNanos - startNanos, System.nanoTime() - startNanos);
               }
             }));
   }
 
   private void scheduleWrites(
       String name, long firstNanos, LongUnaryOperator gap, Supplier<Write> source) {
-    arrivals.add(
-        new Arrival(
-            firstNanos,
-            gap,
-            arrivalNanos -> {
-              Write write = source.get();
-              offeredWriteCount += arrivalNanos < startNanos ? 0 : 1;
-              tasks.add(
-                  writers.submit(
-                      session -> {
-                        if (client.write(session, write) && arrivalNanos >= startNanos) {
-                          long now = System.nanoTime();
-                          latencies.record(name, now - arrivalNanos);
-                          recordInTimeline("commit", arrivalNanos, now);
-                          timelyCommitCount.add(now <= endNanos + SECOND ? 1 : 0);
-                        }
-                      }));
-            }));
+    arrivals.add(new Arrival(firstNanos, gap, nanos -> submitWrite(name, source.get(), nanos)));
   }
 
-  private void submitMerge(long arrivalNanos) {
-    mergeStartNanos = arrivalNanos;
+  private void submitWrite(String name, Write write, long arrivalNanos) {
+    offeredWriteCount += arrivalNanos < startNanos ? 0 : 1;
     tasks.add(
         writers.submit(
             session -> {
-              if (client.write(session, new Write.Merge(Corrections.RECENT))) {
-                mergeEndNanos = System.nanoTime();
+              if (!client.write(session, write)) {
+                failedWriteCount.increment();
+              } else if (arrivalNanos >= startNanos) {
+                samples.recordCommit(
+                    name, write, arrivalNanos - startNanos, System.nanoTime() - startNanos);
               }
             }));
   }
 
-  private void recordInTimeline(String name, long arrivalNanos, long completedNanos) {
-    latencies.record(name, completedNanos - arrivalNanos);
-    latenciesBySecond
-        .computeIfAbsent(getSecond(arrivalNanos), _ -> new Latencies(TIMELINE_DIGIT_COUNT))
-        .record(name, completedNanos - arrivalNanos);
+  private void submitMerge(long arrivalNanos) {
+    samples.mergeStartNanos = arrivalNanos - startNanos;
+    isMergeRunning = true;
+    tasks.add(
+        writers
+            .submit(
+                session -> {
+                  if (client.write(session, MERGE)) {
+                    samples.mergeEndNanos = System.nanoTime() - startNanos;
+                  } else {
+                    failedWriteCount.increment();
+                  }
+                })
+            .whenComplete((_, _) -> isMergeRunning = false));
   }
 
   private void printProgress(long nanos) {
@@ -257,11 +257,11 @@ public final class OpenLoopRun {
     System.out.printf(
         "%4d s: %d queries, p50 %.1f ms, p99 %.1f ms; %d commits, p99 %.1f ms%s%n",
         (nanos - startNanos) / SECOND,
-        latencies.getCount("dashboard"),
-        latencies.getPercentileMillis("dashboard", 50),
-        latencies.getPercentileMillis("dashboard", 99),
-        latencies.getCount("commit"),
-        latencies.getPercentileMillis("commit", 99),
-        nanos >= mergeStartNanos && nanos < mergeEndNanos ? "; MERGE running" : "");
+        samples.totals.getCount("dashboard"),
+        samples.totals.getPercentileMillis("dashboard", 50),
+        samples.totals.getPercentileMillis("dashboard", 99),
+        samples.totals.getCount("commit"),
+        samples.totals.getPercentileMillis("commit", 99),
+        isMergeRunning ? "; MERGE running" : "");
   }
 }

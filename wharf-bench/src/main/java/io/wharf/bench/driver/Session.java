@@ -37,6 +37,9 @@ public final class Session implements AutoCloseable {
     if (connection == null) {
       connection = connectToNextLiveUrl();
       try (Statement statement = connection.createStatement()) {
+        if (dialect.reportsOrder()) {
+          OrderReports.enable(statement);
+        }
         for (Map.Entry<String, String> setting : endpoints.settings().entrySet()) {
           statement.execute(dialect.formatSetting(setting.getKey(), setting.getValue()));
         }

@@ -82,6 +82,8 @@ final class MixedWorkload implements Workload {
   @Override
   public List<Violation> check(RecordingSession session) {
     List<Violation> violations = new ArrayList<>();
+    int unknownWriteCount = client.getUnknownWriteCount();
+    client.resolveUnknownWrites(session.session);
     for (Query query : Oracle.getFinalQueries(dataset, client.history)) {
       if (!client.read(session.session, query)) {
         violations.add(new Violation(Promise.P1, "the final " + query + " failed"));
@@ -89,8 +91,11 @@ final class MixedWorkload implements Workload {
     }
     Oracle.Verdict verdict = Oracle.check(dataset, client.history);
     System.out.printf(
-        "mixed: %d answers, %d wrong, %d failed statements%n",
-        verdict.checkedCount(), verdict.wrongCount(), client.getFailures().size());
+        "mixed: %d answers, %d wrong, %d failed statements, %d writes resolved by key%n",
+        verdict.checkedCount(),
+        verdict.wrongCount(),
+        client.getFailures().size(),
+        unknownWriteCount);
     verdict
         .descriptions()
         .forEach(description -> violations.add(new Violation(Promise.MIXED_ANSWERS, description)));
@@ -118,9 +123,9 @@ final class MixedWorkload implements Workload {
   private void runMergeOnce(RecordingSession session) {
     mergeLock.lock();
     try {
-      if (client.history.getWrites().stream()
-          .noneMatch(event -> event.write() instanceof Write.Merge)) {
-        client.write(session.session, new Write.Merge(Dataset.Corrections.RECENT));
+      Write merge = new Write.Merge(Dataset.Corrections.RECENT);
+      if (!client.mayHaveCommitted(merge)) {
+        client.write(session.session, merge);
       }
     } finally {
       mergeLock.unlock();

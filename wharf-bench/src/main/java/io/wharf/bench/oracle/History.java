@@ -4,18 +4,36 @@ import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
  * What clients sent and received since the tables were loaded, timed in nanoseconds by one
- * monotonic clock. Refused writes had no effect and are not recorded. Thread-safe.
+ * monotonic clock. Refused writes are not recorded, so any effect of one is a wrong answer.
+ * Thread-safe.
  */
 public final class History {
   private final List<ReadEvent> reads = new ArrayList<>();
   private final List<WriteEvent> writes = new ArrayList<>();
 
+  /** One statement. */
+  public sealed interface Event {
+    long sentNanos();
+
+    long completedNanos();
+
+    /** Empty if the engine reported no position. */
+    Optional<LogPosition> position();
+  }
+
   /** A read that returned an answer. */
-  public record ReadEvent(Query query, long sentNanos, long completedNanos, Answer answer) {}
+  public record ReadEvent(
+      Query query,
+      long sentNanos,
+      long completedNanos,
+      Answer answer,
+      Optional<LogPosition> position)
+      implements Event {}
 
   /**
    * A write that committed, or may have.
@@ -24,7 +42,12 @@ public final class History {
    *     after it was sent, or never
    */
   public record WriteEvent(
-      Write write, long sentNanos, long completedNanos, OptionalLong rowCount) {
+      Write write,
+      long sentNanos,
+      long completedNanos,
+      OptionalLong rowCount,
+      Optional<LogPosition> position)
+      implements Event {
     boolean overlaps(WriteEvent other) {
       return (rowCount.isEmpty() || other.sentNanos <= completedNanos)
           && (other.rowCount.isEmpty() || sentNanos <= other.completedNanos);
@@ -45,5 +68,11 @@ public final class History {
 
   public synchronized List<WriteEvent> getWrites() {
     return List.copyOf(writes);
+  }
+
+  synchronized List<Event> getEvents() {
+    List<Event> events = new ArrayList<>(writes);
+    events.addAll(reads);
+    return events;
   }
 }

@@ -2,6 +2,8 @@ package io.wharf.bench.oracle;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
 import io.wharf.bench.oracle.History.ReadEvent;
 import io.wharf.bench.oracle.History.WriteEvent;
 import io.wharf.bench.workload.Dataset;
@@ -12,20 +14,20 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A history and its dataset as gzipped JSON, so that another process can check them. */
+/** A history and its dataset as JSON in Zstandard, so that another process can check them. */
 public record HistoryFile(Dataset dataset, History history) {
-  private static final int VERSION = 1;
-  private static final String SUFFIX = ".history.json.gz";
-  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int VERSION = 2;
+  private static final String SUFFIX = ".history.json.zst";
+  private static final int COMPRESSION_LEVEL = 12;
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -46,7 +48,11 @@ public record HistoryFile(Dataset dataset, History history) {
       long argument,
       long sentNanos,
       long completedNanos,
+      Optional<LogPosition> position,
       List<Integer> blocks) {}
+
+  /** A block, and the query of the first answer that has it. */
+  private record Block(Query query, String text) {}
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   @JsonSubTypes({
@@ -72,9 +78,10 @@ public record HistoryFile(Dataset dataset, History history) {
   /** Returns the new file. */
   public Path writeInto(Path directory) throws IOException {
     Path file = Files.createDirectories(directory).resolve(System.currentTimeMillis() + SUFFIX);
-    Map<String, Integer> indexesByBlock = new LinkedHashMap<>();
+    List<ReadEvent> events = history.getReads();
+    Map<String, Integer> indexesByBlock = indexBlocks(events);
     List<Read> reads =
-        history.getReads().stream()
+        events.stream()
             .map(
                 read ->
                     new Read(
@@ -83,14 +90,11 @@ public record HistoryFile(Dataset dataset, History history) {
                         read.query().argument(),
                         read.sentNanos(),
                         read.completedNanos(),
-                        read.answer().blocks().stream()
-                            .map(
-                                block ->
-                                    indexesByBlock.computeIfAbsent(
-                                        block, _ -> indexesByBlock.size()))
-                            .toList()))
+                        read.position(),
+                        read.answer().blocks().stream().map(indexesByBlock::get).toList()))
             .toList();
-    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES)) {
+    try (OutputStream output =
+        new ZstdOutputStream(Files.newOutputStream(file), COMPRESSION_LEVEL).setChecksum(true)) {
       MAPPER.writeValue(
           output,
           new Content(
@@ -99,9 +103,25 @@ public record HistoryFile(Dataset dataset, History history) {
     return file;
   }
 
+  /**
+   * Numbers the distinct blocks so that versions of the same rows are adjacent. They differ in few
+   * cells, so the compressor stores little more than the differences.
+   */
+  private static Map<String, Integer> indexBlocks(List<ReadEvent> reads) {
+    Map<String, Integer> indexesByBlock = new LinkedHashMap<>();
+    reads.stream()
+        .flatMap(read -> read.answer().blocks().stream().map(text -> new Block(read.query(), text)))
+        .sorted(
+            Comparator.comparing((Block block) -> block.query().kind())
+                .thenComparingLong(block -> block.query().argument())
+                .thenComparing(Block::text))
+        .forEachOrdered(block -> indexesByBlock.putIfAbsent(block.text(), indexesByBlock.size()));
+    return indexesByBlock;
+  }
+
   public static HistoryFile read(Path file) throws IOException {
     Content content;
-    try (InputStream input = new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
+    try (InputStream input = new ZstdInputStream(Files.newInputStream(file))) {
       content = MAPPER.readValue(input, Content.class);
     }
     if (content.version() != VERSION) {
@@ -116,7 +136,8 @@ public record HistoryFile(Dataset dataset, History history) {
               new Query(read.kind(), read.day(), read.argument()),
               read.sentNanos(),
               read.completedNanos(),
-              new Answer(read.blocks().stream().map(content.blocks()::get).toList())));
+              new Answer(read.blocks().stream().map(content.blocks()::get).toList()),
+              read.position()));
     }
     return new HistoryFile(content.dataset(), history);
   }

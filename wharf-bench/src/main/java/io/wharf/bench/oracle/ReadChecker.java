@@ -55,11 +55,15 @@ final class ReadChecker {
     Snapshot snapshot = createOldestSnapshot(read);
     List<String> expected = Answer.format(snapshot.getRows(read.query())).text().lines().toList();
     List<String> actual = read.answer().text().lines().toList();
-    return "%s %s, with %d concurrent writes%n  expected %d rows without them, including %s%n  actual %d rows, including %s"
+    long concurrentCount =
+        model.writes.stream().filter(write -> write.isConcurrentWith(read)).count();
+    return "%s %s %s%n  expected %d rows, including %s%n  actual %d rows, including %s"
         .formatted(
             read.query().kind(),
             read.query().getParameters(),
-            model.writes.stream().filter(write -> write.isConcurrentWith(read)).count(),
+            read.position()
+                .map(position -> "at " + position)
+                .orElse("before %d concurrent writes".formatted(concurrentCount)),
             expected.size(),
             sampleDifference(expected, actual),
             actual.size(),

@@ -27,6 +27,10 @@ public final class StatementGenerator {
     deleteCount = random.nextLong(dataset.getCustomerCount());
   }
 
+  public Dataset getDataset() {
+    return dataset;
+  }
+
   public synchronized long drawArrivalGapNanos(double ratePerSecond) {
     return (long) (random.nextExponential() / ratePerSecond * 1e9);
   }

@@ -2,75 +2,37 @@ package io.wharf.bench.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.bench.driver.Client;
-import io.wharf.bench.driver.Dialect;
-import io.wharf.bench.driver.Session;
 import io.wharf.bench.oracle.History.ReadEvent;
 import io.wharf.bench.oracle.History.WriteEvent;
 import io.wharf.bench.workload.Dataset;
 import io.wharf.bench.workload.Dataset.Action;
 import io.wharf.bench.workload.Dataset.Corrections;
-import io.wharf.bench.workload.ParquetGenerator;
 import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Query.Kind;
 import io.wharf.bench.workload.Shipment;
 import io.wharf.bench.workload.StatementGenerator;
-import io.wharf.bench.workload.Table;
 import io.wharf.bench.workload.Write;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Runs statements serially on DuckDB, and records them with invented times and planted faults. */
-class OracleTest {
-  private static final Dataset DATASET = new Dataset(3, 20_000, 2);
-  private static final Write MERGE = new Write.Merge(Corrections.RECENT);
-  private static final Query LAST_WEEK = new Query(Kind.D1, Dataset.LAST_DAY, 0);
-  private static final long ID = DATASET.rowCount();
-  private static final Write DELETE = new Write.DeleteCustomer(DATASET.getCustomer(ID), false);
-
-  @TempDir static Path dataDirectory;
-
-  private final Session session =
-      new Session(new Session.Endpoints(List.of("jdbc:duckdb:"), Map.of()), 0);
-  private final History history = new History();
-
-  @BeforeEach
-  void loadTables() throws IOException, SQLException {
-    Path directory = ParquetGenerator.generate(DATASET, dataDirectory);
-    try (Statement statement = session.getConnection().createStatement()) {
-      for (Table table : Table.values()) {
-        Dialect.DUCKDB.loadTable(statement, table, directory.toString(), List.of(), false);
-      }
-    }
-  }
-
-  @AfterEach
-  void closeSession() throws SQLException {
-    session.close();
-  }
-
+class OracleTest extends DuckDbFixture {
   @Test
   void rejectsStaleReadButAcceptsItDuringTheWrite() {
     Answer stale = fetchAnswer(LAST_WEEK);
     write(DELETE, 10, 20);
-    history.add(new ReadEvent(LAST_WEEK, 15, 25, stale));
+    history.add(new ReadEvent(LAST_WEEK, 15, 25, stale, Optional.empty()));
     read(LAST_WEEK, 15, 25);
     assertThat(countWrongAnswers()).isZero();
 
-    history.add(new ReadEvent(LAST_WEEK, 21, 25, stale));
+    history.add(new ReadEvent(LAST_WEEK, 21, 25, stale, Optional.empty()));
     assertThat(countWrongAnswers()).isOne();
   }
 
@@ -133,7 +95,9 @@ class OracleTest {
 
   @Test
   void rejectsWrongRowCount() {
-    history.add(new WriteEvent(DELETE, 10, 20, OptionalLong.of(executeWrite(DELETE) + 1)));
+    history.add(
+        new WriteEvent(
+            DELETE, 10, 20, OptionalLong.of(executeWrite(DELETE) + 1), Optional.empty()));
     assertThat(countWrongAnswers()).isOne();
   }
 
@@ -170,7 +134,7 @@ class OracleTest {
     write(first, 10, 30);
     write(new Write.UpdateStatus(ID, 2), 10, 20);
     Answer answer = fetchAnswer(lookUp(ID));
-    history.add(new ReadEvent(lookUp(ID), 40, 50, answer));
+    history.add(new ReadEvent(lookUp(ID), 40, 50, answer, Optional.empty()));
     assertThat(countWrongAnswers()).isZero();
 
     history.add(
@@ -178,13 +142,14 @@ class OracleTest {
             lookUp(ID),
             60,
             70,
-            new Answer(answer.text().replace(Dataset.STATUSES.get(2), Dataset.STATUSES.get(1)))));
+            new Answer(answer.text().replace(Dataset.STATUSES.get(2), Dataset.STATUSES.get(1))),
+            Optional.empty()));
     assertThat(countWrongAnswers()).isOne();
   }
 
   @Test
   void acceptsUnknownWriteThatFailedOrCommittedLateButNotBoth() {
-    history.add(new WriteEvent(DELETE, 10, 20, OptionalLong.empty()));
+    history.add(new WriteEvent(DELETE, 10, 20, OptionalLong.empty(), Optional.empty()));
     Answer before = fetchAnswer(LAST_WEEK);
     read(LAST_WEEK, 30, 40);
     assertThat(countWrongAnswers()).isZero();
@@ -193,7 +158,7 @@ class OracleTest {
     read(LAST_WEEK, 50, 60);
     assertThat(countWrongAnswers()).isZero();
 
-    history.add(new ReadEvent(LAST_WEEK, 70, 80, before));
+    history.add(new ReadEvent(LAST_WEEK, 70, 80, before, Optional.empty()));
     assertThat(countWrongAnswers()).isPositive();
   }
 
@@ -208,7 +173,8 @@ class OracleTest {
     write(generator.drawIngest(), 1, 2);
     for (int index = 0; index < 24; index++) {
       Write delete = generator.drawDelete();
-      history.add(new WriteEvent(delete, 10 + index, 30 + index, OptionalLong.empty()));
+      history.add(
+          new WriteEvent(delete, 10 + index, 30 + index, OptionalLong.empty(), Optional.empty()));
       if (index < 12 && random.nextInt(2) == 0) {
         executeWrite(delete);
       }
@@ -216,7 +182,12 @@ class OracleTest {
     write(new Write.UpdateCharges(Dataset.LAST_DAY, 1), 100, 110);
     for (int index = 0; index < 34; index++) {
       history.add(
-          new WriteEvent(generator.drawDelete(), 200 + index, 300 + index, OptionalLong.empty()));
+          new WriteEvent(
+              generator.drawDelete(),
+              200 + index,
+              300 + index,
+              OptionalLong.empty(),
+              Optional.empty()));
     }
     long nanos = 1000;
     for (Query query : Oracle.getFinalQueries(DATASET, history)) {
@@ -279,7 +250,7 @@ class OracleTest {
     for (int index = 0; index < queries.size(); index++) {
       Answer initial = initialAnswers.get(index);
       staleCount += getLines(initial).equals(getLines(fetchAnswer(queries.get(index)))) ? 0 : 1;
-      history.add(new ReadEvent(queries.get(index), 50_000, 50_001, initial));
+      history.add(new ReadEvent(queries.get(index), 50_000, 50_001, initial, Optional.empty()));
     }
     assertThat(staleCount).isGreaterThan(Kind.MEASURED.size() - 2);
     assertThat(countWrongAnswers()).isEqualTo(staleCount);
@@ -295,12 +266,12 @@ class OracleTest {
       write(generator.drawDelete(), 10, 100 + random.nextInt(100));
       halfway = index == 15 ? fetchAnswer(query) : halfway;
     }
-    history.add(new ReadEvent(query, 20, 300, halfway));
+    history.add(new ReadEvent(query, 20, 300, halfway, Optional.empty()));
     assertThat(countWrongAnswers()).isZero();
 
     // This write is acknowledged before the others are sent, yet the answer has only those.
     write(generator.drawDelete(), 1, 5);
-    history.add(new ReadEvent(query, 2, 300, halfway));
+    history.add(new ReadEvent(query, 2, 300, halfway, Optional.empty()));
     assertThat(countWrongAnswers()).isEqualTo(2);
   }
 
@@ -308,38 +279,18 @@ class OracleTest {
     return Set.copyOf(answer.text().lines().toList());
   }
 
-  private static Query lookUp(long id) {
-    return new Query(Kind.D5, DATASET.getDay(id), id);
-  }
-
-  private int countWrongAnswers() {
-    return Oracle.check(DATASET, history).wrongCount();
-  }
-
   private void read(Query query, long sentNanos, long completedNanos) {
-    history.add(new ReadEvent(query, sentNanos, completedNanos, fetchAnswer(query)));
+    history.add(
+        new ReadEvent(query, sentNanos, completedNanos, fetchAnswer(query), Optional.empty()));
   }
 
   private void write(Write write, long sentNanos, long completedNanos) {
     history.add(
-        new WriteEvent(write, sentNanos, completedNanos, OptionalLong.of(executeWrite(write))));
-  }
-
-  private Answer fetchAnswer(Query query) {
-    Client client = new Client();
-    client.read(session, query);
-    return client.history.getReads().getFirst().answer();
-  }
-
-  private long executeWrite(Write write) {
-    Client client = new Client();
-    client.write(session, write);
-    return client.history.getWrites().getFirst().rowCount().orElseThrow();
-  }
-
-  private void execute(String sql) throws SQLException {
-    try (Statement statement = session.getConnection().createStatement()) {
-      statement.execute(sql);
-    }
+        new WriteEvent(
+            write,
+            sentNanos,
+            completedNanos,
+            OptionalLong.of(executeWrite(write)),
+            Optional.empty()));
   }
 }

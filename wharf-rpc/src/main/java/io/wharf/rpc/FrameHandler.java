@@ -1,5 +1,11 @@
 package io.wharf.rpc;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +21,12 @@ import io.netty.handler.timeout.IdleStateHandler;
  */
 abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
   static final int SILENCE_TIMEOUT_SECONDS = 10;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrameHandler.class);
+
+  /** Peers reconnect several times a second, so each refusal is logged once a minute. */
+  private static final Cache<String, Boolean> LOGGED_REFUSALS =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).executor(Runnable::run).build();
 
   /** Returns the timer that calls {@link #handleIdleSecond}. */
   abstract IdleStateHandler createIdleTimer();
@@ -32,7 +44,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     var _ = channel.writeAndFlush(frame, channel.voidPromise());
   }
 
-  final void install(Channel channel, String secret, boolean isClient) {
+  final void install(Channel channel, String secret, UUID warehouseId, boolean isClient) {
     ByteToMessageDecoder decoder =
         new LengthFieldBasedFrameDecoder(Frame.MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
     decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
@@ -40,7 +52,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
         .pipeline()
         .addLast(
             createIdleTimer(),
-            new Handshake(secret, isClient, () -> handleAuthentication(channel)),
+            new Handshake(secret, warehouseId, isClient, () -> handleAuthentication(channel)),
             decoder,
             this);
   }
@@ -62,7 +74,14 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(context, String.valueOf(cause.getMessage()));
+    String reason = String.valueOf(cause.getMessage());
+    if (cause.getCause() instanceof Handshake.RefusalException refusal) {
+      reason = String.valueOf(refusal.getMessage());
+      if (LOGGED_REFUSALS.asMap().putIfAbsent(reason, true) == null) {
+        LOGGER.warn("refusing the connection with {}: {}", context.channel().remoteAddress(), reason);
+      }
+    }
+    fail(context, reason);
   }
 
   final void fail(ChannelHandlerContext context, String reason) {

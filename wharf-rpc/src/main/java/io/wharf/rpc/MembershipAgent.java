@@ -1,5 +1,6 @@
 package io.wharf.rpc;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -17,13 +18,15 @@ import java.util.function.Function;
  */
 public final class MembershipAgent implements AutoCloseable {
   private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
+private static final int MAX_UNPROBED_ROUND_COUNT = 4;
 
   private final Transport transport;
   private final List<NodeAddress> coordinators;
   private final Roster.Entry process;
   private final AtomicReference<Roster> roster = new AtomicReference<>(Roster.EMPTY);
   private final Set<NodeAddress> recentProbers = ConcurrentHashMap.newKeySet();
-  private volatile boolean closed;
+  private final AtomicInteger unprobedRoundCount = new AtomicInteger(MAX_UNPROBED_ROUND_COUNT);
+private volatile boolean closed;
 
   /** {@code incarnation} is a random number that identifies the process. */
   public MembershipAgent(Transport transport, List<NodeAddress> coordinators, long incarnation) {
@@ -57,6 +60,11 @@ public final class MembershipAgent implements AutoCloseable {
     return requireNonNull(roster.get());
   }
 
+  /** Returns whether any coordinator has probed the worker in the last two seconds. */
+  public boolean isProbed() {
+    return unprobedRoundCount.get() < MAX_UNPROBED_ROUND_COUNT;
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -64,6 +72,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   /** Returns false once the agent is closed. */
   private boolean announce() {
+unprobedRoundCount.updateAndGet(count -> Math.min(count + 1, MAX_UNPROBED_ROUND_COUNT));
     for (NodeAddress coordinator : coordinators) {
       if (!closed && !recentProbers.remove(coordinator)) {
         transport.notify(coordinator, new Membership.Announce(process));
@@ -76,7 +85,8 @@ public final class MembershipAgent implements AutoCloseable {
       Membership.Probe probe,
       Membership.Member member,
       Function<Roster, Membership.Replication> replication) {
-    recentProbers.add(probe.coordinator());
+    unprobedRoundCount.set(0);
+recentProbers.add(probe.coordinator());
     Roster offered = probe.roster();
     if (offered != null) {
       roster.updateAndGet(known -> offered.version() > known.version() ? offered : known);

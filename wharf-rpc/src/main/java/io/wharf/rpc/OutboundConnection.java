@@ -79,7 +79,9 @@ final class OutboundConnection extends FrameHandler {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    handleFailure(context.channel(), "connection closed");
+    if (!isClosed()) {
+handleFailure(context.channel(), "connection closed");
+}
   }
 
   private void failPendingCalls(String reason, boolean isDisconnection) {

@@ -1,5 +1,6 @@
 package io.wharf.rpc;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -45,7 +46,11 @@ public final class RpcNode implements Transport, AutoCloseable {
   /** Decoding a larger reply on a network thread would delay its other connections. */
   private static final int MAX_NON_BLOCKING_REPLY_BYTES = 64 << 10;
 
+  /** The warehouse id of a command-line tool, which may call the nodes of any warehouse. */
+  public static final UUID ANY_WAREHOUSE = new UUID(0, 0);
+
   private final NodeAddress address;
+  private final UUID warehouseId;
   private final String secret;
   private final @Nullable NodeTls tls;
   private final EventLoopGroup eventLoops;
@@ -63,14 +68,12 @@ public final class RpcNode implements Transport, AutoCloseable {
   /**
    * Creates a node that can make calls; {@link #listen} lets it receive them.
    *
+   * @param warehouseId that of the node's store; it refuses the nodes of other warehouses
    * @param secret shared by all nodes; it may be empty only if they listen on loopback
+   * @param tls null for unencrypted connections; otherwise all use mutual TLS
    */
-  public RpcNode(NodeAddress address, String secret) {
-    this(address, secret, null);
-  }
-
-  /** Makes and accepts only connections with mutual TLS, unless {@code tls} is null. */
-  public RpcNode(NodeAddress address, String secret, @Nullable NodeTls tls) {
+  public RpcNode(NodeAddress address, UUID warehouseId, String secret, @Nullable NodeTls tls) {
+    this.warehouseId = warehouseId;
     this.tls = tls;
     this.address = address;
     this.secret = secret;
@@ -80,14 +83,18 @@ public final class RpcNode implements Transport, AutoCloseable {
             threadCount, new DefaultThreadFactory("rpc", true), NioIoHandler.newFactory());
   }
 
-  @Override
-  public NodeAddress getAddress() {
+  public UUID getWarehouseId() {
+return warehouseId;
+}
+
+@Override
+public NodeAddress getAddress() {
     return address;
   }
 
   @Override
   public <Q extends Request<R>, R> void register(Class<Q> requestClass, Function<Q, R> handler) {
-    if (handlers.putIfAbsent(requestClass.getSimpleName(), new Handler<>(requestClass, handler))
+    if (handlers.putIfAbsent(MessageSchema.getLabel(requestClass), new Handler<>(requestClass, handler))
         != null) {
       throw new IllegalStateException(
           "a handler for " + requestClass.getSimpleName() + " is already registered");
@@ -98,7 +105,7 @@ public final class RpcNode implements Transport, AutoCloseable {
   public <Q extends Request<R>, R> void registerNonBlocking(
       Class<Q> requestClass, Function<Q, R> handler) {
     register(requestClass, handler);
-    nonBlockingNames.add(requestClass.getSimpleName());
+    nonBlockingNames.add(MessageSchema.getLabel(requestClass));
   }
 
   /** Starts to accept calls on {@code bindAddress}. */
@@ -141,7 +148,7 @@ public final class RpcNode implements Transport, AutoCloseable {
     }
     CompletableFuture<Frame> reply =
         getConnection(target)
-            .send(request.getClass().getSimpleName(), MessageCodec.encode(request));
+            .send(MessageSchema.getLabel(request.getClass()), MessageCodec.encode(request));
     Executor decoder =
         action -> {
           if (!reply.isCompletedExceptionally()
@@ -172,14 +179,14 @@ public final class RpcNode implements Transport, AutoCloseable {
 
   @SuppressWarnings("unchecked") // register() ties a handler's result type to its request's R.
   private <R> R callLocally(Request<R> request) {
-    return (R) getHandler(request.getClass().getSimpleName()).handle(request);
+    return (R) getHandler(MessageSchema.getLabel(request.getClass())).handle(request);
   }
 
   private Handler<?> getHandler(String requestName) {
     Handler<?> handler = handlers.get(requestName);
     if (handler == null) {
       throw WharfException.format(
-          SqlState.CANNOT_CONNECT_NOW, "node %s does not handle %s", address, requestName);
+          SqlState.CANNOT_CONNECT_NOW, "node %s does not handle %s: it is starting, or runs another version", address, requestName);
     }
     return handler;
   }
@@ -218,7 +225,7 @@ public final class RpcNode implements Transport, AutoCloseable {
         if (tls != null) {
           tls.install(channel, target);
         }
-        handlerFactory.get().install(channel, secret, target != null);
+        handlerFactory.get().install(channel, secret, warehouseId, target != null);
       }
     };
   }

@@ -150,13 +150,37 @@ class RpcNodeTest {
     assertThatThrownBy(reply::join).cause().isInstanceOf(NodeUnreachableException.class);
   }
 
+  @Test
+  void refusesNodeOfAnotherWarehouse() throws IOException {
+    RpcNode server = startNode("", new UUID(0, 1));
+    server.register(Divide.class, Divide::divisor);
+    RpcNode client = startNode("", new UUID(0, 2));
+
+    assertThatThrownBy(() -> client.call(server.getAddress(), new Divide(1)).join())
+        .hasMessageContaining("the peer serves warehouse " + new UUID(0, 1));
+  }
+
+  @Test
+  void refusesRequestWhoseRecordDiffers() throws IOException {
+    RpcNode server = startNode("");
+    server.register(RpcNodeTest.Divide.class, RpcNodeTest.Divide::divisor);
+    record Divide(int dividend) implements Request<Integer> {}
+
+    assertThatThrownBy(() -> startNode("").call(server.getAddress(), new Divide(1)).join())
+        .hasMessageContaining("runs another version");
+  }
+
   private RpcNode startNode(String secret) throws IOException {
+    return startNode(secret, new UUID(1, 1));
+  }
+
+  private RpcNode startNode(String secret, UUID warehouseId) throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     int port;
     try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
       port = socket.getLocalPort();
     }
-    RpcNode node = new RpcNode(new NodeAddress(loopback.getHostAddress(), port), secret);
+    RpcNode node = new RpcNode(new NodeAddress(loopback.getHostAddress(), port), warehouseId, secret, null);
     nodes.add(node);
     node.listen(new InetSocketAddress(loopback, port));
     return node;

@@ -139,7 +139,7 @@ class SecuredClusterTest {
   }
 
   private static Throwable callNode(NodeAddress target, NodeTls tls) {
-    try (RpcNode client = new RpcNode(new NodeAddress("client", 0), "", tls)) {
+    try (RpcNode client = new RpcNode(new NodeAddress("client", 0), RpcNode.ANY_WAREHOUSE, "", tls)) {
       return client.call(target, new Unregistered()).handle((_, e) -> e.getCause()).join();
     }
   }

@@ -1,5 +1,11 @@
 package io.wharf.worker;
 
+import io.wharf.storage.DirectoryObjectStore;
+import io.wharf.table.Environment;
+import io.wharf.table.log.WarehouseIds;
+import java.security.SecureRandom;
+import java.util.UUID;
+import org.slf4j.LoggerFactory;
 import io.wharf.exec.cache.DiskCachingObjectStore;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.RpcNode;
@@ -38,9 +44,10 @@ public record Node(
   public static Node open(NodeConfiguration configuration, ObjectStore directStore)
       throws IOException {
     ObjectStores.verifyPutIfAbsent(directStore);
-    RpcNode rpc = new RpcNode(configuration.address(), configuration.secret(), configuration.tls());
+    UUID warehouseId = readWarehouseId(configuration, directStore);
+RpcNode rpc = new RpcNode(configuration.address(), warehouseId, configuration.secret(), configuration.tls());
     boolean isRemote = "s3".equals(configuration.storeUri().getScheme());
-    MeteredObjectStore meteredStore = new MeteredObjectStore(directStore);
+    MeteredObjectStore meteredStore = new MeteredObjectStore(directStore instanceof DirectoryObjectStore ? new WarehouseCheckingStore(directStore, warehouseId) : directStore);
     ObjectStore store =
         isRemote
             ? new RelayingObjectStore(meteredStore, rpc, configuration.coordinators())
@@ -51,14 +58,13 @@ public record Node(
         Files.delete(file);
       }
     }
-    // Object names hold 128 random bits, so the URI separates warehouses even if a store is
-    // recreated.
+    
     ObjectStore scannedStore =
         isRemote && configuration.diskCacheBytes() > 0
             ? new DiskCachingObjectStore(
                 store,
                 configuration.localDirectory().resolve("cache"),
-                configuration.storeUri().toString(),
+                warehouseId.toString(),
                 configuration.diskCacheBytes())
             : store;
     ExternalFiles externalFiles = new ExternalFiles(configuration.s3Options());
@@ -77,6 +83,18 @@ public record Node(
         rpc,
         tasks,
         new NodeReporter(configuration, rpc, tasks, meteredStore));
+  }
+
+  /** A worker whose store has no warehouse gets an id that no other node has. */
+  private static UUID readWarehouseId(NodeConfiguration configuration, ObjectStore store) throws IOException {
+    if (configuration.coordinators().contains(configuration.address())) {
+      return WarehouseIds.getOrCreateId(new Environment(store, new SecureRandom(), System::currentTimeMillis, Runnable::run));
+    }
+    UUID warehouseId = WarehouseIds.findId(store);
+    if (warehouseId == null) {
+      LoggerFactory.getLogger(Node.class).warn("--store holds no warehouse: waiting for a coordinator to create one");
+    }
+    return warehouseId == null ? UUID.randomUUID() : warehouseId;
   }
 
   private static void registerPurgeHandlers(

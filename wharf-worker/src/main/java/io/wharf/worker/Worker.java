@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import java.util.UUID;
 import io.wharf.rpc.MembershipAgent;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.SystemClock;
@@ -51,6 +52,15 @@ public final class Worker implements AutoCloseable {
     node.reporter().markDraining();
     Thread.sleep(DRAIN_NOTICE_PERIOD);
     return node.tasks().drain(timeout);
+  }
+
+  /** Returns whether a coordinator has recently probed this worker. */
+  boolean isProbed() {
+    return membership.isProbed();
+  }
+
+  UUID getWarehouseId() {
+    return node.rpc().getWarehouseId();
   }
 
   @Override

@@ -54,7 +54,7 @@ final class TestCluster implements AutoCloseable {
 
     private Node() throws IOException {
       address = new NodeAddress("127.0.0.1", relay.getLocalPort());
-      rpc = new RpcNode(address, "");
+      rpc = new RpcNode(address, RpcNode.ANY_WAREHOUSE, "", null);
       InetSocketAddress target;
       try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         target = (InetSocketAddress) probe.getLocalSocketAddress();

@@ -84,8 +84,9 @@ final class CoordinatorCommand extends NodeCommand {
             listRoutes(coordinator));
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
     Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(configuration));
-    return NodeLifecycle.run(
-        node.rpc(),
+    NodeLifecycle lifecycle = new NodeLifecycle();
+lifecycle.registerHandler(node.rpc());
+return lifecycle.run(
         localDirectory,
         () -> {
           coordinator.startDraining();

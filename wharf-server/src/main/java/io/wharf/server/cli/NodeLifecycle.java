@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.rpc.Transport;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import java.nio.file.Files;
@@ -34,22 +35,22 @@ final class NodeLifecycle {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean skipsDrain;
 
-  private NodeLifecycle() {}
+  /** Lets {@code wharf node drain} stop the node through {@code transport}. */
+  void registerHandler(Transport transport) {
+    transport.register(DrainNode.class, _ -> handleDrainRequest());
+  }
 
   /** Blocks until the node has stopped, and returns the exit code. */
-  static int run(RpcNode rpc, Path localDirectory, DrainAction drainAction, Runnable stopAction)
-      throws InterruptedException {
-    NodeLifecycle lifecycle = new NodeLifecycle();
-    rpc.register(DrainNode.class, _ -> lifecycle.handleDrainRequest());
+  int run(Path localDirectory, DrainAction drainAction, Runnable stopAction) throws InterruptedException {
     Runtime.getRuntime()
         .addShutdownHook(
-            new Thread(() -> lifecycle.handleSignal(localDirectory.resolve(SKIP_DRAIN_FILE_NAME))));
+            new Thread(() -> handleSignal(localDirectory.resolve(SKIP_DRAIN_FILE_NAME))));
     try {
-      lifecycle.awaitDrain(drainAction);
+      awaitDrain(drainAction);
       stopAction.run();
       return 0;
     } finally {
-      lifecycle.stopped.complete(null);
+      stopped.complete(null);
     }
   }
 
@@ -67,6 +68,7 @@ final class NodeLifecycle {
   private void awaitDrain(DrainAction drainAction) throws InterruptedException {
     exitRequested.await();
     if (skipsDrain) {
+LOG.info("stopping at a signal, without draining");
       return;
     }
     LOG.info("draining");

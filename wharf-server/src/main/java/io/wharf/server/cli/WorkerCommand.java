@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.worker.WorkerSupervisor;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.Worker;
@@ -21,10 +22,9 @@ final class WorkerCommand extends NodeCommand {
       return 0;
     }
     warmUp(configuration);
-    Node node = Node.open(configuration);
-    Worker worker = Worker.start(configuration, node);
+    NodeLifecycle lifecycle = new NodeLifecycle();
+WorkerSupervisor worker = new WorkerSupervisor(configuration, lifecycle::registerHandler);
     LOG.info("worker {} started", address);
-    return NodeLifecycle.run(
-        node.rpc(), localDirectory, () -> worker.drain(getDrainTimeout()), worker::close);
+    return lifecycle.run( localDirectory, () -> worker.drain(getDrainTimeout()), worker::close);
   }
 }

@@ -1,0 +1,68 @@
+package io.wharf.rpc;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+
+/**
+ * Names a request by its class and by a hash of all types in it and in its reply. Records are
+ * encoded by position, so a build whose records differ must refuse the request, not misread it.
+ */
+final class MessageSchema {
+  private static final ClassValue<String> LABELS =
+      new ClassValue<>() {
+        @Override
+        protected String computeValue(Class<?> requestClass) {
+          List<String> description = new ArrayList<>();
+          Set<Class<?>> visited = new HashSet<>();
+          describeType(requestClass, description, visited);
+          for (Type request : requestClass.getGenericInterfaces()) {
+            describeType(request, description, visited);
+          }
+          return requestClass.getSimpleName() + "/" + Integer.toHexString(description.hashCode());
+        }
+      };
+
+  private MessageSchema() {}
+
+  static String getLabel(Class<?> requestClass) {
+    return LABELS.get(requestClass);
+  }
+
+  private static void describeType(
+      Type type, List<String> description, Set<Class<?>> visited) {
+    if (type instanceof ParameterizedType parameterized) {
+      describeType(parameterized.getRawType(), description, visited);
+      for (Type argument : parameterized.getActualTypeArguments()) {
+        describeType(argument, description, visited);
+      }
+    } else if (type instanceof Class<?> named) {
+      description.add(named.getSimpleName());
+      if (visited.add(named)) {
+        describeMembers(named, description, visited);
+      }
+    }
+  }
+
+  private static void describeMembers(Class<?> type, List<String> description, Set<Class<?>> visited) {
+    if (type.isRecord()) {
+      for (RecordComponent component : type.getRecordComponents()) {
+        description.add(component.getName());
+        describeType(component.getGenericType(), description, visited);
+      }
+    } else if (type.isEnum()) {
+      description.add(Arrays.toString(type.getEnumConstants()));
+    } else if (type.isArray()) {
+      describeType(type.getComponentType(), description, visited);
+    } else if (type.isInterface() && type.isSealed()) {
+      for (Class<?> subclass : type.getPermittedSubclasses()) {
+        describeType(subclass, description, visited);
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.wharf.tests.guarantees;
+
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.ObjectStores;
+import io.wharf.storage.S3Options;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The store that {@code released/format-1.sql} wrote opens whole. */
+class ReleasedStoreTest {
+  /** The rows that the script leaves, but for the last inserted one. */
+  private static final String EXPECTED_ROWS =
+      """
+      SELECT n, n % 100, DATE '2026-01-01' + n % 2, 'note ' || n % 7, n % 50 + (n % 10 = 0)::integer, 0.125,
+        TIMESTAMPTZ '2026-01-01 00:00+00', NULL::integer
+      FROM generate_series(1, 10000) AS g(n) WHERE n % 100 NOT IN (7, 42)
+      """;
+
+  @Test
+  void opensRowsHistoryKeysViewsAndPrivileges(@TempDir Path directory) throws Exception {
+    Path archive = Path.of(getClass().getResource("/released/format-1.tar.gz").toURI());
+    assertThat(new ProcessBuilder("tar", "xzf", archive.toString(), "-C", directory.toString()).start().waitFor()).isZero();
+    try (ObjectStore store = ObjectStores.open(directory.resolve("store").toUri(), S3Options.DEFAULT);
+        InProcessCluster cluster = new InProcessCluster(directory, store)) {
+      SqlClient client = cluster.connect(0);
+      assertCurrentState(cluster);
+      assertThat(client.query("SELECT count(*), count(obsolete), sum(charge) FROM sales.parcels FOR VERSION AS OF "
+                  + client.query("SELECT min(sequence) FROM system.commits WHERE row_count = 10000")))
+          .as("the first load, without the erased customer")
+          .isEqualTo("9900 0 240800.00");
+
+      client.execute(
+          "SET wharf.idempotency_key = 'job-1'",
+          "INSERT INTO sales.parcels (id, customer_id, day, priority) VALUES (10001, 1, '2026-01-03', 5)");
+      assertThat(client.tryExecute("INSERT INTO sales.parcels (id) VALUES (1)")).isEqualTo("23505");
+      assertThat(client.execute("INSERT INTO sales.parcels (id, customer_id) VALUES (42, 42)")).isZero();
+      client.execute("OPTIMIZE sales.parcels PURGE", "VACUUM RETAIN '0 seconds'");
+      cluster.close();
+      cluster.restartNodes();
+
+      assertCurrentState(cluster);
+    }
+  }
+
+  private static void assertCurrentState(InProcessCluster cluster) {
+    SqlClient client = cluster.connect(1);
+    assertThat(client.queryLong("SELECT count(DISTINCT id) FROM sales.parcels")).isEqualTo(9801);
+    assertThat(client.query("SELECT id, customer_id, day, priority FROM (TABLE sales.all_parcels EXCEPT ALL %s) extra".formatted(EXPECTED_ROWS)))
+        .isEqualTo("10001 1 2026-01-03 5");
+    assertThat(client.queryLong("SELECT count(*) FROM sales.parcels WHERE customer_id = 1")).isEqualTo(101);
+    SqlClient reader = cluster.connect(0, "user=reader");
+    assertThat(reader.query("SELECT count(*), sum(total) FROM sales.daily")).isEqualTo("3 241100.00");
+    assertThat(reader.tryExecute("TABLE sales.parcels")).isEqualTo("42501");
+  }
+}

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.scheduler.ShardAllocator;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -58,6 +59,7 @@ record WrittenRows(
           updatedRowCount,
           deletedRowCount);
     }
-    return new WrittenRows(files, markers, unchangedPositions, newRowCount + deletedRowCount);
+    var _ = ShardAllocator.allocateIds(files);
+return new WrittenRows(files, markers, unchangedPositions, newRowCount + deletedRowCount);
   }
 }

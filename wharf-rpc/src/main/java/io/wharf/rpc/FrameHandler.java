@@ -2,10 +2,6 @@ package io.wharf.rpc;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.time.Duration;
-import java.util.UUID;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,6 +10,10 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.time.Duration;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One end of a connection. The serving end sends pings while a call is pending, so silence means
@@ -78,7 +78,8 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     if (cause.getCause() instanceof Handshake.RefusalException refusal) {
       reason = String.valueOf(refusal.getMessage());
       if (LOGGED_REFUSALS.asMap().putIfAbsent(reason, true) == null) {
-        LOGGER.warn("refusing the connection with {}: {}", context.channel().remoteAddress(), reason);
+        LOGGER.warn(
+            "refusing the connection with {}: {}", context.channel().remoteAddress(), reason);
       }
     }
     fail(context, reason);

@@ -1,5 +1,7 @@
 package io.wharf.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -14,11 +16,11 @@ import java.util.UUID;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
- * Mutual challenge and response over the shared secret. Each side sends a greeting with its protocol
- * version, its warehouse and a nonce, then a keyed hash of its role and both greetings. No frame is
- * decoded before the peer's hash is verified and its warehouse accepted.
+ * Mutual challenge and response over the shared secret. Each side sends a greeting with its
+ * protocol version, its warehouse and a nonce, then a keyed hash of its role and both greetings. No
+ * frame is decoded before the peer's hash is verified and its warehouse accepted.
  */
 final class Handshake extends ByteToMessageDecoder {
   /** Covers the handshake and the frames. Each message type has its own {@link MessageSchema}. */

@@ -1,12 +1,12 @@
 package io.wharf.rpc;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -18,7 +18,7 @@ import java.util.function.Function;
  */
 public final class MembershipAgent implements AutoCloseable {
   private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
-private static final int MAX_UNPROBED_ROUND_COUNT = 4;
+  private static final int MAX_UNPROBED_ROUND_COUNT = 4;
 
   private final Transport transport;
   private final List<NodeAddress> coordinators;
@@ -26,7 +26,7 @@ private static final int MAX_UNPROBED_ROUND_COUNT = 4;
   private final AtomicReference<Roster> roster = new AtomicReference<>(Roster.EMPTY);
   private final Set<NodeAddress> recentProbers = ConcurrentHashMap.newKeySet();
   private final AtomicInteger unprobedRoundCount = new AtomicInteger(MAX_UNPROBED_ROUND_COUNT);
-private volatile boolean closed;
+  private volatile boolean closed;
 
   /** {@code incarnation} is a random number that identifies the process. */
   public MembershipAgent(Transport transport, List<NodeAddress> coordinators, long incarnation) {
@@ -72,7 +72,7 @@ private volatile boolean closed;
 
   /** Returns false once the agent is closed. */
   private boolean announce() {
-unprobedRoundCount.updateAndGet(count -> Math.min(count + 1, MAX_UNPROBED_ROUND_COUNT));
+    unprobedRoundCount.updateAndGet(count -> Math.min(count + 1, MAX_UNPROBED_ROUND_COUNT));
     for (NodeAddress coordinator : coordinators) {
       if (!closed && !recentProbers.remove(coordinator)) {
         transport.notify(coordinator, new Membership.Announce(process));
@@ -86,7 +86,7 @@ unprobedRoundCount.updateAndGet(count -> Math.min(count + 1, MAX_UNPROBED_ROUND_
       Membership.Member member,
       Function<Roster, Membership.Replication> replication) {
     unprobedRoundCount.set(0);
-recentProbers.add(probe.coordinator());
+    recentProbers.add(probe.coordinator());
     Roster offered = probe.roster();
     if (offered != null) {
       roster.updateAndGet(known -> offered.version() > known.version() ? offered : known);

@@ -1,13 +1,13 @@
 package io.wharf.rpc;
 
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 
 /**
  * Names a request by its class and by a hash of all types in it and in its reply. Records are
@@ -34,8 +34,7 @@ final class MessageSchema {
     return LABELS.get(requestClass);
   }
 
-  private static void describeType(
-      Type type, List<String> description, Set<Class<?>> visited) {
+  private static void describeType(Type type, List<String> description, Set<Class<?>> visited) {
     if (type instanceof ParameterizedType parameterized) {
       describeType(parameterized.getRawType(), description, visited);
       for (Type argument : parameterized.getActualTypeArguments()) {
@@ -49,7 +48,8 @@ final class MessageSchema {
     }
   }
 
-  private static void describeMembers(Class<?> type, List<String> description, Set<Class<?>> visited) {
+  private static void describeMembers(
+      Class<?> type, List<String> description, Set<Class<?>> visited) {
     if (type.isRecord()) {
       for (RecordComponent component : type.getRecordComponents()) {
         description.add(component.getName());

@@ -80,8 +80,8 @@ final class OutboundConnection extends FrameHandler {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (!isClosed()) {
-handleFailure(context.channel(), "connection closed");
-}
+      handleFailure(context.channel(), "connection closed");
+    }
   }
 
   private void failPendingCalls(String reason, boolean isDisconnection) {

@@ -1,6 +1,5 @@
 package io.wharf.rpc;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +21,7 @@ import io.wharf.error.WharfException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -84,17 +84,18 @@ public final class RpcNode implements Transport, AutoCloseable {
   }
 
   public UUID getWarehouseId() {
-return warehouseId;
-}
+    return warehouseId;
+  }
 
-@Override
-public NodeAddress getAddress() {
+  @Override
+  public NodeAddress getAddress() {
     return address;
   }
 
   @Override
   public <Q extends Request<R>, R> void register(Class<Q> requestClass, Function<Q, R> handler) {
-    if (handlers.putIfAbsent(MessageSchema.getLabel(requestClass), new Handler<>(requestClass, handler))
+    if (handlers.putIfAbsent(
+            MessageSchema.getLabel(requestClass), new Handler<>(requestClass, handler))
         != null) {
       throw new IllegalStateException(
           "a handler for " + requestClass.getSimpleName() + " is already registered");
@@ -186,7 +187,10 @@ public NodeAddress getAddress() {
     Handler<?> handler = handlers.get(requestName);
     if (handler == null) {
       throw WharfException.format(
-          SqlState.CANNOT_CONNECT_NOW, "node %s does not handle %s: it is starting, or runs another version", address, requestName);
+          SqlState.CANNOT_CONNECT_NOW,
+          "node %s does not handle %s: it is starting, or runs another version",
+          address,
+          requestName);
     }
     return handler;
   }

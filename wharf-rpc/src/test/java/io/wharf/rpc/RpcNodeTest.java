@@ -46,6 +46,10 @@ class RpcNodeTest {
 
   record Divide(int divisor) implements Request<Integer> {}
 
+  interface OtherVersion {
+    record Divide(int dividend) implements Request<Integer> {}
+  }
+
   private final List<RpcNode> nodes = new ArrayList<>();
 
   @AfterEach
@@ -163,10 +167,10 @@ class RpcNodeTest {
   @Test
   void refusesRequestWhoseRecordDiffers() throws IOException {
     RpcNode server = startNode("");
-    server.register(RpcNodeTest.Divide.class, RpcNodeTest.Divide::divisor);
-    record Divide(int dividend) implements Request<Integer> {}
+    server.register(Divide.class, Divide::divisor);
 
-    assertThatThrownBy(() -> startNode("").call(server.getAddress(), new Divide(1)).join())
+    assertThatThrownBy(
+            () -> startNode("").call(server.getAddress(), new OtherVersion.Divide(1)).join())
         .hasMessageContaining("runs another version");
   }
 
@@ -180,7 +184,8 @@ class RpcNodeTest {
     try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
       port = socket.getLocalPort();
     }
-    RpcNode node = new RpcNode(new NodeAddress(loopback.getHostAddress(), port), warehouseId, secret, null);
+    RpcNode node =
+        new RpcNode(new NodeAddress(loopback.getHostAddress(), port), warehouseId, secret, null);
     nodes.add(node);
     node.listen(new InetSocketAddress(loopback, port));
     return node;

@@ -139,7 +139,8 @@ class SecuredClusterTest {
   }
 
   private static Throwable callNode(NodeAddress target, NodeTls tls) {
-    try (RpcNode client = new RpcNode(new NodeAddress("client", 0), RpcNode.ANY_WAREHOUSE, "", tls)) {
+    try (RpcNode client =
+        new RpcNode(new NodeAddress("client", 0), RpcNode.ANY_WAREHOUSE, "", tls)) {
       return client.call(target, new Unregistered()).handle((_, e) -> e.getCause()).join();
     }
   }

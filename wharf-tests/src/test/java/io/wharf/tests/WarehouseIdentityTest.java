@@ -1,15 +1,16 @@
 package io.wharf.tests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.wharf.server.cli.WharfCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.sql.Statement;
 
 /** Nodes of different warehouses, or of one before and after a restore, refuse each other. */
 class WarehouseIdentityTest {
@@ -20,7 +21,9 @@ class WarehouseIdentityTest {
     try (TestCluster cluster = TestCluster.start(directory, 1, 1)) {
       Path store = directory.resolve("store");
       Path backup = directory.resolve("backup");
-      execute(cluster, "CREATE TABLE r WITH (auto_compaction = false) AS SELECT id FROM generate_series(1, 50000) id");
+      execute(
+          cluster,
+          "CREATE TABLE r WITH (auto_compaction = false) AS SELECT id FROM generate_series(1, 50000) id");
       runWharf("backup", "--store=" + store, "--to=" + backup);
       execute(cluster, "DELETE FROM r WHERE id = 1");
       assertThat(execute(cluster, "SELECT sum(id) FROM r WHERE id < 4")).isEqualTo(2 + 3);
@@ -41,8 +44,8 @@ class WarehouseIdentityTest {
   void writeToADirectoryThatLostItsWarehouseIsNotAcknowledged() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, 1)) {
       execute(cluster, "CREATE TABLE r (id bigint)");
-      Files.move(directory.resolve("store"), directory.resolve("unmounted"));
-      Files.createDirectory(directory.resolve("store"));
+      Files.move(directory.resolve("store/log"), directory.resolve("old-log"));
+      Files.createDirectory(directory.resolve("store/log"));
 
       assertThatThrownBy(() -> execute(cluster, "INSERT INTO r SELECT generate_series(1, 200000)"))
           .hasMessageContaining("no longer holds warehouse");

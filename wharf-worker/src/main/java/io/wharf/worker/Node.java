@@ -1,28 +1,28 @@
 package io.wharf.worker;
 
-import io.wharf.storage.DirectoryObjectStore;
-import io.wharf.table.Environment;
-import io.wharf.table.log.WarehouseIds;
-import java.security.SecureRandom;
-import java.util.UUID;
-import org.slf4j.LoggerFactory;
 import io.wharf.exec.cache.DiskCachingObjectStore;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.RpcNode;
 import io.wharf.storage.AdoptingObjectStore;
+import io.wharf.storage.DirectoryObjectStore;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
+import io.wharf.table.Environment;
+import io.wharf.table.log.WarehouseIds;
 import io.wharf.worker.protocol.EvictCachedFiles;
 import io.wharf.worker.protocol.HasMissedPurge;
 import io.wharf.worker.protocol.RetainCachedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * What coordinators and workers have in common: the store, the RPC endpoint and the task service.
@@ -45,9 +45,15 @@ public record Node(
       throws IOException {
     ObjectStores.verifyPutIfAbsent(directStore);
     UUID warehouseId = readWarehouseId(configuration, directStore);
-RpcNode rpc = new RpcNode(configuration.address(), warehouseId, configuration.secret(), configuration.tls());
+    RpcNode rpc =
+        new RpcNode(
+            configuration.address(), warehouseId, configuration.secret(), configuration.tls());
     boolean isRemote = "s3".equals(configuration.storeUri().getScheme());
-    MeteredObjectStore meteredStore = new MeteredObjectStore(directStore instanceof DirectoryObjectStore ? new WarehouseCheckingStore(directStore, warehouseId) : directStore);
+    MeteredObjectStore meteredStore =
+        new MeteredObjectStore(
+            directStore instanceof DirectoryObjectStore
+                ? new WarehouseCheckingStore(directStore, warehouseId)
+                : directStore);
     ObjectStore store =
         isRemote
             ? new RelayingObjectStore(meteredStore, rpc, configuration.coordinators())
@@ -58,7 +64,7 @@ RpcNode rpc = new RpcNode(configuration.address(), warehouseId, configuration.se
         Files.delete(file);
       }
     }
-    
+
     ObjectStore scannedStore =
         isRemote && configuration.diskCacheBytes() > 0
             ? new DiskCachingObjectStore(
@@ -86,13 +92,16 @@ RpcNode rpc = new RpcNode(configuration.address(), warehouseId, configuration.se
   }
 
   /** A worker whose store has no warehouse gets an id that no other node has. */
-  private static UUID readWarehouseId(NodeConfiguration configuration, ObjectStore store) throws IOException {
+  private static UUID readWarehouseId(NodeConfiguration configuration, ObjectStore store)
+      throws IOException {
     if (configuration.coordinators().contains(configuration.address())) {
-      return WarehouseIds.getOrCreateId(new Environment(store, new SecureRandom(), System::currentTimeMillis, Runnable::run));
+      return WarehouseIds.getOrCreateId(
+          new Environment(store, new SecureRandom(), System::currentTimeMillis, Runnable::run));
     }
     UUID warehouseId = WarehouseIds.findId(store);
     if (warehouseId == null) {
-      LoggerFactory.getLogger(Node.class).warn("--store holds no warehouse: waiting for a coordinator to create one");
+      LoggerFactory.getLogger(Node.class)
+          .warn("--store holds no warehouse: waiting for a coordinator to create one");
     }
     return warehouseId == null ? UUID.randomUUID() : warehouseId;
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
+
 /**
  * Fails a write to a directory that no longer holds this node's warehouse, as after an unmount or a
  * restore into its path. Otherwise an acknowledged object would be in another place than the log.

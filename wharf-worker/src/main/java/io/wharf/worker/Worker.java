@@ -1,11 +1,11 @@
 package io.wharf.worker;
 
-import java.util.UUID;
 import io.wharf.rpc.MembershipAgent;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.SystemClock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** A worker process's services. A worker holds no durable state and reads no log. */

@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Runs a {@link Worker} for whichever warehouse its store holds. A worker may start before the
  * warehouse is created, and may outlive a restore. Thread-safe.
@@ -71,7 +72,8 @@ public final class WorkerSupervisor implements AutoCloseable {
     }
     try {
       UUID storedId;
-      try (ObjectStore store = ObjectStores.open(configuration.storeUri(), configuration.s3Options())) {
+      try (ObjectStore store =
+          ObjectStores.open(configuration.storeUri(), configuration.s3Options())) {
         storedId = WarehouseIds.findId(store);
       }
       if (storedId != null && !storedId.equals(worker.getWarehouseId())) {

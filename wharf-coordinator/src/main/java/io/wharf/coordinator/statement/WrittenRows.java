@@ -1,7 +1,7 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.coordinator.scheduler.ShardAllocator;
 import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.ShardAllocator;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.DataFile;
@@ -60,6 +60,6 @@ record WrittenRows(
           deletedRowCount);
     }
     var _ = ShardAllocator.allocateIds(files);
-return new WrittenRows(files, markers, unchangedPositions, newRowCount + deletedRowCount);
+    return new WrittenRows(files, markers, unchangedPositions, newRowCount + deletedRowCount);
   }
 }

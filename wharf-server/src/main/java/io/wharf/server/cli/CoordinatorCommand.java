@@ -85,8 +85,8 @@ final class CoordinatorCommand extends NodeCommand {
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
     Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(configuration));
     NodeLifecycle lifecycle = new NodeLifecycle();
-lifecycle.registerHandler(node.rpc());
-return lifecycle.run(
+    lifecycle.registerHandler(node.rpc());
+    return lifecycle.run(
         localDirectory,
         () -> {
           coordinator.startDraining();

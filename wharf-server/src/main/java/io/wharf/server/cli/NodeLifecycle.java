@@ -1,8 +1,7 @@
 package io.wharf.server.cli;
 
-import io.wharf.rpc.Transport;
 import io.wharf.rpc.Request;
-import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.Transport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +40,8 @@ final class NodeLifecycle {
   }
 
   /** Blocks until the node has stopped, and returns the exit code. */
-  int run(Path localDirectory, DrainAction drainAction, Runnable stopAction) throws InterruptedException {
+  int run(Path localDirectory, DrainAction drainAction, Runnable stopAction)
+      throws InterruptedException {
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> handleSignal(localDirectory.resolve(SKIP_DRAIN_FILE_NAME))));
@@ -68,7 +68,7 @@ final class NodeLifecycle {
   private void awaitDrain(DrainAction drainAction) throws InterruptedException {
     exitRequested.await();
     if (skipsDrain) {
-LOG.info("stopping at a signal, without draining");
+      LOG.info("stopping at a signal, without draining");
       return;
     }
     LOG.info("draining");

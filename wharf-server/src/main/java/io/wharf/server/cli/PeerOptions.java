@@ -57,6 +57,7 @@ final class PeerOptions {
 
   /** Returns an endpoint that makes calls and receives none. */
   RpcNode createClient() throws IOException {
-    return new RpcNode(new NodeAddress("client", 0), RpcNode.ANY_WAREHOUSE, readSecret(), loadTls());
+    return new RpcNode(
+        new NodeAddress("client", 0), RpcNode.ANY_WAREHOUSE, readSecret(), loadTls());
   }
 }

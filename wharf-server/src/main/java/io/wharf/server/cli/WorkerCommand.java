@@ -1,9 +1,7 @@
 package io.wharf.server.cli;
 
-import io.wharf.worker.WorkerSupervisor;
-import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
-import io.wharf.worker.Worker;
+import io.wharf.worker.WorkerSupervisor;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,8 +21,8 @@ final class WorkerCommand extends NodeCommand {
     }
     warmUp(configuration);
     NodeLifecycle lifecycle = new NodeLifecycle();
-WorkerSupervisor worker = new WorkerSupervisor(configuration, lifecycle::registerHandler);
+    WorkerSupervisor worker = new WorkerSupervisor(configuration, lifecycle::registerHandler);
     LOG.info("worker {} started", address);
-    return lifecycle.run( localDirectory, () -> worker.drain(getDrainTimeout()), worker::close);
+    return lifecycle.run(localDirectory, () -> worker.drain(getDrainTimeout()), worker::close);
   }
 }

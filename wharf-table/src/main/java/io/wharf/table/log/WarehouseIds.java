@@ -1,5 +1,7 @@
 package io.wharf.table.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
 import io.wharf.table.format.Envelope;
@@ -7,7 +9,7 @@ import io.wharf.table.format.ValueCodec;
 import java.io.IOException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Reads the id of the warehouse in a store. A restore gives the warehouse a new one. */
 public final class WarehouseIds {
   private WarehouseIds() {}
@@ -15,7 +17,9 @@ public final class WarehouseIds {
   /** Returns null if {@code store} is empty, or holds a backup or an unfinished restore. */
   public static @Nullable UUID findId(ObjectStore store) throws IOException {
     byte[] bytes = store.get(LogStore.getSlotName(0));
-    return bytes == null || Envelope.BACKUP_MARKER.hasMagic(bytes) || Envelope.RESTORE_MARKER.hasMagic(bytes)
+    return bytes == null
+            || Envelope.BACKUP_MARKER.hasMagic(bytes)
+            || Envelope.RESTORE_MARKER.hasMagic(bytes)
         ? null
         : ValueCodec.decodeUuid(LogStore.parseEntry(0, bytes).getWarehouseId());
   }

@@ -1,12 +1,14 @@
 package io.wharf.tests.guarantees;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.storage.S3Options;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The store that {@code released/format-1.sql} wrote opens whole. */
 class ReleasedStoreTest {
   /** The rows that the script leaves, but for the last inserted one. */
@@ -20,13 +22,21 @@ class ReleasedStoreTest {
   @Test
   void opensRowsHistoryKeysViewsAndPrivileges(@TempDir Path directory) throws Exception {
     Path archive = Path.of(getClass().getResource("/released/format-1.tar.gz").toURI());
-    assertThat(new ProcessBuilder("tar", "xzf", archive.toString(), "-C", directory.toString()).start().waitFor()).isZero();
-    try (ObjectStore store = ObjectStores.open(directory.resolve("store").toUri(), S3Options.DEFAULT);
+    assertThat(
+            new ProcessBuilder("tar", "xzf", archive.toString(), "-C", directory.toString())
+                .start()
+                .waitFor())
+        .isZero();
+    try (ObjectStore store =
+            ObjectStores.open(directory.resolve("store").toUri(), S3Options.DEFAULT);
         InProcessCluster cluster = new InProcessCluster(directory, store)) {
       SqlClient client = cluster.connect(0);
       assertCurrentState(cluster);
-      assertThat(client.query("SELECT count(*), count(obsolete), sum(charge) FROM sales.parcels FOR VERSION AS OF "
-                  + client.query("SELECT min(sequence) FROM system.commits WHERE row_count = 10000")))
+      assertThat(
+              client.query(
+                  "SELECT count(*), count(obsolete), sum(charge) FROM sales.parcels FOR VERSION AS OF "
+                      + client.query(
+                          "SELECT min(sequence) FROM system.commits WHERE row_count = 10000")))
           .as("the first load, without the erased customer")
           .isEqualTo("9900 0 240800.00");
 
@@ -34,7 +44,8 @@ class ReleasedStoreTest {
           "SET wharf.idempotency_key = 'job-1'",
           "INSERT INTO sales.parcels (id, customer_id, day, priority) VALUES (10001, 1, '2026-01-03', 5)");
       assertThat(client.tryExecute("INSERT INTO sales.parcels (id) VALUES (1)")).isEqualTo("23505");
-      assertThat(client.execute("INSERT INTO sales.parcels (id, customer_id) VALUES (42, 42)")).isZero();
+      assertThat(client.execute("INSERT INTO sales.parcels (id, customer_id) VALUES (42, 42)"))
+          .isZero();
       client.execute("OPTIMIZE sales.parcels PURGE", "VACUUM RETAIN '0 seconds'");
       cluster.close();
       cluster.restartNodes();
@@ -46,11 +57,16 @@ class ReleasedStoreTest {
   private static void assertCurrentState(InProcessCluster cluster) {
     SqlClient client = cluster.connect(1);
     assertThat(client.queryLong("SELECT count(DISTINCT id) FROM sales.parcels")).isEqualTo(9801);
-    assertThat(client.query("SELECT id, customer_id, day, priority FROM (TABLE sales.all_parcels EXCEPT ALL %s) extra".formatted(EXPECTED_ROWS)))
+    assertThat(
+            client.query(
+                "SELECT id, customer_id, day, priority FROM (TABLE sales.all_parcels EXCEPT ALL %s) extra"
+                    .formatted(EXPECTED_ROWS)))
         .isEqualTo("10001 1 2026-01-03 5");
-    assertThat(client.queryLong("SELECT count(*) FROM sales.parcels WHERE customer_id = 1")).isEqualTo(101);
+    assertThat(client.queryLong("SELECT count(*) FROM sales.parcels WHERE customer_id = 1"))
+        .isEqualTo(101);
     SqlClient reader = cluster.connect(0, "user=reader");
-    assertThat(reader.query("SELECT count(*), sum(total) FROM sales.daily")).isEqualTo("3 241100.00");
+    assertThat(reader.query("SELECT count(*), sum(total) FROM sales.daily"))
+        .isEqualTo("3 241100.00");
     assertThat(reader.tryExecute("TABLE sales.parcels")).isEqualTo("42501");
   }
 }

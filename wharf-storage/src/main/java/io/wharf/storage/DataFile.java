@@ -27,6 +27,9 @@ public record DataFile(
     List<ColumnStatistics> statistics,
     List<Integer> indexedFieldIds,
     @Nullable Adoption adoption) {
+  /** Compaction merges files up to this size, and writers end a file soon after it. */
+  public static final long TARGET_BYTES = 512L << 20;
+
   private static final SecureRandom ID_GENERATOR = new SecureRandom();
 
   /** Describes a file that Wharf wrote. */

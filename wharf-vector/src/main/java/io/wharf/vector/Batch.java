@@ -7,6 +7,9 @@ public record Batch(int rowCount, ColumnVector... columns) {
   /** The most rows in a batch that is passed to a {@link BatchSink}. */
   public static final int MAX_ROWS = 2048;
 
+  /** The string bytes beyond which producers divide a batch of several rows. */
+  public static final int MAX_STRING_BYTES = 1 << 20;
+
   public ColumnVector getColumn(int index) {
     return columns[index];
   }

@@ -18,6 +18,15 @@ public final class BatchBuilder {
     return rowCount;
   }
 
+  /** Returns the total length of the strings that were appended since the last reset. */
+  public long getStringBytes() {
+    long bytes = 0;
+    for (ColumnBuilder column : columns) {
+      bytes += column.getStringBytes();
+    }
+    return bytes;
+  }
+
   public long getRetainedBytes() {
     long bytes = 0;
     for (ColumnBuilder column : columns) {

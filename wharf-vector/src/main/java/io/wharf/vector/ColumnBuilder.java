@@ -33,6 +33,11 @@ public final class ColumnBuilder {
     return rowCount;
   }
 
+  /** Returns the total length of the strings that were appended since the last reset. */
+  public int getStringBytes() {
+    return dataLength;
+  }
+
   public long getRetainedBytes() {
     return nulls.length
         + 8L * longs.length

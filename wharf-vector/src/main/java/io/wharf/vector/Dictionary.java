@@ -11,6 +11,9 @@ public final class Dictionary {
   private final int[] offsets;
   private final int size;
 
+  /** Negative until it is first needed. Racing threads compute equal values. */
+  private int maxEntryLength = -1;
+
   /** Takes ownership of the arrays. Entry i is {@code data[offsets[i], offsets[i + 1])}. */
   public Dictionary(byte[] data, int[] offsets, int size) {
     this.data = data;
@@ -41,5 +44,16 @@ public final class Dictionary {
   /** Returns the entries as a column of {@link #getSize} rows. */
   public FlatBytesColumn toColumn() {
     return new FlatBytesColumn(data, offsets, Arrays.copyOfRange(offsets, 1, size + 1), null);
+  }
+
+  int getMaxEntryLength() {
+    int length = maxEntryLength;
+    if (length < 0) {
+      for (int code = 0; code < size; code++) {
+        length = Math.max(length, offsets[code + 1] - offsets[code]);
+      }
+      maxEntryLength = length;
+    }
+    return length;
   }
 }

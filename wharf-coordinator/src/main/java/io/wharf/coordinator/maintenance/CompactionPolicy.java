@@ -1,6 +1,7 @@
 package io.wharf.coordinator.maintenance;
 
 import io.wharf.schema.TableProperty;
+import io.wharf.storage.DataFile;
 import io.wharf.storage.FileVersion;
 import io.wharf.table.TableState;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.stream.Collectors;
 
 /**
  * Chooses the files to rewrite together. A group is one partition's files, with at most a target
- * file's live rows unless it is a single file.
+ * file's live rows and bytes unless it is a single file.
  */
 final class CompactionPolicy {
   /**
@@ -20,6 +21,9 @@ final class CompactionPolicy {
    * size.
    */
   private static final int FILE_COST_ROWS = 8192;
+
+  /** A file of few rows that is larger than this is tiered by its bytes. */
+  private static final long SMALL_FILE_BYTES = 8 << 20;
 
   private static final int MIN_FILES_IN_BUSY_PARTITION = 8;
   private static final int MAX_FILES_PER_GROUP = 512;
@@ -68,16 +72,20 @@ final class CompactionPolicy {
     for (List<FileVersion> partition : listPartitions(table)) {
       List<FileVersion> group = new ArrayList<>();
       long rowCount = 0;
+      long byteCount = 0;
       for (FileVersion version : partition) {
         if (!group.isEmpty()
             && (rowCount + version.getLiveRowCount() > targetRows
+                || byteCount + estimateLiveBytes(version) > DataFile.TARGET_BYTES
                 || group.size() == MAX_FILES_PER_GROUP)) {
           groups.add(group);
           group = new ArrayList<>();
           rowCount = 0;
+          byteCount = 0;
         }
         group.add(version);
         rowCount += version.getLiveRowCount();
+        byteCount += estimateLiveBytes(version);
       }
       groups.add(group);
     }
@@ -102,18 +110,32 @@ final class CompactionPolicy {
    */
   private static List<FileVersion> selectSmallestTier(List<FileVersion> partition, int targetRows) {
     long rowCount = 0;
+    long byteCount = 0;
     int fileCount = 0;
     for (FileVersion version : partition) {
       int size = version.getLiveRowCount();
       if (fileCount == MAX_FILES_PER_GROUP
           || rowCount + size > targetRows
-          || (fileCount > 0 && size > Math.max(FILE_COST_ROWS, 2 * rowCount))) {
+          || byteCount + estimateLiveBytes(version) > DataFile.TARGET_BYTES
+          || (fileCount > 0
+              && (size > Math.max(FILE_COST_ROWS, 2 * rowCount)
+                  || (size <= FILE_COST_ROWS
+                      && estimateLiveBytes(version)
+                          > Math.max(SMALL_FILE_BYTES, 2 * byteCount))))) {
         break;
       }
       rowCount += size;
+      byteCount += estimateLiveBytes(version);
       fileCount++;
     }
     return partition.subList(0, fileCount);
+  }
+
+  private static long estimateLiveBytes(FileVersion version) {
+    return (long)
+        ((double) version.file().byteSize()
+            * version.getLiveRowCount()
+            / Math.max(1, version.file().rowCount()));
   }
 
   private static boolean hasDebris(FileVersion version) {

@@ -11,6 +11,7 @@ import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.type.Type;
+import io.wharf.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public record CachedFile(
   /** The most rows in a segment, the unit of caching and of parallel work. */
   public static final int MAX_SEGMENT_ROWS = 1 << 17;
 
+  /** Wide rows make shorter segments, since a scan decodes a segment's column at once. */
+  static final int MAX_SEGMENT_STRING_BYTES = 16 << 20;
+
   private static final int SEGMENT_BYTES = 128;
 
   /**
@@ -40,12 +44,21 @@ public record CachedFile(
     ParquetFooter footer = file.readFooter(input);
     List<Segment> segments = new ArrayList<>();
     for (RowGroup group : footer.getRowGroups()) {
-      for (int row = 0; row < group.getRowCount(); row += MAX_SEGMENT_ROWS) {
-        int rowCount = Math.min(MAX_SEGMENT_ROWS, group.getRowCount() - row);
+      int maxRowCount = computeSegmentRowCount(group);
+      for (int row = 0; row < group.getRowCount(); row += maxRowCount) {
+        int rowCount = Math.min(maxRowCount, group.getRowCount() - row);
         segments.add(new Segment(group, (int) group.getFirstRow() + row, row, rowCount));
       }
     }
     return new CachedFile(footer, List.copyOf(segments), file.adoption());
+  }
+
+  /**
+   * A segment that would be only a few batches gains nothing from its length, and is made smaller.
+   */
+  private static int computeSegmentRowCount(RowGroup group) {
+    int rowCount = group.computeSliceRowCount(MAX_SEGMENT_STRING_BYTES, MAX_SEGMENT_ROWS);
+    return rowCount > 8 * Batch.MAX_ROWS ? rowCount : Math.max(1, rowCount / 8);
   }
 
   int getFieldId(int columnIndex) {

@@ -19,16 +19,19 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Writes the output of COPY TO. */
 public final class CopyWriter {
+  private static final long MAX_ROW_GROUP_BYTES = 32L << 20;
+
   private CopyWriter() {}
 
   /**
    * Returns a sink that writes to {@code output}: text and CSV with one write for each row. The
    * caller finishes the sink, then closes {@code output}.
    *
-   * @param memory covers a Parquet file, which is buffered until the sink finishes
+   * @param memory covers the buffered row group of a Parquet file
    */
   public static BatchSink open(
       OutputStream output,
@@ -69,24 +72,26 @@ public final class CopyWriter {
       fields.add(new Field(fields.size() + 1, column.name(), column.type(), true, null));
     }
     ParquetWriter writer = new ParquetWriter(fields);
+    WritableByteChannel channel = Channels.newChannel(output);
+    Consumer<ByteBuffer> partWriter =
+        part -> {
+          try {
+            channel.write(part);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
     return new BatchSink() {
       @Override
       public boolean accept(Batch batch) {
         writer.append(batch);
-        memory.resize(writer.getRetainedBytes());
+        writer.limitMemory(memory, MAX_ROW_GROUP_BYTES, partWriter);
         return true;
       }
 
       @Override
       public void finish() {
-        WritableByteChannel channel = Channels.newChannel(output);
-        try {
-          for (ByteBuffer part : writer.finish().parts()) {
-            channel.write(part);
-          }
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        writer.finish().parts().forEach(partWriter);
       }
     };
   }

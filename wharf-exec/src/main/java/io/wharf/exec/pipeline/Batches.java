@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Variable;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSplitter;
 import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
@@ -44,9 +45,7 @@ public final class Batches {
 
   /** Returns rows [start, end), which are valid as long as {@code batch} is. */
   public static Batch slice(Batch batch, int start, int end) {
-    return start == 0
-        ? new Batch(end, batch.columns())
-        : gather(batch, Buffers.createRange(start, end), 0, end - start);
+    return BatchSplitter.sliceBatch(batch, start, end);
   }
 
   /** Returns {@code rows[offset, offset + count)}, which are valid as long as {@code batch} is. */

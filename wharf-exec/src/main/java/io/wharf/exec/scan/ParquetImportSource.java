@@ -85,10 +85,11 @@ public final class ParquetImportSource implements BatchSource {
     int end = (int) ((long) groups.size() * (morsel.partIndex() + 1) / morsel.partCount());
     for (RowGroup group : groups.subList(start, end)) {
       sources.forEach(source -> source.open(group));
-      for (int row = 0; row < group.getRowCount(); row += Batch.MAX_ROWS) {
+      int maxRowCount = group.computeSliceRowCount(Batch.MAX_STRING_BYTES, Batch.MAX_ROWS);
+      for (int row = 0; row < group.getRowCount(); row += maxRowCount) {
         context.checkCanceled();
         MorselScheduler.yieldIfPreempted();
-        int rowCount = Math.min(Batch.MAX_ROWS, group.getRowCount() - row);
+        int rowCount = Math.min(maxRowCount, group.getRowCount() - row);
         ColumnVector[] vectors = new ColumnVector[sources.size()];
         for (int i = 0; i < vectors.length; i++) {
           vectors[i] = sources.get(i).read(row, rowCount);

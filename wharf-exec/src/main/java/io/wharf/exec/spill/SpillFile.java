@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -31,7 +32,11 @@ public final class SpillFile {
   }
 
   public Block write(BatchCodec codec, Batch batch) {
-    ByteBuffer buffer = ByteBuffer.wrap(codec.encode(batch));
+    return appendBytes(ByteBuffer.wrap(codec.encode(batch)));
+  }
+
+  /** Appends {@code buffer}, whose position is 0. */
+  public Block appendBytes(ByteBuffer buffer) {
     Block block = new Block(length.getAndAdd(buffer.remaining()), buffer.remaining());
     SpillCounter.add(block.length());
     try {
@@ -47,6 +52,10 @@ public final class SpillFile {
 
   /** Returns a batch that stays valid. */
   public Batch read(Block block) {
+    return BatchCodec.decode(readBytes(block));
+  }
+
+  public byte[] readBytes(Block block) {
     ByteBuffer buffer = ByteBuffer.allocate(block.length());
     try {
       FileChannel input = getChannel();
@@ -58,7 +67,16 @@ public final class SpillFile {
     } catch (IOException e) {
       throw createError("read", e);
     }
-    return BatchCodec.decode(buffer.array());
+    return buffer.array();
+  }
+
+  /** Returns the content outside the heap, valid until {@code arena} is closed. */
+  public ByteBuffer mapContent(Arena arena) {
+    try {
+      return getChannel().map(FileChannel.MapMode.READ_ONLY, 0, length.get(), arena).asByteBuffer();
+    } catch (IOException e) {
+      throw createError("map", e);
+    }
   }
 
   public synchronized void close() {

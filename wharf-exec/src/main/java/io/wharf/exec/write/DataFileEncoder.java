@@ -2,6 +2,8 @@ package io.wharf.exec.write;
 
 import io.wharf.error.Completions;
 import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.spill.SpillFile;
+import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DataFile;
@@ -10,17 +12,23 @@ import io.wharf.storage.index.KeyIndexWriter;
 import io.wharf.storage.parquet.ParquetWriter;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
-import io.wharf.vector.Gatherer;
+import io.wharf.vector.BatchSplitter;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of one partition, in order, as data files with key indexes. Not thread-safe. */
-final class DataFileEncoder {
+final class DataFileEncoder implements AutoCloseable {
+  /** Above the target, so that merging files up to the target gives one file. */
+  private static final long MAX_FILE_BYTES = DataFile.TARGET_BYTES * 5 / 4;
+
+  /** {@link #limitMemory} keeps one in this many bytes of the task's memory. */
+  private static final int MEMORY_SHARE_RATIO = 16;
 
   private final TableDefinition table;
   private final List<Field> fields;
@@ -31,6 +39,9 @@ final class DataFileEncoder {
   private final int[] indexedColumnIndexes;
   private final List<DataFile> files = new ArrayList<>();
   private @Nullable OpenFile openFile;
+
+  /** The first bytes of the open file; null if all of it is in memory. */
+  private @Nullable SpillFile spilledPrefix;
 
   private record OpenFile(ParquetWriter rows, KeyIndexWriter index) {}
 
@@ -102,19 +113,45 @@ final class DataFileEncoder {
       OpenFile file = openFile != null ? openFile : createFile();
       openFile = file;
       int count = Math.min(batch.rowCount() - start, rowsPerFile - file.rows().getRowCount());
-      Batch part = count == batch.rowCount() ? batch : sliceBatch(batch, start, count);
+      Batch part = BatchSplitter.sliceBatch(batch, start, start + count);
       appendRows(file, part);
       start += count;
-      if (file.rows().getRowCount() == rowsPerFile) {
+      if (file.rows().getRowCount() == rowsPerFile
+          || file.rows().getFileBytes() >= MAX_FILE_BYTES) {
         storeFile(file);
       }
     }
   }
 
-  long getRetainedBytes() {
-    return openFile == null
-        ? 0
-        : openFile.rows().getRetainedBytes() + openFile.index().getRetainedBytes();
+  /**
+   * Accounts for the open file, and moves its encoded rows to disk if they take too much memory.
+   */
+  void limitMemory(MemoryReservation rowMemory, MemoryReservation indexMemory) {
+    OpenFile file = openFile;
+    if (file != null) {
+      file.rows()
+          .limitMemory(
+              rowMemory,
+              context.task().getMemoryPool().getLimitBytes() / MEMORY_SHARE_RATIO,
+              this::spillPart);
+      indexMemory.resize(file.index().getRetainedBytes());
+    }
+  }
+
+  /** Deletes the spilled bytes, after success or failure. */
+  @Override
+  public void close() {
+    if (spilledPrefix != null) {
+      spilledPrefix.close();
+      spilledPrefix = null;
+    }
+  }
+
+  private void spillPart(ByteBuffer part) {
+    if (spilledPrefix == null) {
+      spilledPrefix = new SpillFile(context.task()::getSpillDirectory);
+    }
+    SpillFile.Block _ = spilledPrefix.appendBytes(part);
   }
 
   /** Stores the last file, and returns all of them in the order of their rows. */
@@ -125,17 +162,25 @@ final class DataFileEncoder {
     return files;
   }
 
-  private static Batch sliceBatch(Batch batch, int start, int count) {
-    int[] rows = IntStream.range(start, start + count).toArray();
-    return Gatherer.gatherBatch(
-        Gatherer.createArray(batch.columns().length), batch, rows, 0, count);
+  private void putFile(String name, List<ByteBuffer> lastParts) {
+    if (spilledPrefix == null) {
+      context.put(name, lastParts);
+      return;
+    }
+    try (Arena arena = Arena.ofShared()) {
+      context.put(
+          name,
+          Stream.concat(Stream.of(spilledPrefix.mapContent(arena)), lastParts.stream()).toList());
+    } finally {
+      close();
+    }
   }
 
   private void storeFile(OpenFile file) {
     openFile = null;
     String name = context.createName(table, ObjectNames.Kind.PARQUET);
     ParquetWriter.WrittenFile written = file.rows().finish();
-    context.put(name, written.parts());
+    putFile(name, written.parts());
     List<ByteBuffer> indexParts = file.index().finish();
     if (!indexParts.isEmpty()) {
       context.put(ObjectNames.getIndexName(name), indexParts);

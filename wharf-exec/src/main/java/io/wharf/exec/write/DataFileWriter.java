@@ -47,6 +47,15 @@ public final class DataFileWriter implements AutoCloseable {
   /** More than the CPU slots, since a file that is being put occupies none. */
   private static final int MAX_CONCURRENT_FILES = 64;
 
+  /** The partitions that the tasks of one statement may write together. */
+  private static final int MAX_STATEMENT_PARTITION_COUNT = 200_000;
+
+  /** One task may write this many, however many tasks there are. */
+  private static final int MIN_TASK_PARTITION_LIMIT = 20_000;
+
+  private static final int DESCRIPTOR_BYTES = 400;
+  private static final int DESCRIPTOR_BYTES_PER_FIELD = 150;
+
   private final TableDefinition table;
   private final List<Variable> partitionVariables;
   private final List<Variable> inputs;
@@ -60,6 +69,7 @@ public final class DataFileWriter implements AutoCloseable {
   private final AtomicInteger nextSinkIndex = new AtomicInteger();
   private final Queue<DataFile> files = new ConcurrentLinkedQueue<>();
   private final WriterMemory memory;
+  private final int maxPartitionCount;
 
   /** Rows that have left their partition's buffer. */
   private record PendingFile(List<Value> partitionValues, RowBuffer rows, long bytes) {}
@@ -81,6 +91,10 @@ public final class DataFileWriter implements AutoCloseable {
     this.columnIndexes = stored.stream().mapToInt(inputs::indexOf).toArray();
     this.layout = new RowBuffer.Layout(table, fields);
     this.targetRowCount = table.getProperty(TableProperty.TARGET_FILE_ROWS);
+    this.maxPartitionCount =
+        Math.max(
+            MIN_TASK_PARTITION_LIMIT,
+            MAX_STATEMENT_PARTITION_COUNT / context.task().getTaskCount());
     this.memory = new WriterMemory(context.task().getMemoryPool());
   }
 
@@ -126,9 +140,10 @@ public final class DataFileWriter implements AutoCloseable {
 
   private void writeFile(PendingFile file) {
     memory.startWrite(file.bytes());
-    try {
-      DataFileEncoder encoder =
-          new DataFileEncoder(table, fields, file.partitionValues(), targetRowCount, context);
+    try (DataFileEncoder encoder =
+        new DataFileEncoder(table, fields, file.partitionValues(), targetRowCount, context)) {
+      memory.reserveDescriptor(
+          DESCRIPTOR_BYTES + (long) DESCRIPTOR_BYTES_PER_FIELD * fields.size());
       int[] _ = file.rows().writeSorted(encoder);
       files.addAll(encoder.finish());
     } finally {
@@ -147,12 +162,38 @@ public final class DataFileWriter implements AutoCloseable {
           partition -> partition.rowCount >= MIN_IDLE_FILE_ROWS && isIdle(partition))) {
         continue;
       }
-      if (reserved
-          || (!memory.awaitWrite()
-              && !memory.tryReserve()
-              && !writeLargestPartition(partition -> partition.rowCount > 0))) {
+      if (reserved || (!memory.awaitWrite() && !memory.tryReserve() && !writeLargestPartitions())) {
         return;
       }
+    }
+  }
+
+  /**
+   * Writes a share of the partitions, so that many small ones cost few searches. Returns false if
+   * none has rows.
+   */
+  private boolean writeLargestPartitions() {
+    List<Map.Entry<Partition, Integer>> rowCounts =
+        partitions.values().stream()
+            .map(partition -> Map.entry(partition, partition.rowCount))
+            .filter(entry -> entry.getValue() > 0)
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .toList();
+    for (var entry : rowCounts.subList(0, Math.ceilDiv(rowCounts.size(), MAX_CONCURRENT_FILES))) {
+      List<PendingFile> detached = new ArrayList<>();
+      entry.getKey().detachRows(detached);
+      detached.forEach(this::writeFile);
+    }
+    return !rowCounts.isEmpty();
+  }
+
+  private void requireFewPartitions() {
+    if (partitions.size() > maxPartitionCount) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "one task writes more than %d partitions of table \"%s\": partition by a coarser value, or write fewer partitions in each statement",
+          maxPartitionCount,
+          table.name());
     }
   }
 
@@ -277,6 +318,7 @@ public final class DataFileWriter implements AutoCloseable {
               partition.appendSelected(stored, rows, offset, count, producer, fullFiles);
             }
           });
+      requireFewPartitions();
       activePartitions = batchPartitions;
       fullFiles.forEach(DataFileWriter.this::writeFile);
       limitMemory();

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.exec.scan.ScanService;
+import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
@@ -51,7 +52,8 @@ public final class FileRewriter {
    * Rewrites the live rows of {@code inputs}, which are committed files of one partition.
    *
    * @param sorting whether to order rows by the table's {@code sorted_by}, instead of keeping their
-   *     order. Sorting holds all rows in memory, and fails with 53200 if they do not fit.
+   *     order. Sorting holds all rows in memory, and fails with 53200 if they do not fit. Otherwise
+   *     the output streams through a spill file.
    */
   public CompletableFuture<RewriteResult> rewrite(List<FileVersion> inputs, boolean sorting) {
     return CompletableFuture.supplyAsync(
@@ -80,10 +82,12 @@ public final class FileRewriter {
   }
 
   private RewriteResult rewriteFiles(List<FileVersion> inputs, boolean sorting) {
-    DataFileEncoder encoder =
-        new DataFileEncoder(
-            table, fields, getPartitionValues(inputs), computeRowsPerFile(inputs), context);
-    try (MemoryReservation reservation = context.task().getMemoryPool().createReservation()) {
+    MemoryPool pool = context.task().getMemoryPool();
+    try (DataFileEncoder encoder =
+            new DataFileEncoder(
+                table, fields, getPartitionValues(inputs), computeRowsPerFile(inputs), context);
+        MemoryReservation reservation = pool.createReservation();
+        MemoryReservation indexReservation = pool.createReservation()) {
       int[] sourceRanks = null;
       if (sorting) {
         sourceRanks = copySorted(inputs, encoder, reservation);
@@ -92,7 +96,7 @@ public final class FileRewriter {
             inputs,
             batch -> {
               encoder.append(batch);
-              reservation.resize(encoder.getRetainedBytes());
+              encoder.limitMemory(reservation, indexReservation);
             });
       }
       List<DataFile> outputs = encoder.finish();

@@ -34,6 +34,8 @@ final class RowBuffer {
   /** One job encodes this many rows and the rest of a chunk, which fit one row group. */
   private static final int MAX_PART_ROWS = ParquetWriter.ROW_GROUP_ROWS - 2 * Batch.MAX_ROWS;
 
+  private static final int OBJECT_BYTES_PER_COLUMN = 256;
+
   /** Encoded rows; those of one {@code producerIndex} are written consecutively. */
   record Chunk(int producerIndex, int rowCount, byte[] rows, byte[] sortKeys) {}
 
@@ -95,7 +97,8 @@ final class RowBuffer {
             (long) chunkRowCount
                 * (RowSorter.SCRATCH_BYTES_PER_ROW + Long.BYTES * layout.types.size())
                 / 2)
-        + stagedRows.getRetainedBytes();
+        + stagedRows.getRetainedBytes()
+        + (long) OBJECT_BYTES_PER_COLUMN * (layout.types.size() + 1);
   }
 
   void appendChunk(Chunk chunk, Producer producer) {
@@ -105,7 +108,8 @@ final class RowBuffer {
 
   void appendSelected(Batch batch, int[] rows, int offset, int count, Producer producer) {
     stagedRows.appendSelected(batch, rows, offset, count);
-    if (stagedRows.getRowCount() >= MIN_CHUNK_ROWS) {
+    if (stagedRows.getRowCount() >= MIN_CHUNK_ROWS
+        || stagedRows.getStringBytes() >= Batch.MAX_STRING_BYTES / 2) {
       encodeStagedRows(producer);
     }
   }

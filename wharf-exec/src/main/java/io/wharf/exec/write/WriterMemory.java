@@ -22,13 +22,16 @@ final class WriterMemory implements AutoCloseable {
   private final long maxBufferedBytes;
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final MemoryReservation reservation;
+  private final MemoryReservation descriptors;
   private long writingBytes;
+  private long descriptorBytes;
   private long finishedWriteCount;
   private boolean closed;
 
   WriterMemory(MemoryPool pool) {
     this.maxBufferedBytes = Math.max(UNRESERVED_BYTES, pool.getLimitBytes() / 2);
     this.reservation = pool.createReservation();
+    this.descriptors = pool.createReservation();
   }
 
   /** Returns the bytes of all rows that are not stored yet, including those being written. */
@@ -59,6 +62,17 @@ final class WriterMemory implements AutoCloseable {
     }
   }
 
+  /** Holds the descriptor of a written file until the task ends, or throws 53200. */
+  synchronized void reserveDescriptor(long bytes) {
+    descriptorBytes += bytes;
+    long requiredBytes = descriptorBytes - UNRESERVED_BYTES;
+    if (!closed && requiredBytes > 0 && !descriptors.tryResize(requiredBytes)) {
+      // Buffered rows can be written instead, once their next reservation is refused.
+      reservation.resize(Math.max(0, reservation.getBytes() - UNRESERVED_BYTES));
+      descriptors.resize(requiredBytes);
+    }
+  }
+
   synchronized void finishWrite(long fileBytes) {
     bufferedBytes.addAndGet(-fileBytes);
     writingBytes -= fileBytes;
@@ -75,6 +89,7 @@ final class WriterMemory implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     reservation.close();
+    descriptors.close();
   }
 
   private synchronized boolean tryStartWrite(long fileBytes) {

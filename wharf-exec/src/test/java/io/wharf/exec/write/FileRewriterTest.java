@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.TestWarehouse;
+import io.wharf.exec.task.SingleTaskContext;
+import io.wharf.exec.task.TaskContext;
+import io.wharf.memory.MemoryPool;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DataFile;
@@ -17,9 +20,11 @@ import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 
 final class FileRewriterTest {
@@ -138,6 +144,44 @@ final class FileRewriterTest {
       assertThat(result.outputs()).hasSize(3);
       assertThat(outputRows.values().stream().flatMap(List::stream).toList()).isEqualTo(inputRows);
     }
+  }
+
+  @Test
+  void rewritesAFileThatIsLargerThanItsMemory(@TempDir Path spillDirectory) {
+    List<List<Value>> rows = new ArrayList<>();
+    for (int row = 0; row < 300; row++) {
+      byte[] bytes = new byte[100_000];
+      random.nextBytes(bytes);
+      rows.add(List.of(Value.of(row), Value.of(HexFormat.of().formatHex(bytes)), Value.NULL));
+    }
+    FileVersion input =
+        TestWarehouse.commitFile(
+            warehouse.writeRows(rows).getFirst(), 0, RoaringBitmap.bitmapOf(0));
+    MemoryPool pool = new MemoryPool("rewrite", 8 << 20);
+    TaskContext task =
+        new SingleTaskContext(pool) {
+          @Override
+          public Path getSpillDirectory() {
+            return spillDirectory;
+          }
+        };
+    assertThat(input.file().byteSize()).isGreaterThan(3 * pool.getLimitBytes());
+
+    RewriteResult result =
+        new FileRewriter(
+                new ScanService(warehouse.store, 1 << 26),
+                TABLE,
+                new WriteContext(warehouse.store, 1, Runnable::run, task))
+            .rewrite(List.of(input), false)
+            .join();
+
+    assertThat(result.outputs()).hasSize(1);
+    assertThat(
+            warehouse.readFile(
+                TestWarehouse.commitFile(result.outputs().getFirst(), 0, new RoaringBitmap()),
+                WRITTEN_FIELDS))
+        .isEqualTo(rows.subList(1, rows.size()));
+    assertThat(pool.getReservedBytes()).isZero();
   }
 
   @Test

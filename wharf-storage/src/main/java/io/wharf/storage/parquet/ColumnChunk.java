@@ -6,6 +6,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.RangeReader;
 import io.wharf.type.ColumnStatistics;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
@@ -103,6 +104,13 @@ public final class ColumnChunk {
 
   public ColumnStatistics getStatistics() {
     return statistics;
+  }
+
+  /** Returns about the memory of the chunk's decoded strings, or 0 if it has another type. */
+  public long getStringBytes() {
+    return column.getType().getPhysicalType() == PhysicalType.BYTES
+        ? Math.max(uncompressedBytes, compressedBytes)
+        : 0;
   }
 
   public long getCompressedBytes() {

@@ -267,6 +267,10 @@ final class ColumnWriter {
         : Bounds.unite(field.type(), chunkStatistics);
   }
 
+  long getPageBytes() {
+    return pageBytes;
+  }
+
   long getBufferedBytes() {
     return values.getBufferedBytes();
   }

@@ -8,6 +8,7 @@ import java.util.List;
 final class FileOutput {
   private final List<ByteBuffer> parts = new ArrayList<>();
   private long size;
+  private long takenSize;
 
   void append(byte[] part) {
     parts.add(ByteBuffer.wrap(part));
@@ -19,8 +20,16 @@ final class FileOutput {
     otherParts.forEach(part -> size += part.remaining());
   }
 
-  List<ByteBuffer> getParts() {
-    return parts;
+  /** Removes and returns the parts that were appended since the last call. */
+  List<ByteBuffer> takeParts() {
+    List<ByteBuffer> taken = List.copyOf(parts);
+    parts.clear();
+    takenSize = size;
+    return taken;
+  }
+
+  long getRetainedBytes() {
+    return size - takenSize;
   }
 
   long getSize() {

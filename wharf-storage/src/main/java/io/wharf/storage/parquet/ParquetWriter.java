@@ -2,13 +2,16 @@ package io.wharf.storage.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.storage.parquet.ColumnWriter.WrittenChunk;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSplitter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
@@ -16,7 +19,8 @@ import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 
 /**
- * Encodes batches as one Parquet file in memory. Not thread-safe.
+ * Encodes batches as one Parquet file, whose pages and row groups are bounded in rows and in bytes.
+ * Not thread-safe.
  *
  * <p>Invariant: the pages of all columns start at the same rows, so the rows that one column's page
  * index selects are whole pages of every other column.
@@ -28,7 +32,16 @@ public final class ParquetWriter {
   /** Pages end early once a column has buffered this much. */
   private static final int MAX_PAGE_BYTES = 4 * 1024 * 1024;
 
-  /** The number of rows between checks of the buffered size. */
+  /** A row group ends early once its encoded pages take this much. */
+  private static final long MAX_ROW_GROUP_BYTES = 128L << 20;
+
+  /**
+   * It also ends after this many pages that ended early, so that its average row width guides
+   * readers.
+   */
+  private static final int MAX_WIDE_PAGES_PER_GROUP = 8;
+
+  /** The most rows between checks of the buffered size. */
   private static final int SLICE_ROWS = 1024;
 
   private static final int PARQUET_VERSION = 2;
@@ -43,8 +56,13 @@ public final class ParquetWriter {
   private int rowCount;
   private int groupRowCount;
   private int pageRowCount;
+  private int widePageCount;
 
-  /** The bytes and the description of a finished file, with statistics for each field. */
+  /**
+   * A finished file, with statistics for each field.
+   *
+   * @param parts its bytes, without those that {@link #limitMemory} has output
+   */
   public record WrittenFile(
       List<ByteBuffer> parts, long byteSize, int rowCount, List<ColumnStatistics> statistics) {}
 
@@ -63,20 +81,24 @@ public final class ParquetWriter {
     rowCount = Math.addExact(rowCount, batch.rowCount());
     for (int start = 0; start < batch.rowCount(); ) {
       int capacity = Math.min(PAGE_ROWS - pageRowCount, ROW_GROUP_ROWS - groupRowCount);
-      int count = Math.min(Math.min(capacity, SLICE_ROWS), batch.rowCount() - start);
-      boolean pageFull = count == capacity;
+      int end = Math.min(start + Math.min(capacity, SLICE_ROWS), batch.rowCount());
+      int count = BatchSplitter.findSliceEnd(batch, start, end) - start;
+      boolean isPageWide = false;
       for (int i = 0; i < columns.size(); i++) {
         columns.get(i).append(batch.getColumn(i), start, count);
-        pageFull |= columns.get(i).getBufferedBytes() >= MAX_PAGE_BYTES;
+        isPageWide |= columns.get(i).getBufferedBytes() >= MAX_PAGE_BYTES;
       }
       start += count;
       pageRowCount += count;
       groupRowCount += count;
-      if (pageFull) {
+      if (isPageWide || count == capacity) {
         finishPages();
-      }
-      if (groupRowCount == ROW_GROUP_ROWS) {
-        finishRowGroup();
+        widePageCount += isPageWide ? 1 : 0;
+        if (groupRowCount == ROW_GROUP_ROWS
+            || widePageCount == MAX_WIDE_PAGES_PER_GROUP
+            || getRowGroupBytes() >= MAX_ROW_GROUP_BYTES) {
+          finishRowGroup();
+        }
       }
     }
   }
@@ -85,12 +107,45 @@ public final class ParquetWriter {
     return rowCount;
   }
 
+  /** Returns the size of the finished row groups. */
+  public long getFileBytes() {
+    return file.getSize();
+  }
+
   public long getRetainedBytes() {
-    long bytes = file.getSize() + encoder.getRetainedBytes();
+    long bytes = file.getRetainedBytes() + encoder.getRetainedBytes();
     for (ColumnWriter column : columns) {
       bytes += column.getRetainedBytes();
     }
     return bytes;
+  }
+
+  /** Returns the size of the encoded pages that {@link #flush} would move to the file. */
+  public long getRowGroupBytes() {
+    long bytes = 0;
+    for (ColumnWriter column : columns) {
+      bytes += column.getPageBytes();
+    }
+    return bytes;
+  }
+
+  /**
+   * Resizes {@code memory} to the retained bytes. If they exceed {@code maxBytes} or are refused,
+   * it first moves the encoded rows to {@code output}. The page buffers remain, and are used even
+   * if they are refused.
+   */
+  public void limitMemory(MemoryReservation memory, long maxBytes, Consumer<ByteBuffer> output) {
+    if (getRetainedBytes() <= maxBytes && memory.tryResize(getRetainedBytes())) {
+      return;
+    }
+    file.takeParts().forEach(output);
+    if (!memory.tryResize(getRetainedBytes()) || getRowGroupBytes() > maxBytes) {
+      if (getRowGroupBytes() >= MAX_PAGE_BYTES) {
+        flush();
+        file.takeParts().forEach(output);
+      }
+      boolean _ = memory.tryResize(getRetainedBytes());
+    }
   }
 
   /** Encodes the buffered rows, and ends their row group. */
@@ -111,7 +166,7 @@ public final class ParquetWriter {
     flush();
     other.flush();
     long distance = file.getSize() - Integer.BYTES;
-    List<ByteBuffer> otherParts = other.file.getParts();
+    List<ByteBuffer> otherParts = other.file.takeParts();
     // The first part is the magic number.
     file.appendAll(otherParts.subList(1, otherParts.size()));
     other.chunks.forEach(chunk -> chunk.move(distance));
@@ -133,7 +188,7 @@ public final class ParquetWriter {
     writeFooter(tail);
     file.append(tail.toArray());
     return new WrittenFile(
-        file.getParts(),
+        file.takeParts(),
         file.getSize(),
         rowCount,
         columns.stream().map(ColumnWriter::getStatistics).toList());

@@ -34,6 +34,24 @@ public final class RowGroup {
     return chunk;
   }
 
+  /** Returns the sum of {@link ColumnChunk#getStringBytes}. */
+  public long getStringBytes() {
+    long bytes = 0;
+    for (ColumnChunk chunk : chunks) {
+      bytes += chunk == null ? 0 : chunk.getStringBytes();
+    }
+    return bytes;
+  }
+
+  /**
+   * Returns a power of two of rows, up to {@code maxRowCount}, whose strings average at most {@code
+   * maxBytes}.
+   */
+  public int computeSliceRowCount(int maxBytes, int maxRowCount) {
+    return Integer.highestOneBit(
+        Math.clamp((long) maxBytes * rowCount / Math.max(1, getStringBytes()), 1, maxRowCount));
+  }
+
   long getRetainedBytes() {
     long bytes = 0;
     for (ColumnChunk chunk : chunks) {

@@ -1,5 +1,6 @@
 package io.wharf.tests.differential;
 
+import java.util.Set;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,9 @@ final class DifferentialRun {
   private static final String QUERY_CANCELED = "57014";
   private static final String UNSUPPORTED = "0A000";
   private static final String INTERNAL_ERROR = "XX000";
-  private static final int INSERT_COUNT = 3;
+  private static final String DIVISION_BY_ZERO = "22012";
+private static final List<String> DOCUMENTED_REFUSALS = List.of("subquery that is evaluated twice", "an outer join condition cannot have");
+private static final int INSERT_COUNT = 3;
   private static final int REPEATED_QUERY_COUNT = 6;
   private static final Pattern REPLACEABLE_CONSTANT =
       Pattern.compile("(?<!LIMIT |OFFSET )«(.).*?»");
@@ -39,7 +42,7 @@ final class DifferentialRun {
   private final Choices choices;
   private final List<Table> tables;
   private final QueryGenerator queries;
-  private final ChangeGenerator changes;
+  private final ChangeGenerator changes; private final EvaluationGenerator evaluations;
 
   DifferentialRun(
       Connection wharf, Connection postgres, long seed, int largeRowCount, int paddingRowCount) {
@@ -77,7 +80,7 @@ final class DifferentialRun {
                 150,
                 paddingRowCount));
     queries = new QueryGenerator(choices, tables);
-    changes = new ChangeGenerator(choices, queries);
+    changes = new ChangeGenerator(choices, queries); evaluations = new EvaluationGenerator(choices, queries);
   }
 
   void createTables() {
@@ -132,6 +135,13 @@ final class DifferentialRun {
       comparedQueries.add(sql);
     }
   }
+
+  /** PostgreSQL's own plan sometimes evaluates a division early; such a query is skipped. */
+  void compareEvaluation() {
+    compareStatement(evaluations.generateQuery(), false, Set.of(DIVISION_BY_ZERO));
+  }
+
+  
 
   /**
    * Repeats a recent query, at times with other constants, so that cached plans and results must
@@ -228,23 +238,25 @@ final class DifferentialRun {
    * Returns whether the statement succeeded on both servers. One that PostgreSQL cannot answer is
    * not sent to Wharf.
    */
-  private boolean compareStatement(String sql, boolean isOrdered) {
+  private boolean compareStatement(String sql, boolean isOrdered) { return compareStatement(sql, isOrdered, Set.of()); }
+
+ private boolean compareStatement(String sql, boolean isOrdered, Set<String> skippedSqlStates) {
     boolean usesParameters = choices.nextChance(30) && sql.contains("«");
     // A documented refusal must be known before PostgreSQL changes its table.
     Outcome plan =
-        sql.matches("(?s)(SELECT|WITH|INSERT|UPDATE|DELETE|MERGE|\\().*\\(SELECT.*")
+        sql.matches("(?s)(SELECT|WITH|INSERT|UPDATE|DELETE|MERGE|\\().*(\\(SELECT|random).*")
             ? Outcome.execute(wharf, "EXPLAIN " + sql, usesParameters)
             : null;
     if (plan != null
         && plan.sqlState().equals(UNSUPPORTED)
-        && plan.message().contains("subquery that is evaluated twice")) {
+        && DOCUMENTED_REFUSALS.stream().anyMatch(plan.message()::contains)) {
       statementCounts.merge("refused", 1, Integer::sum);
       return false;
     }
     Outcome expected = Outcome.execute(postgres, sql, usesParameters);
     if (expected.sqlState().equals(QUERY_CANCELED)
         || expected.sqlState().equals(UNSUPPORTED)
-        || expected.sqlState().equals(INTERNAL_ERROR)
+        || expected.sqlState().equals(INTERNAL_ERROR) || skippedSqlStates.contains(expected.sqlState())
         || expected.rows().size() == Outcome.MAX_ROW_COUNT) {
       statementCounts.merge("skipped", 1, Integer::sum);
       return false;

@@ -29,6 +29,8 @@ final class Templates {
       b {=} BETWEEN {=} AND {=}; {=} NOT BETWEEN SYMMETRIC {=} AND {=}; {=} IN ({=}, {=}, {=}); {=} NOT IN ({=}, {=}); {=} <= ANY (ARRAY[{=}, {=}])
       b {silnwrf} = {silnwrf}; {silnwrf} <= {silnwrf}; {dpz} > {dpz}; {dpz} = {dpz}; ({i}, {=}) < ({i}, {=}); ({i}, {=}) IN (({i}, {=}), ({i}, {=}))
       b {t} LIKE 'a%'; {t} NOT LIKE '%b_'; {t} ILIKE '%B%'; {t} ~ '^[ak].'; starts_with({t}, {t}); {p}::date <= {d}; {i} + 1 > {i}; {n}::int = {i}
+      b {b} AND random() < 2; random() > 2 OR {b}
+      i {i} + floor(random())::int
       s ({i} % 100)::int2; -{s}
       i {i} + {si}; {i} - {i}; {i} % 1000 * {s}; {i} / 3; {i} % 5; {i} / nullif({i}, 0); -{i}; abs({i}); length({t}); {d} - {d}; {b}::int; {i} & {i}; extract(month FROM {dpz})::int; strpos({t}, {t})
       l {l} + {sil}; {i}::int8; {l} % 7; {l} / 2; {l} % 1000 * {i}

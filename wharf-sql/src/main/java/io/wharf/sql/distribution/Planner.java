@@ -32,8 +32,7 @@ public final class Planner {
       Statistics statistics,
       Runnable cancellationCheck) {
     OptimizerContext context =
-        new OptimizerContext(
-            statement.nextVariableId(), parameters, evaluator, statistics, cancellationCheck);
+        new OptimizerContext(statement, parameters, evaluator, statistics, cancellationCheck);
     List<Variable> outputs =
         statement instanceof Modification modification
             ? ModificationPlanner.collectColumns(modification)

@@ -41,9 +41,9 @@ public final class Optimizer {
   private PlanNode runPasses(LogicalStatement statement, List<Variable> outputs) {
     PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
     List<PlanNode> sharedPlans = context.getSharedPlans();
-    sharedPlans.replaceAll(plan -> restructure(plan, false, OptionalInt.empty()));
-    root =
-        restructure(root, statement instanceof LogicalStatement.Query, findTargetScanId(statement));
+    OptionalInt targetScanId = findTargetScanId(statement);
+    sharedPlans.replaceAll(plan -> restructure(plan, false, targetScanId));
+    root = restructure(root, statement instanceof LogicalStatement.Query, targetScanId);
 
     // Consumers come before producers, which keep only the columns that a consumer reads.
     ColumnPruner pruner = new ColumnPruner();

@@ -7,15 +7,18 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.VariableAllocator;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
+import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** The state that the passes over one statement share. Not thread-safe. */
 public final class OptimizerContext {
@@ -26,18 +29,20 @@ public final class OptimizerContext {
   private final ExpressionSimplifier simplifier;
   private final List<PlanNode> sharedPlans = new ArrayList<>();
   private final CardinalityEstimator estimator;
+  private final OptionalInt targetScanId;
   private final Runnable cancellationCheck;
   private int nextScanId;
   private int duplicatedVariableCount;
 
   public OptimizerContext(
-      int nextVariableId,
+      LogicalStatement statement,
       List<Value> parameters,
       ConstantEvaluator evaluator,
       Statistics statistics,
       Runnable cancellationCheck) {
     this.cancellationCheck = cancellationCheck;
-    this.variables = new VariableAllocator(nextVariableId);
+    this.variables = new VariableAllocator(statement.nextVariableId());
+    this.targetScanId = Optimizer.findTargetScanId(statement);
     this.simplifier = new ExpressionSimplifier(parameters, evaluator);
     this.estimator = new CardinalityEstimator(statistics, sharedPlans);
   }
@@ -138,8 +143,14 @@ public final class OptimizerContext {
     return TieBreaker.rewrite(plan);
   }
 
-  static boolean isCopyable(PlanNode plan) {
-    return Plans.isRepeatable(plan)
+  /** A copy of a joined target would get no key filter, and put the whole table in the read set. */
+  boolean isCopyable(PlanNode plan) {
+    boolean joinsTarget =
+        targetScanId.isPresent()
+            && Plans.containsScan(plan, targetScanId.getAsInt())
+            && PlanNodes.containsMatch(plan, Join.class::isInstance);
+    return !joinsTarget
+        && Plans.isRepeatable(plan)
         && PlanNodes.collect(plan, PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
   }
 }

@@ -79,7 +79,7 @@ final class OuterRows {
     Set<Variable> used = collectVariables(condition);
     used.retainAll(correlatedVariables);
     PlanNode source = findSource(plan, used);
-    if (!hasDomain && !OptimizerContext.isCopyable(source)) {
+    if (!hasDomain && !context.isCopyable(source)) {
       plan = context.makeRepeatable(plan);
       source = plan;
     }

@@ -304,6 +304,36 @@ class PlannerTest {
   }
 
   @Test
+  void keepsKeyFilterOfTargetWhenSubqueryNeedsOuterRows() {
+    for (String condition : List.of("true", "h.hub_id = t.hub_id")) {
+      DistributedPlan plan =
+          plan(
+              "MERGE INTO shipments t USING corrections c ON t.id = c.id WHEN MATCHED THEN"
+                  + " UPDATE SET charge = (SELECT sum(100 / region) FROM hubs h WHERE "
+                  + condition
+                  + ")");
+
+      assertThat(collect(plan, Scan.class))
+          .filteredOn(scan -> scan.tableName().endsWith("shipments"))
+          .singleElement()
+          .satisfies(scan -> assertThat(scan.keyFilters()).hasSize(1));
+    }
+  }
+
+  @Test
+  void prunesScansBelowBarriers() {
+    for (String sql :
+        List.of(
+            "WITH s AS MATERIALIZED (SELECT * FROM shipments) SELECT id FROM s WHERE hub_id = 7",
+            "SELECT * FROM (SELECT hub_id, (SELECT sum(1 / charge) FROM shipments s WHERE s.hub_id = h.hub_id) FROM hubs h) v WHERE hub_id = 7")) {
+      assertThat(explain(sql))
+          .filteredOn(line -> line.startsWith("Scan"))
+          .isNotEmpty()
+          .allMatch(line -> line.matches(".* where hub_id(#\\d+)? = 7"));
+    }
+  }
+
+  @Test
   void stopsJoinOrderingWhenCanceled() {
     String tables =
         IntStream.range(0, 100)

@@ -1,10 +1,10 @@
 package io.wharf.tests.differential;
 
-import java.util.Set;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -21,8 +21,9 @@ final class DifferentialRun {
   private static final String UNSUPPORTED = "0A000";
   private static final String INTERNAL_ERROR = "XX000";
   private static final String DIVISION_BY_ZERO = "22012";
-private static final List<String> DOCUMENTED_REFUSALS = List.of("subquery that is evaluated twice", "an outer join condition cannot have");
-private static final int INSERT_COUNT = 3;
+  private static final List<String> DOCUMENTED_REFUSALS =
+      List.of("subquery that is evaluated twice", "an outer join condition cannot have");
+  private static final int INSERT_COUNT = 3;
   private static final int REPEATED_QUERY_COUNT = 6;
   private static final Pattern REPLACEABLE_CONSTANT =
       Pattern.compile("(?<!LIMIT |OFFSET )«(.).*?»");
@@ -42,7 +43,8 @@ private static final int INSERT_COUNT = 3;
   private final Choices choices;
   private final List<Table> tables;
   private final QueryGenerator queries;
-  private final ChangeGenerator changes; private final EvaluationGenerator evaluations;
+  private final ChangeGenerator changes;
+  private final EvaluationGenerator evaluations;
 
   DifferentialRun(
       Connection wharf, Connection postgres, long seed, int largeRowCount, int paddingRowCount) {
@@ -80,7 +82,8 @@ private static final int INSERT_COUNT = 3;
                 150,
                 paddingRowCount));
     queries = new QueryGenerator(choices, tables);
-    changes = new ChangeGenerator(choices, queries); evaluations = new EvaluationGenerator(choices, queries);
+    changes = new ChangeGenerator(choices, queries);
+    evaluations = new EvaluationGenerator(choices, queries);
   }
 
   void createTables() {
@@ -140,8 +143,6 @@ private static final int INSERT_COUNT = 3;
   void compareEvaluation() {
     compareStatement(evaluations.generateQuery(), false, Set.of(DIVISION_BY_ZERO));
   }
-
-  
 
   /**
    * Repeats a recent query, at times with other constants, so that cached plans and results must
@@ -238,9 +239,11 @@ private static final int INSERT_COUNT = 3;
    * Returns whether the statement succeeded on both servers. One that PostgreSQL cannot answer is
    * not sent to Wharf.
    */
-  private boolean compareStatement(String sql, boolean isOrdered) { return compareStatement(sql, isOrdered, Set.of()); }
+  private boolean compareStatement(String sql, boolean isOrdered) {
+    return compareStatement(sql, isOrdered, Set.of());
+  }
 
- private boolean compareStatement(String sql, boolean isOrdered, Set<String> skippedSqlStates) {
+  private boolean compareStatement(String sql, boolean isOrdered, Set<String> skippedSqlStates) {
     boolean usesParameters = choices.nextChance(30) && sql.contains("«");
     // A documented refusal must be known before PostgreSQL changes its table.
     Outcome plan =
@@ -256,7 +259,8 @@ private static final int INSERT_COUNT = 3;
     Outcome expected = Outcome.execute(postgres, sql, usesParameters);
     if (expected.sqlState().equals(QUERY_CANCELED)
         || expected.sqlState().equals(UNSUPPORTED)
-        || expected.sqlState().equals(INTERNAL_ERROR) || skippedSqlStates.contains(expected.sqlState())
+        || expected.sqlState().equals(INTERNAL_ERROR)
+        || skippedSqlStates.contains(expected.sqlState())
         || expected.rows().size() == Outcome.MAX_ROW_COUNT) {
       statementCounts.merge("skipped", 1, Integer::sum);
       return false;

@@ -67,11 +67,12 @@ class DifferentialTest {
         new DifferentialRun(wharf, postgres, SEED, LARGE_ROW_COUNT, PADDING_ROW_COUNT);
     run.createTables();
     for (int round = 0; round < ROUND_COUNT; round++) {
-      run.compareChange(); 
+      run.compareChange();
       for (int index = 0; index < 3; index++) {
         run.compareQuery();
         run.compareRepeatedQuery();
-        run.compareOperation(); run.compareEvaluation();
+        run.compareOperation();
+        run.compareEvaluation();
       }
     }
     System.out.println("Compared statements by SQLSTATE: " + run.statementCounts);

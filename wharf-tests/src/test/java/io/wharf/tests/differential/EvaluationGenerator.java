@@ -1,6 +1,7 @@
 package io.wharf.tests.differential;
 
 import java.util.List;
+
 /** Generates queries whose answer shows how often, and for which rows, a subquery is evaluated. */
 final class EvaluationGenerator {
   private static final String EQUAL_VALUES =
@@ -30,7 +31,11 @@ final class EvaluationGenerator {
   String generateQuery() {
     return switch (choices.nextInt(4)) {
       case 0 -> generateVolatileQuery();
-      case 1 -> "SELECT o.id, " + generateSubquery(DISTINGUISHING_EXPRESSIONS) + " AS c0 FROM " + EQUAL_VALUES;
+      case 1 ->
+          "SELECT o.id, "
+              + generateSubquery(DISTINGUISHING_EXPRESSIONS)
+              + " AS c0 FROM "
+              + EQUAL_VALUES;
       case 2 -> generateGuardedQuery();
       default -> generateUnmatchedErrorQuery();
     };
@@ -39,20 +44,25 @@ final class EvaluationGenerator {
   /** Counts the different UUIDs that the outer rows get. */
   private String generateVolatileQuery() {
     String rows = queries.generateQuery(List.of(choices.pickType()), OUTER, choices.nextInt(2));
-    String subquery = choices.pickText(
+    String subquery =
+        choices
+            .pickText(
                 "SELECT gen_random_uuid() || o.b::text FROM (INPUT) q LIMIT 1",
                 "SELECT max(gen_random_uuid()::text) FROM (INPUT) q WHERE o.b",
                 "SELECT u FROM (SELECT gen_random_uuid() u FROM (INPUT) q WHERE o.s < 3) x ORDER BY random() LIMIT 1",
                 "SELECT gen_random_uuid() WHERE o.b OR EXISTS (INPUT)",
                 "SELECT (SELECT gen_random_uuid()) FROM (INPUT) q WHERE o.b LIMIT 1")
             .replace("INPUT", rows);
-    return "SELECT count(u), count(DISTINCT u) FROM (SELECT (" + subquery + ") u FROM small o OFFSET 0) x";
+    return "SELECT count(u), count(DISTINCT u) FROM (SELECT ("
+        + subquery
+        + ") u FROM small o OFFSET 0) x";
   }
 
   /** The subquery would divide by zero for the outer rows that do not reach it. */
   private String generateGuardedQuery() {
     List<Column> scope = List.of(createQuotient("o"), choices.pickElement(OUTER));
-    return choices.pickText(
+    return choices
+        .pickText(
             "SELECT o.id, CASE WHEN o.s <> 0 THEN SUBQUERY END AS c0 FROM small o",
             "SELECT o.id, o.s = 0 OR SUBQUERY IS NULL AS c0 FROM small o",
             "SELECT o.id FROM small o WHERE o.s = 0 OR SUBQUERY IS NOT NULL",
@@ -62,16 +72,26 @@ final class EvaluationGenerator {
 
   /** The subquery would divide by zero for the inner rows that no outer row selects. */
   private String generateUnmatchedErrorQuery() {
-    List<Column> scope = List.of(createQuotient("e"), choices.pickElement(Column.qualifyAll("e", Table.COLUMNS)), choices.pickElement(OUTER));
-    String rows = "SELECT e.s + %s AS c0 FROM sorted e WHERE e.s = o.s AND %s"
-            .formatted(expressions.generateExpression(SqlType.INTEGER, scope, 1), expressions.generatePredicate(scope, choices.nextInt(2)));
-    String subquery = choices.pickText(
+    List<Column> scope =
+        List.of(
+            createQuotient("e"),
+            choices.pickElement(Column.qualifyAll("e", Table.COLUMNS)),
+            choices.pickElement(OUTER));
+    String rows =
+        "SELECT e.s + %s AS c0 FROM sorted e WHERE e.s = o.s AND %s"
+            .formatted(
+                expressions.generateExpression(SqlType.INTEGER, scope, 1),
+                expressions.generatePredicate(scope, choices.nextInt(2)));
+    String subquery =
+        choices
+            .pickText(
                 "(SELECT sum(c0) FROM (INPUT) q)",
                 "(INPUT ORDER BY 1 LIMIT 1)",
                 "(o.i IN (INPUT))",
                 "(SELECT count(*) FROM (INPUT UNION SELECT 1) q)")
             .replace("INPUT", rows);
-    return choices.pickText(
+    return choices
+        .pickText(
             "SELECT o.id, SUBQUERY AS c0 FROM small o WHERE o.s <> 0",
             "SELECT o.id, CASE WHEN o.s <> 0 THEN SUBQUERY END AS c0 FROM small o")
         .replace("SUBQUERY", subquery);
@@ -80,7 +100,10 @@ final class EvaluationGenerator {
   private String generateSubquery(List<Column> scope) {
     return choices.nextChance(40)
         ? expressions.generateSubqueryPredicate(scope, choices.nextInt(2))
-        : "(" + queries.generateScalarQuery(expressions.pickScopeType(scope), scope, choices.nextInt(2)) + ")";
+        : "("
+            + queries.generateScalarQuery(
+                expressions.pickScopeType(scope), scope, choices.nextInt(2))
+            + ")";
   }
 
   private static Column createQuotient(String alias) {

@@ -1,5 +1,8 @@
 package io.wharf.simulator;
 
+import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,7 +63,7 @@ final class StoreServerTest {
                   url,
                   "simulated",
                   true,
-                  StaticCredentialsProvider.create(AwsBasicCredentials.create("test", "test")))));
+                  StaticCredentialsProvider.create(AwsBasicCredentials.create("test", "test"))), Duration.ofMillis(100)));
     }
   }
 
@@ -108,6 +111,7 @@ final class StoreServerTest {
     servers.getFirst().setFaults(new StoreFaults(0, 0, 100, 0, 0, 0));
     assertThatThrownBy(() -> clients.getFirst().putIfAbsent("refused", new byte[1]))
         .hasMessageContaining("503");
+ assertThat(clients.getFirst().isThrottled()).isTrue();
     assertThat(clients.getLast().list(""))
         .extracting(ObjectStore.ObjectInfo::name)
         .containsExactly("lost");
@@ -129,6 +133,30 @@ final class StoreServerTest {
       assertThat(routed.get(name)).containsExactly(7);
     } finally {
       System.clearProperty("wharf.simulator.shards");
+    }
+  }
+
+@Test
+  void writesAndReadsOutlastThrottling() throws IOException {
+    URI endpoint = URI.create("http://127.0.0.1:" + servers.getFirst().getPort());
+    for (int errorPercent : new int[] {20, 30}) {
+      try (ObjectStore store = new S3ObjectStore("lake", errorPercent + "/", StoreServer.getClientOptions(endpoint))) {
+        assertThat(store.isThrottled()).isFalse();
+        servers.getFirst().setFaults(new StoreFaults(0, 0, errorPercent, 0, 0, 0));
+        List<String> names = IntStream.range(0, 365).mapToObj("file-%03d"::formatted).toList();
+
+        assertThat(names.stream().gather(Gatherers.mapConcurrent(16, name -> writeAndRead(store, name)))).isEqualTo(names);
+        assertThat(store.list("")).hasSameSizeAs(names);
+      }
+    }
+  }
+
+  private static String writeAndRead(ObjectStore store, String name) {
+    try {
+      store.put(name, List.of(ByteBuffer.wrap(name.getBytes(UTF_8))));
+      return new String(store.getRange(name, 0, name.length()), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -62,7 +62,10 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
-  public void close() {
+ public boolean isThrottled() { return delegate.isThrottled(); }
+
+@Override
+ public void close() {
     delegate.close();
   }
 }

@@ -41,6 +41,10 @@ public final class S3ObjectStore implements ObjectStore {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  
+  /** Shorter than {@link #CALL_TIMEOUT}, so that the failure reports the service's last reply. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(55);
+
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
@@ -53,11 +57,18 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   private final S3Client client;
-  private final String bucket;
+  private final S3RetryStrategy retryStrategy;
+ private final String bucket;
   private final String keyPrefix;
 
   /** {@code keyPrefix} is empty or ends with '/'. */
   public S3ObjectStore(String bucket, String keyPrefix, S3Options options) throws IOException {
+    this(bucket, keyPrefix, options, RETRY_TIMEOUT);
+  }
+
+  /** Retries throttled requests and server errors for {@code retryTimeout}. */
+  public S3ObjectStore(String bucket, String keyPrefix, S3Options options, Duration retryTimeout) throws IOException {
+    this.retryStrategy = new S3RetryStrategy(retryTimeout);
     this.bucket = bucket;
     this.keyPrefix = keyPrefix;
     S3ClientBuilder builder =
@@ -65,7 +76,7 @@ public final class S3ObjectStore implements ObjectStore {
             .forcePathStyle(options.pathStyle())
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(configuration -> configuration.apiCallTimeout(CALL_TIMEOUT))
+            .overrideConfiguration(configuration -> configuration.apiCallTimeout(CALL_TIMEOUT).retryStrategy(retryStrategy))
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTIONS)
@@ -260,7 +271,10 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public void close() {
+ public boolean isThrottled() { return retryStrategy.isThrottled(); }
+
+@Override
+ public void close() {
     client.close();
   }
 

@@ -1,5 +1,7 @@
 package io.wharf.storage;
 
+import java.util.stream.Stream;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.storage.ObjectNames.Kind;
@@ -27,5 +29,18 @@ class ObjectNamesTest {
                 "data/1/2-ab.csv",
                 "data/1/9999999999999999999-ab.map"))
         .allSatisfy(name -> assertThat(ObjectNames.parse(name)).isNull());
+  }
+
+@Test
+  void spreadsNamesOfOneStatementOverPrefixes() {
+    Random random = new Random(1);
+    assertThat(Stream.generate(() -> ObjectNames.create(7, 12, Kind.PARQUET, random)).limit(5000)
+      .map(name -> name.substring(0, "data/7/".length() + 2)).distinct()).hasSize(256);
+  }
+
+  @Test
+  void parsesNamesWithAndWithoutRandomPrefix() {
+    assertThat(List.of("data/7/12-34.parquet", "data/7/99-12-34.parquet"))
+        .map(ObjectNames::parse).containsOnly(new ParsedName(7, 12, Kind.PARQUET));
   }
 }

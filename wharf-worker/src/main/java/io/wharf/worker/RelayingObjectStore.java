@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * through the coordinators. Thread-safe.
  *
  * <p>Invariant: a call is relayed only after the store has answered no call of this node for {@link
- * #SILENCE_TIMEOUT_MILLIS}, so a store that is merely slow sends no traffic to the coordinators.
+ * #SILENCE_TIMEOUT_MILLIS}, so a store that is merely slow or throttles requests sends no traffic to the coordinators.
  * Only reads, put-if-absent and puts of objects that are never replaced may run twice, and none of
  * them uses a caller's buffer.
  */
@@ -144,7 +144,7 @@ final class RelayingObjectStore implements ObjectStore {
   public void put(String name, List<ByteBuffer> parts) throws IOException {
     NodeAddress peer = workingPeer;
     long size = parts.stream().mapToLong(ByteBuffer::remaining).sum();
-    if (peer != null && size <= MAX_RELAYED_PUT_BYTES) {
+    if (peer != null && !isThrottled() && size <= MAX_RELAYED_PUT_BYTES) {
       if (rpc.call(peer, createPut(name, parts, size))
           .handle((_, failure) -> failure == null)
           .join()) {
@@ -175,7 +175,10 @@ final class RelayingObjectStore implements ObjectStore {
   }
 
   @Override
-  public void close() {
+ public boolean isThrottled() { return delegate.isThrottled(); }
+
+@Override
+ public void close() {
     delegate.close();
   }
 
@@ -251,7 +254,7 @@ final class RelayingObjectStore implements ObjectStore {
         if (routes.isEmpty()) {
           return direct.get();
         }
-        if (!isRepeated && lastAnsweredStartNanos - startNanos > OVERTAKEN_NANOS) {
+        if (!isRepeated && !isThrottled() && lastAnsweredStartNanos - startNanos > OVERTAKEN_NANOS) {
           isRepeated = true;
           routes.add(callDirectly(call));
         }
@@ -272,7 +275,7 @@ final class RelayingObjectStore implements ObjectStore {
 
   private boolean isSilent() {
     long sinceNanos = silentSinceNanos.get();
-    return sinceNanos != NOT_SILENT
+    return sinceNanos != NOT_SILENT && !isThrottled()
         && System.nanoTime() - sinceNanos > TimeUnit.MILLISECONDS.toNanos(SILENCE_TIMEOUT_MILLIS);
   }
 

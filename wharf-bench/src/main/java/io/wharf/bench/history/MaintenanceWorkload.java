@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  */
 final class MaintenanceWorkload implements Workload {
   private static final String FULL_VACUUM = "VACUUM RETAIN '0 seconds'";
-  private static final Pattern OBJECT_NAME = Pattern.compile("data/\\d+/\\d+-[0-9a-f]+\\.[a-z]+");
+  private static final Pattern OBJECT_NAME = Pattern.compile("data/\\d+/[0-9a-f-]+\\.[a-z]+");
   private static final int MAX_COLLECTION_COUNT = 10;
   private static final Duration COLLECTION_PAUSE = Duration.ofSeconds(1);
 

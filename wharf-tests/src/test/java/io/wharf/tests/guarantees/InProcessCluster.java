@@ -339,7 +339,8 @@ final class InProcessCluster implements AutoCloseable {
               if (method.getName().equals("close")) {
                 return closed.getAndSet(true);
               }
-              if (closed.get()) {
+              if (method.getName().equals("isThrottled")) { return store.isThrottled(); }
+ if (closed.get()) {
                 throw new IOException(nodeName + " was killed");
               }
               try {

@@ -1,0 +1,39 @@
+package io.wharf.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.RpcNode;
+import io.wharf.storage.ForwardingObjectStore;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+class RelayingObjectStoreTest {
+  @Test
+  void doesNotRelayThrottledCall() throws IOException {
+    ObjectStore throttledStore =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public byte[] get(String name) {
+            return new CompletableFuture<byte[]>().completeOnTimeout(new byte[] {7}, 2, TimeUnit.SECONDS).join();
+          }
+
+          @Override
+          public boolean isThrottled() { return true; }
+        };
+    try (ServerSocketChannel coordinator = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        RpcNode rpc = new RpcNode(new NodeAddress("worker", 0), "")) {
+      coordinator.configureBlocking(false);
+      NodeAddress address = new NodeAddress("127.0.0.1", coordinator.socket().getLocalPort());
+
+      assertThat(new RelayingObjectStore(throttledStore, rpc, List.of(address)).get("a")).containsExactly(7);
+      assertThat(coordinator.accept()).isNull();
+    }
+  }
+}

@@ -15,3 +15,5 @@ find_jdk() {
 }
 JAVA_HOME=$(find_jdk) || exit 1
 export JAVA_HOME
+# The JVM takes the encoding of file names from the locale, which is ASCII in many containers.
+export LC_ALL=C.UTF-8

@@ -32,7 +32,7 @@ public final class PeriodicTask implements AutoCloseable {
       do {
         try {
           action.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
           WharfException failure = WharfException.from(e);
           LOGGER.warn(
               "{} failed: {}",

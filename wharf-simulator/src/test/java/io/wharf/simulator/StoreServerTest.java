@@ -1,8 +1,5 @@
 package io.wharf.simulator;
 
-import java.util.stream.IntStream;
-import java.util.stream.Gatherers;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +9,7 @@ import io.wharf.storage.S3ObjectStore;
 import io.wharf.storage.S3Options;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -24,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,7 +63,8 @@ final class StoreServerTest {
                   url,
                   "simulated",
                   true,
-                  StaticCredentialsProvider.create(AwsBasicCredentials.create("test", "test"))), Duration.ofMillis(100)));
+                  StaticCredentialsProvider.create(AwsBasicCredentials.create("test", "test"))),
+              Duration.ofMillis(100)));
     }
   }
 
@@ -111,7 +112,7 @@ final class StoreServerTest {
     servers.getFirst().setFaults(new StoreFaults(0, 0, 100, 0, 0, 0));
     assertThatThrownBy(() -> clients.getFirst().putIfAbsent("refused", new byte[1]))
         .hasMessageContaining("503");
- assertThat(clients.getFirst().isThrottled()).isTrue();
+    assertThat(clients.getFirst().isThrottled()).isTrue();
     assertThat(clients.getLast().list(""))
         .extracting(ObjectStore.ObjectInfo::name)
         .containsExactly("lost");
@@ -136,16 +137,20 @@ final class StoreServerTest {
     }
   }
 
-@Test
+  @Test
   void writesAndReadsOutlastThrottling() throws IOException {
     URI endpoint = URI.create("http://127.0.0.1:" + servers.getFirst().getPort());
     for (int errorPercent : new int[] {20, 30}) {
-      try (ObjectStore store = new S3ObjectStore("lake", errorPercent + "/", StoreServer.getClientOptions(endpoint))) {
+      try (ObjectStore store =
+          new S3ObjectStore("lake", errorPercent + "/", StoreServer.getClientOptions(endpoint))) {
         assertThat(store.isThrottled()).isFalse();
         servers.getFirst().setFaults(new StoreFaults(0, 0, errorPercent, 0, 0, 0));
         List<String> names = IntStream.range(0, 365).mapToObj("file-%03d"::formatted).toList();
 
-        assertThat(names.stream().gather(Gatherers.mapConcurrent(16, name -> writeAndRead(store, name)))).isEqualTo(names);
+        assertThat(
+                names.stream()
+                    .gather(Gatherers.mapConcurrent(16, name -> writeAndRead(store, name))))
+            .isEqualTo(names);
         assertThat(store.list("")).hasSameSizeAs(names);
       }
     }

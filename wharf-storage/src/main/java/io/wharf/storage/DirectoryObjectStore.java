@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryObjectStore implements ObjectStore {
   private static final String TEMPORARY_DIRECTORY = ".temporary";
-  private static final Pattern NETWORK_FILE_SYSTEM = Pattern.compile("nfs\\d*|cifs|smb.*");
+  private static final Pattern NETWORK_FILE_SYSTEM =
+      Pattern.compile("nfs\\d*|cifs|smb.*|9p|virtiofs|fuse(\\.(?!fuse-overlayfs).*)?");
   private static final Pattern DISK_FULL_MESSAGE =
       Pattern.compile("No space left on device|Disk quota exceeded");
 
@@ -51,9 +52,18 @@ public final class DirectoryObjectStore implements ObjectStore {
       existingAncestor = getParent(existingAncestor);
     }
     durableDirectories.add(existingAncestor);
+    LocalFiles.createPrivateDirectory(root);
     createDurableDirectory(temporaryDirectory);
+  }
+
+  static boolean cachesAbsentNames(String fileSystemType) {
+    return NETWORK_FILE_SYSTEM.matcher(fileSystemType).matches();
+  }
+
+  /** Fails unless the file system can hold a commit log. Any file system can hold a backup. */
+  void requireLocalFileSystem() throws IOException {
     String fileSystem = Files.getFileStore(root).type();
-    if (NETWORK_FILE_SYSTEM.matcher(fileSystem).matches()) {
+    if (cachesAbsentNames(fileSystem)) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
           "store directory \"%s\" is on %s, which caches absent names and so could hide a commit:"
@@ -114,7 +124,7 @@ public final class DirectoryObjectStore implements ObjectStore {
   private void createDurableDirectory(Path directory) throws IOException {
     if (!durableDirectories.contains(directory)) {
       createDurableDirectory(getParent(directory));
-      Files.createDirectories(directory);
+      LocalFiles.createStoreDirectory(directory);
       LocalFiles.syncDirectory(getParent(directory));
       durableDirectories.add(directory);
     }
@@ -183,9 +193,13 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
-    if (!Files.deleteIfExists(resolve(name))) {
-      requireMounted();
+    Path path = resolve(name);
+    Files.deleteIfExists(path);
+    // A purge is logged after its deletions. An earlier caller may have failed before its sync.
+    if (Files.isDirectory(getParent(path))) {
+      LocalFiles.syncDirectory(getParent(path));
     }
+    requireMounted();
   }
 
   @Override

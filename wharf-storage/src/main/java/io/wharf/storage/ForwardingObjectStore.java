@@ -62,10 +62,12 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
- public boolean isThrottled() { return delegate.isThrottled(); }
+  public boolean isThrottled() {
+    return delegate.isThrottled();
+  }
 
-@Override
- public void close() {
+  @Override
+  public void close() {
     delegate.close();
   }
 }

@@ -4,16 +4,41 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 
-/** File operations that the directory store and COPY share. */
-final class LocalFiles {
+/** Operations on local files that hold table data. */
+public final class LocalFiles {
   /** The JDK stages each transfer in a native buffer of the same size, which the thread keeps. */
   private static final int MAX_TRANSFER_BYTES = 256 * 1024;
 
+  private static final FileAttribute<?> PRIVATE_DIRECTORY_MODE = parseMode("rwx------");
+
+  /** The mode of the store's root decides whether its group reaches these. */
+  private static final FileAttribute<?> STORE_DIRECTORY_MODE = parseMode("rwxr-x---");
+
+  private static final FileAttribute<?> STORE_FILE_MODE = parseMode("rw-r-----");
+
   private LocalFiles() {}
+
+  /** Creates {@code directory}, which only its owner may enter. An existing one keeps its mode. */
+  public static Path createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory.toAbsolutePath().resolve("..").normalize());
+    return Files.createDirectories(directory, PRIVATE_DIRECTORY_MODE);
+  }
+
+  static void createStoreDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory, STORE_DIRECTORY_MODE);
+  }
+
+  private static FileAttribute<?> parseMode(String mode) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
+  }
 
   /**
    * Reads exactly {@code length} bytes. Opening the file for each read takes microseconds, and
@@ -36,7 +61,10 @@ final class LocalFiles {
   /** Creates a file whose content, but not yet its name, is durable. */
   static void writeSynced(Path path, List<ByteBuffer> parts) throws IOException {
     try (FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        FileChannel.open(
+            path,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            STORE_FILE_MODE)) {
       Ranges.forEachBlock(
           parts,
           MAX_TRANSFER_BYTES,

@@ -9,7 +9,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names of table objects: {@code data/<table id>/[<2 hex digits>-]<start sequence>-<32 hex digits>.<suffix>}. The first two digits are random, and spread the objects of a statement over 256 key prefixes, since S3 limits the request rate of each prefix.
+ * The names of table objects: {@code data/<table id>/[<2 hex digits>-]<start sequence>-<32 hex
+ * digits>.<suffix>}. The first two digits are random, and spread the objects of a statement over
+ * 256 key prefixes, since S3 limits the request rate of each prefix.
  *
  * <p>Invariant: a name carries the sequence at which its statement started, so garbage collection
  * needs no clock to tell an object's age.
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectNames {
   public static final String DATA_PREFIX = "data/";
   private static final Pattern NAME_PATTERN =
-      Pattern.compile(DATA_PREFIX + "(\\d{1,19})/(?:[0-9a-f]{2}-)?(\\d{1,19})-[0-9a-f]+\\.([a-z]+)");
+      Pattern.compile(
+          DATA_PREFIX + "(\\d{1,19})/(?:[0-9a-f]{2}-)?(\\d{1,19})-[0-9a-f]+\\.([a-z]+)");
 
   /** What an object holds. Its suffix is the constant's name in lower case. */
   public enum Kind {
@@ -40,7 +43,8 @@ public final class ObjectNames {
   /** Returns a name that no other call returns. */
   public static String create(long tableId, long startSequence, Kind kind) {
     UUID id = UUID.randomUUID();
-    return formatRandom(tableId, startSequence, id.getMostSignificantBits(), id.getLeastSignificantBits(), kind);
+    return formatRandom(
+        tableId, startSequence, id.getMostSignificantBits(), id.getLeastSignificantBits(), kind);
   }
 
   /** Returns a name with 128 bits from {@code random}, for deterministic simulation. */
@@ -74,22 +78,24 @@ public final class ObjectNames {
     return null;
   }
 
-  /** Returns the name without a random prefix whose 128 unique bits are {@code high} and {@code low}. */
+  /**
+   * Returns the name without a random prefix whose 128 unique bits are {@code high} and {@code
+   * low}.
+   */
   public static String format(long tableId, long startSequence, long high, long low, Kind kind) {
     return getTablePrefix(tableId) + formatFileName(startSequence, high, low, kind);
   }
 
-  private static String formatRandom(long tableId, long startSequence, long high, long low, Kind kind) {
-    return getTablePrefix(tableId) + HexFormat.of().toHexDigits((byte) low) + "-" + formatFileName(startSequence, high, low, kind);
+  private static String formatRandom(
+      long tableId, long startSequence, long high, long low, Kind kind) {
+    return getTablePrefix(tableId)
+        + HexFormat.of().toHexDigits((byte) low)
+        + "-"
+        + formatFileName(startSequence, high, low, kind);
   }
 
   private static String formatFileName(long startSequence, long high, long low, Kind kind) {
     HexFormat hex = HexFormat.of();
-    return startSequence
-        + "-"
-        + hex.toHexDigits(high)
-        + hex.toHexDigits(low)
-        + "."
-        + kind.suffix;
+    return startSequence + "-" + hex.toHexDigits(high) + hex.toHexDigits(low) + "." + kind.suffix;
   }
 }

@@ -73,7 +73,9 @@ public interface ObjectStore extends AutoCloseable {
   default void deleteNoncurrentVersions(String prefix) throws IOException {}
 
   /** Returns whether the service has throttled a request in the last few seconds. Never blocks. */
-  default boolean isThrottled() { return false; }
+  default boolean isThrottled() {
+    return false;
+  }
 
   @Override
   void close();

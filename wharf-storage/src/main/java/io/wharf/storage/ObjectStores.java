@@ -47,6 +47,9 @@ public final class ObjectStores {
 
   /** The start-up check: fails unless {@code store} honours put-if-absent. */
   public static void verifyPutIfAbsent(ObjectStore store) throws IOException {
+    if (store instanceof DirectoryObjectStore directory) {
+      directory.requireLocalFileSystem();
+    }
     String name = CHECK_PREFIX + UUID.randomUUID();
     byte[] first = "first".getBytes(UTF_8);
     boolean wasAbsent = store.get(name) == null;

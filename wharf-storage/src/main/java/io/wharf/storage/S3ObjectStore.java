@@ -41,7 +41,7 @@ public final class S3ObjectStore implements ObjectStore {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
-  
+
   /** Shorter than {@link #CALL_TIMEOUT}, so that the failure reports the service's last reply. */
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(55);
 
@@ -58,7 +58,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   private final S3Client client;
   private final S3RetryStrategy retryStrategy;
- private final String bucket;
+  private final String bucket;
   private final String keyPrefix;
 
   /** {@code keyPrefix} is empty or ends with '/'. */
@@ -67,7 +67,8 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   /** Retries throttled requests and server errors for {@code retryTimeout}. */
-  public S3ObjectStore(String bucket, String keyPrefix, S3Options options, Duration retryTimeout) throws IOException {
+  public S3ObjectStore(String bucket, String keyPrefix, S3Options options, Duration retryTimeout)
+      throws IOException {
     this.retryStrategy = new S3RetryStrategy(retryTimeout);
     this.bucket = bucket;
     this.keyPrefix = keyPrefix;
@@ -76,7 +77,9 @@ public final class S3ObjectStore implements ObjectStore {
             .forcePathStyle(options.pathStyle())
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(configuration -> configuration.apiCallTimeout(CALL_TIMEOUT).retryStrategy(retryStrategy))
+            .overrideConfiguration(
+                configuration ->
+                    configuration.apiCallTimeout(CALL_TIMEOUT).retryStrategy(retryStrategy))
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTIONS)
@@ -271,10 +274,12 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
- public boolean isThrottled() { return retryStrategy.isThrottled(); }
+  public boolean isThrottled() {
+    return retryStrategy.isThrottled();
+  }
 
-@Override
- public void close() {
+  @Override
+  public void close() {
     client.close();
   }
 

@@ -27,7 +27,8 @@ final class S3RetryStrategy implements RetryStrategy {
   private static final BackoffStrategy BACKOFF =
       BackoffStrategy.exponentialDelay(Duration.ofMillis(20), MAX_DELAY);
 
-  private record Token(RetryToken defaultToken, long startNanos, int attempt) implements RetryToken {}
+  private record Token(RetryToken defaultToken, long startNanos, int attempt)
+      implements RetryToken {}
 
   private final RetryStrategy defaultStrategy = AwsRetryStrategy.defaultRetryStrategy();
   private final Duration timeout;
@@ -52,12 +53,14 @@ final class S3RetryStrategy implements RetryStrategy {
   @Override
   public RefreshRetryTokenResponse refreshRetryToken(RefreshRetryTokenRequest request) {
     Token token = (Token) request.token();
-    int statusCode = request.failure() instanceof SdkServiceException reply ? reply.statusCode() : 0;
+    int statusCode =
+        request.failure() instanceof SdkServiceException reply ? reply.statusCode() : 0;
     if (THROTTLING_STATUS_CODES.contains(statusCode)) {
       throttledUntilNanos = System.nanoTime() + 2 * MAX_DELAY.toNanos();
     } else if (!SERVER_ERROR_STATUS_CODES.contains(statusCode)) {
       RefreshRetryTokenResponse response =
-          defaultStrategy.refreshRetryToken(request.toBuilder().token(token.defaultToken()).build());
+          defaultStrategy.refreshRetryToken(
+              request.toBuilder().token(token.defaultToken()).build());
       return RefreshRetryTokenResponse.create(
           new Token(response.token(), token.startNanos(), token.attempt()), response.delay());
     }
@@ -67,7 +70,8 @@ final class S3RetryStrategy implements RetryStrategy {
     }
     int attempt = token.attempt() + 1;
     return RefreshRetryTokenResponse.create(
-        new Token(token.defaultToken(), token.startNanos(), attempt), BACKOFF.computeDelay(attempt));
+        new Token(token.defaultToken(), token.startNanos(), attempt),
+        BACKOFF.computeDelay(attempt));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,5 +57,26 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     assertFailsWith(
         SqlState.CONFIG_FILE_ERROR,
         () -> ObjectStores.open(URI.create("tape:/store"), S3Options.DEFAULT));
+  }
+
+  @Test
+  void deniesOtherUsersAccess() throws IOException {
+    store.putIfAbsent("log/1", new byte[1]);
+    Path root = directory.resolve("new/store");
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root)))
+        .isEqualTo("rwx------");
+    for (String name : new String[] {"log", "log/1", ".temporary"}) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(name))))
+          .endsWith("---");
+    }
+  }
+
+  @Test
+  void recognizesFileSystemsThatCacheAbsentNames() {
+    assertThat(new String[] {"nfs4", "fuse.sshfs", "fuse", "9p", "virtiofs"})
+        .allMatch(DirectoryObjectStore::cachesAbsentNames);
+    assertThat(new String[] {"ext4", "overlay", "fuseblk", "fuse.fuse-overlayfs"})
+        .noneMatch(DirectoryObjectStore::cachesAbsentNames);
   }
 }

@@ -1,12 +1,12 @@
 package io.wharf.storage;
 
-import java.util.stream.Stream;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.storage.ObjectNames.Kind;
 import io.wharf.storage.ObjectNames.ParsedName;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ObjectNamesTest {
@@ -31,16 +31,21 @@ class ObjectNamesTest {
         .allSatisfy(name -> assertThat(ObjectNames.parse(name)).isNull());
   }
 
-@Test
+  @Test
   void spreadsNamesOfOneStatementOverPrefixes() {
     Random random = new Random(1);
-    assertThat(Stream.generate(() -> ObjectNames.create(7, 12, Kind.PARQUET, random)).limit(5000)
-      .map(name -> name.substring(0, "data/7/".length() + 2)).distinct()).hasSize(256);
+    assertThat(
+            Stream.generate(() -> ObjectNames.create(7, 12, Kind.PARQUET, random))
+                .limit(5000)
+                .map(name -> name.substring(0, "data/7/".length() + 2))
+                .distinct())
+        .hasSize(256);
   }
 
   @Test
   void parsesNamesWithAndWithoutRandomPrefix() {
     assertThat(List.of("data/7/12-34.parquet", "data/7/99-12-34.parquet"))
-        .map(ObjectNames::parse).containsOnly(new ParsedName(7, 12, Kind.PARQUET));
+        .map(ObjectNames::parse)
+        .containsOnly(new ParsedName(7, 12, Kind.PARQUET));
   }
 }

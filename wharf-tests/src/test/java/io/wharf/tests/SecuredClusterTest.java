@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -123,6 +124,13 @@ class SecuredClusterTest {
     assertThat(fetchPath("/metrics", dashboard).statusCode()).isEqualTo(403);
     runPsql(ADMINISTRATOR, "CREATE USER prometheus PASSWORD 'p-s3cret' IN ROLE pg_monitor;");
     assertThat(fetchPath("/metrics", "prometheus:p-s3cret").statusCode()).isEqualTo(200);
+
+    runPsql(ADMINISTRATOR, "REVOKE CONNECT ON DATABASE wharf FROM PUBLIC;");
+    assertThat(fetchPath(tables, dashboard).statusCode()).isEqualTo(403);
+    assertThat(fetchPath(tables + "/shipments", dashboard).statusCode()).isEqualTo(403);
+    assertThat(fetchPath("/console/state", dashboard).statusCode()).isEqualTo(403);
+    runPsql(ADMINISTRATOR, "GRANT CONNECT ON DATABASE wharf TO PUBLIC;");
+    assertThat(fetchPath(tables, dashboard).statusCode()).isEqualTo(200);
   }
 
   @Test
@@ -131,16 +139,22 @@ class SecuredClusterTest {
         NodeAddress.parse(
             runPsql(ADMINISTRATOR, "SELECT address FROM system.nodes WHERE role = 'worker';")
                 .strip());
-    assertThat(callNode(worker, loadTls("node"))).hasMessageContaining("does not handle");
-    assertThat(callNode(worker, loadTls("foreign"))).isInstanceOf(NodeUnreachableException.class);
-    assertThat(callNode(worker, null)).isInstanceOf(NodeUnreachableException.class);
-    assertThat(callNode(new NodeAddress("localhost", worker.port()), loadTls("node")))
+    Path secretFile = cluster.getNodeDirectory("worker-0").resolve("../../node.secret");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secretFile)))
+        .isEqualTo("rw-------");
+    String secret = Files.readString(secretFile).strip();
+    assertThat(callNode(worker, "", loadTls("node"))).isInstanceOf(NodeUnreachableException.class);
+    assertThat(callNode(worker, secret, loadTls("node"))).hasMessageContaining("does not handle");
+    assertThat(callNode(worker, secret, loadTls("foreign")))
+        .isInstanceOf(NodeUnreachableException.class);
+    assertThat(callNode(worker, secret, null)).isInstanceOf(NodeUnreachableException.class);
+    assertThat(callNode(new NodeAddress("localhost", worker.port()), secret, loadTls("node")))
         .hasMessageContaining("No name matching localhost");
   }
 
-  private static Throwable callNode(NodeAddress target, NodeTls tls) {
+  private static Throwable callNode(NodeAddress target, String secret, NodeTls tls) {
     try (RpcNode client =
-        new RpcNode(new NodeAddress("client", 0), RpcNode.ANY_WAREHOUSE, "", tls)) {
+        new RpcNode(new NodeAddress("client", 0), RpcNode.ANY_WAREHOUSE, secret, tls)) {
       return client.call(target, new Unregistered()).handle((_, e) -> e.getCause()).join();
     }
   }

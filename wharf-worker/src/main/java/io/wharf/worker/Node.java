@@ -6,6 +6,7 @@ import io.wharf.rpc.RpcNode;
 import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.DirectoryObjectStore;
 import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.LocalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.table.Environment;
@@ -58,7 +59,8 @@ public record Node(
         isRemote
             ? new RelayingObjectStore(meteredStore, rpc, configuration.coordinators())
             : meteredStore;
-    Path spillDirectory = Files.createDirectories(configuration.localDirectory().resolve("spill"));
+    Path spillDirectory =
+        LocalFiles.createPrivateDirectory(configuration.localDirectory().resolve("spill"));
     try (Stream<Path> staleFiles = Files.list(spillDirectory)) {
       for (Path file : staleFiles.toList()) {
         Files.delete(file);

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * through the coordinators. Thread-safe.
  *
  * <p>Invariant: a call is relayed only after the store has answered no call of this node for {@link
- * #SILENCE_TIMEOUT_MILLIS}, so a store that is merely slow or throttles requests sends no traffic to the coordinators.
- * Only reads, put-if-absent and puts of objects that are never replaced may run twice, and none of
- * them uses a caller's buffer.
+ * #SILENCE_TIMEOUT_MILLIS}, so a store that is merely slow or throttles requests sends no traffic
+ * to the coordinators. Only reads, put-if-absent and puts of objects that are never replaced may
+ * run twice, and none of them uses a caller's buffer.
  */
 final class RelayingObjectStore implements ObjectStore {
   private static final long SILENCE_TIMEOUT_MILLIS = 1000;
@@ -175,10 +175,12 @@ final class RelayingObjectStore implements ObjectStore {
   }
 
   @Override
- public boolean isThrottled() { return delegate.isThrottled(); }
+  public boolean isThrottled() {
+    return delegate.isThrottled();
+  }
 
-@Override
- public void close() {
+  @Override
+  public void close() {
     delegate.close();
   }
 
@@ -254,7 +256,9 @@ final class RelayingObjectStore implements ObjectStore {
         if (routes.isEmpty()) {
           return direct.get();
         }
-        if (!isRepeated && !isThrottled() && lastAnsweredStartNanos - startNanos > OVERTAKEN_NANOS) {
+        if (!isRepeated
+            && !isThrottled()
+            && lastAnsweredStartNanos - startNanos > OVERTAKEN_NANOS) {
           isRepeated = true;
           routes.add(callDirectly(call));
         }
@@ -275,7 +279,8 @@ final class RelayingObjectStore implements ObjectStore {
 
   private boolean isSilent() {
     long sinceNanos = silentSinceNanos.get();
-    return sinceNanos != NOT_SILENT && !isThrottled()
+    return sinceNanos != NOT_SILENT
+        && !isThrottled()
         && System.nanoTime() - sinceNanos > TimeUnit.MILLISECONDS.toNanos(SILENCE_TIMEOUT_MILLIS);
   }
 

@@ -1,7 +1,7 @@
 package io.wharf.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.storage.ForwardingObjectStore;
@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 
 class RelayingObjectStoreTest {
   @Test
@@ -21,18 +23,25 @@ class RelayingObjectStoreTest {
         new ForwardingObjectStore(new MemoryObjectStore()) {
           @Override
           public byte[] get(String name) {
-            return new CompletableFuture<byte[]>().completeOnTimeout(new byte[] {7}, 2, TimeUnit.SECONDS).join();
+            return new CompletableFuture<byte[]>()
+                .completeOnTimeout(new byte[] {7}, 2, TimeUnit.SECONDS)
+                .join();
           }
 
           @Override
-          public boolean isThrottled() { return true; }
+          public boolean isThrottled() {
+            return true;
+          }
         };
-    try (ServerSocketChannel coordinator = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        RpcNode rpc = new RpcNode(new NodeAddress("worker", 0), "")) {
+    try (ServerSocketChannel coordinator =
+            ServerSocketChannel.open()
+                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        RpcNode rpc = new RpcNode(new NodeAddress("worker", 0), RpcNode.ANY_WAREHOUSE, "", null)) {
       coordinator.configureBlocking(false);
       NodeAddress address = new NodeAddress("127.0.0.1", coordinator.socket().getLocalPort());
 
-      assertThat(new RelayingObjectStore(throttledStore, rpc, List.of(address)).get("a")).containsExactly(7);
+      assertThat(new RelayingObjectStore(throttledStore, rpc, List.of(address)).get("a"))
+          .containsExactly(7);
       assertThat(coordinator.accept()).isNull();
     }
   }

@@ -148,6 +148,10 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
     }
   }
 
+  public boolean canConnect() {
+    return getAccess().hasPrivilege(role, Securable.DATABASE, Privilege.CONNECT);
+  }
+
   public void requireOnDatabase(Privilege privilege) {
     require(Securable.DATABASE, privilege, "database wharf");
   }

@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.wharf.storage.ForwardingObjectStore;
+import io.wharf.storage.LocalFiles;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,7 +52,7 @@ public final class DiskCachingObjectStore extends ForwardingObjectStore {
   public DiskCachingObjectStore(
       ObjectStore delegate, Path directory, String warehouseId, long maxBytes) throws IOException {
     super(delegate);
-    this.directory = Files.createDirectories(directory);
+    this.directory = LocalFiles.createPrivateDirectory(directory);
     this.warehouseId = warehouseId;
     this.entries =
         Caffeine.newBuilder()

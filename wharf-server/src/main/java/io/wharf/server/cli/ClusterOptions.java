@@ -111,6 +111,13 @@ final class ClusterOptions {
     return argument.split("=", 2)[0];
   }
 
+  /** Returns the file of the cluster's own node secret, or nothing if the operator gives one. */
+  Optional<Path> findGeneratedSecretFile(Path directory) {
+    return nodeOptions.peerOptions.hasSecret()
+        ? Optional.empty()
+        : Optional.of(directory.resolve("node.secret"));
+  }
+
   List<LocalNode> createNodes(Path directory) {
     long memoryPercentBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 100;
@@ -128,6 +135,8 @@ final class ClusterOptions {
             .orElse(
                 Math.max(memoryPercentBytes * WORKER_MEMORY_PERCENT / workerCount, MIN_HEAP_BYTES));
     List<String> commonArguments = new ArrayList<>(selectArguments(nodeOptions));
+    findGeneratedSecretFile(directory)
+        .ifPresent(file -> commonArguments.add("--secret-file=" + file));
     if (nodeOptions.contendedThreadCount.isEmpty()) {
       commonArguments.add(
           "--contended-threads=" + nodeOptions.getContendedThreadCount(workerCount));

@@ -118,6 +118,10 @@ final class CoordinatorCommand extends NodeCommand {
                       call.user());
               return HttpReply.of(reply.statusCode(), "application/json", reply.body());
             }));
-    return routes;
+    return routes.stream()
+        .map(
+            route ->
+                route.requireConnectPrivilege(user -> coordinator.getAuthorizer(user).canConnect()))
+        .toList();
   }
 }

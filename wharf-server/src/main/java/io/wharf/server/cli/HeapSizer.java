@@ -1,6 +1,10 @@
 package io.wharf.server.cli;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.VMOption;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.rpc.PeriodicTask;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -30,7 +34,33 @@ final class HeapSizer {
   /** ZGC never moves an array above 4 MiB. */
   private static final int TOUCHED_ARRAY_BYTES = 8 << 20;
 
+  /** What a node keeps resident outside its heap: code, metadata, stacks and network buffers. */
+  private static final long NATIVE_MEMORY_BYTES = 448L << 20;
+
   private HeapSizer() {}
+
+  /** Refuses a default heap with which the kernel would kill the process. -Xmx is not checked. */
+  static void verifyDefaultHeap() {
+    if (ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("MaxHeapSize")
+            .getOrigin()
+        == VMOption.Origin.ERGONOMIC) {
+      requireNativeMemory(
+          Runtime.getRuntime().maxMemory(),
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    }
+  }
+
+  static void requireNativeMemory(long heapBytes, long totalBytes) {
+    if (totalBytes - heapBytes < NATIVE_MEMORY_BYTES) {
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "a heap of %d MiB and %d MiB outside it do not fit in %d MiB of memory: add memory, or set a smaller -Xmx in WHARF_JAVA_OPTIONS",
+          heapBytes >> 20,
+          NATIVE_MEMORY_BYTES >> 20,
+          totalBytes >> 20);
+    }
+  }
 
   /** Runs in the background until the process exits. */
   static void start() {

@@ -12,22 +12,29 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The processes of a cluster on this machine. */
 final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
 
+  private final Path directory;
   private final ClusterOptions options;
   private final List<LocalNode> nodes;
 
   LocalCluster(Path directory, ClusterOptions options) {
+    this.directory = directory;
     this.options = options;
     nodes = options.createNodes(directory);
   }
 
   /** Starts the nodes that are down, and returns when the cluster is ready. */
   void start() throws IOException, InterruptedException {
+    Optional<Path> secretFile = options.findGeneratedSecretFile(directory);
+    if (secretFile.isPresent()) {
+      Secrets.generateIfAbsent(secretFile.get());
+    }
     ReadinessProbe probe = createProbe();
     Map<LocalNode, Process> startedProcesses = new HashMap<>();
     // Every poll looks for nodes that are down, because one that was just killed may still have

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.rpc.NodeAddress;
+import io.wharf.storage.LocalFiles;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -46,7 +47,7 @@ record LocalNode(
 
   /** Starts the node in its own session, with this JVM's runtime and class path. */
   Process start() throws IOException {
-    Files.createDirectories(directory);
+    LocalFiles.createPrivateDirectory(directory);
     Files.deleteIfExists(getSkipDrainFile());
     Path root =
         Path.of(requireNonNull(System.getProperty("wharf.root"), "system property wharf.root"));

@@ -105,6 +105,7 @@ abstract class NodeCommand implements Callable<Integer> {
   }
 
   final void warmUp(NodeConfiguration configuration) {
+    HeapSizer.verifyDefaultHeap();
     if (options.warmUpSeconds > 0) {
       HeapSizer.start();
     }

@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** How a process authenticates to the nodes of a cluster. */
 final class PeerOptions {
+  private static final String SECRET_VARIABLE_NAME = "WHARF_NODE_SECRET";
+
   @Option(
       names = "--secret-file",
       paramLabel = "FILE",
@@ -51,8 +53,12 @@ final class PeerOptions {
     return NodeTls.load(certificateFile.get(), keyFile.get(), authorityFile.get());
   }
 
+  boolean hasSecret() {
+    return secretFile.isPresent() || System.getenv(SECRET_VARIABLE_NAME) != null;
+  }
+
   String readSecret() throws IOException {
-    return Secrets.read(secretFile, "WHARF_NODE_SECRET").orElse("");
+    return Secrets.read(secretFile, SECRET_VARIABLE_NAME).orElse("");
   }
 
   /** Returns an endpoint that makes calls and receives none. */

@@ -5,12 +5,17 @@ import io.wharf.error.WharfException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.Optional;
 
 /**
  * Reads secrets from files and the environment, because every user of a machine can see arguments.
  */
 final class Secrets {
+  private static final int SECRET_BYTES = 32;
+
   private Secrets() {}
 
   /**
@@ -29,5 +34,18 @@ final class Secrets {
           file.map(Path::toString).orElse(variableName));
     }
     return secret;
+  }
+
+  /** Writes a random secret to {@code file}, which only its owner may read, unless it has one. */
+  static void generateIfAbsent(Path file) throws IOException {
+    if (Files.notExists(file)) {
+      Files.createFile(
+          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+    if (Files.size(file) == 0) {
+      byte[] secret = new byte[SECRET_BYTES];
+      new SecureRandom().nextBytes(secret);
+      Files.writeString(file, HexFormat.of().formatHex(secret) + "\n");
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.wharf.server.http;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +25,19 @@ public record Route(
   /** Creates a route for any method and any client, whose handler sees nothing of the request. */
   public static Route withoutLogin(String path, Supplier<HttpReply> handler) {
     return new Route("*", path, false, _ -> handler.get());
+  }
+
+  /** Returns this route, which answers 403 to a user who fails {@code canConnect}. */
+  public Route requireConnectPrivilege(Predicate<String> canConnect) {
+    return new Route(
+        method,
+        pathPattern,
+        requiresLogin,
+        call ->
+            !requiresLogin || canConnect.test(call.user())
+                ? handler.apply(call)
+                : HttpReply.ofText(
+                    403, "role \"%s\" lacks CONNECT on database wharf".formatted(call.user())));
   }
 
   boolean matches(HttpCall call) {

@@ -339,8 +339,10 @@ final class InProcessCluster implements AutoCloseable {
               if (method.getName().equals("close")) {
                 return closed.getAndSet(true);
               }
-              if (method.getName().equals("isThrottled")) { return store.isThrottled(); }
- if (closed.get()) {
+              if (method.getName().equals("isThrottled")) {
+                return store.isThrottled();
+              }
+              if (closed.get()) {
                 throw new IOException(nodeName + " was killed");
               }
               try {

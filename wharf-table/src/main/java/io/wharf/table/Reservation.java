@@ -1,8 +1,5 @@
 package io.wharf.table;
 
-import static java.util.Objects.requireNonNull;
-
-import io.wharf.type.Domain;
 import java.util.List;
 import java.util.UUID;
 
@@ -28,22 +25,11 @@ public record Reservation(
             && read.tableId() == older.targetTableId
             && (read.domains().keySet().equals(olderRead.domains().keySet())
                 || !read.objectNames().isEmpty())
-            && read.domains().entrySet().stream()
-                .filter(entry -> olderRead.domains().containsKey(entry.getKey()))
-                .allMatch(
-                    entry ->
-                        overlap(
-                            entry.getValue(),
-                            requireNonNull(olderRead.domains().get(entry.getKey()))))) {
+            && read.mayOverlap(olderRead)) {
           return true;
         }
       }
     }
     return false;
-  }
-
-  private static boolean overlap(Domain left, Domain right) {
-    return (left.nullAllowed() && right.nullAllowed())
-        || left.ranges().stream().anyMatch(range -> right.overlaps(range.low(), range.high()));
   }
 }

@@ -74,6 +74,20 @@ public record ScanRead(
         uniqueViolation);
   }
 
+  /** Returns false only if no row can match both this read and {@code other}, of the same table. */
+  public boolean mayOverlap(ScanRead other) {
+    for (Map.Entry<Integer, Domain> entry : domains.entrySet()) {
+      Domain left = entry.getValue();
+      Domain right = other.domains.get(entry.getKey());
+      if (right != null
+          && !(left.nullAllowed() && right.nullAllowed())
+          && left.ranges().stream().noneMatch(range -> right.overlaps(range.low(), range.high()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns false only if the statistics of {@code file} exclude all of its rows. */
   public boolean mayMatch(DataFile file) {
     for (Map.Entry<Integer, Domain> entry : domains.entrySet()) {

@@ -7,14 +7,18 @@ import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.RpcNode;
+import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The submitter's side of a commit: sends it to the lease holder, takes the lease if that node
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * as resubmitted, so a failure is reported only after it is logged.
  */
 final class CommitRouter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitRouter.class);
   private static final long POLL_MILLIS = 50;
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(10);
@@ -67,7 +72,8 @@ final class CommitRouter {
         case CommitOutcome.Blocked blocked -> {
           lockDeadline = lockDeadline != null ? lockDeadline : Deadline.after(lockTimeout);
           try {
-            reservationWaiters.requireEnd(blocked.ownerId(), lockDeadline, cancellationCheck);
+            awaitBlocker(
+                request.summary().id(), blocked.ownerId(), lockDeadline, cancellationCheck);
           } catch (WharfException e) {
             if (resolutionDeadline == null) {
               throw e;
@@ -86,6 +92,32 @@ final class CommitRouter {
         }
       }
     }
+  }
+
+  /** Ends a reservation in the background, if it is live. */
+  void releaseReservation(UUID ownerId) {
+    if (log.getLatest().findReservation(ownerId) != null) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              commit(
+                  CommitRequest.of(
+                      log.getLatest().getSequence(), "RELEASE", new Change.Release(ownerId)));
+            } catch (WharfException e) {
+              LOGGER.warn("cannot release reservation {}: {}", ownerId, e.getMessage());
+            }
+          });
+    }
+  }
+
+  /**
+   * A statement that waits long gives up its own reservation, so that it blocks nobody. It will be
+   * refused anyway, unless its blocker fails.
+   */
+  private void awaitBlocker(
+      UUID statementId, UUID blockerId, Deadline deadline, Runnable cancellationCheck) {
+    reservationWaiters.requireEnd(
+        blockerId, deadline, cancellationCheck, () -> releaseReservation(statementId));
   }
 
   static WharfException createUnknownError(CommitRequest request, String reason) {

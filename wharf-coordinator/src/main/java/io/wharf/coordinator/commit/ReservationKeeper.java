@@ -20,8 +20,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Logs, renews and expires reservations. Renewals are not logged: every coordinator hears them, and
@@ -30,7 +28,6 @@ import org.slf4j.LoggerFactory;
 final class ReservationKeeper {
   static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReservationKeeper.class);
   private static final int EXPIRY_TICKS = 10;
 
   private final CommitLog log;
@@ -63,7 +60,9 @@ final class ReservationKeeper {
     UUID ownerId = reservation.ownerId();
     setRenewed(ownerId, true);
     try {
-      commit("RESERVE", new Change.Reserve(reservation));
+      router.commit(
+          CommitRequest.of(
+              log.getLatest().getSequence(), "RESERVE", new Change.Reserve(reservation)));
       Deadline deadline = Deadline.after(lockTimeout);
       // The overlap is only probable, so a timeout is no error: the commit checks rows.
       UUID predecessorId = findPredecessor(reservation);
@@ -90,16 +89,7 @@ final class ReservationKeeper {
 
   void release(UUID ownerId) {
     renewedOwnerIds.remove(ownerId);
-    if (log.getLatest().findReservation(ownerId) != null) {
-      Thread.startVirtualThread(
-          () -> {
-            try {
-              commit("RELEASE", new Change.Release(ownerId));
-            } catch (WharfException e) {
-              LOGGER.warn("cannot release reservation {}: {}", ownerId, e.getMessage());
-            }
-          });
-    }
+    router.releaseReservation(ownerId);
   }
 
   Acknowledgement handleRenewal(RenewReservations renewal) {
@@ -137,9 +127,5 @@ final class ReservationKeeper {
       isOlder |= other.ownerId().equals(reservation.ownerId());
     }
     return null;
-  }
-
-  private void commit(String commandTag, Change change) {
-    router.commit(CommitRequest.of(log.getLatest().getSequence(), commandTag, change));
   }
 }

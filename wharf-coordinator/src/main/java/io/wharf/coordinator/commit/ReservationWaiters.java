@@ -5,18 +5,25 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Wakes the threads that wait for a reservation when the log shows its end, and no others. */
 final class ReservationWaiters {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final Duration LONG_WAIT = Duration.ofMillis(300);
+  private static final long RESUMPTION_INTERVAL_MILLIS = 20;
+
+  private final ReentrantLock resumptionLock = new ReentrantLock(true);
   private final CommitLog log;
   private final Map<UUID, CountDownLatch> endings = new ConcurrentHashMap<>();
 
@@ -62,13 +69,35 @@ final class ReservationWaiters {
     }
   }
 
-  /** Throws 55P03 unless the reservation ends in time. */
-  void requireEnd(UUID ownerId, Deadline deadline, Runnable cancellationCheck) {
-    if (!awaitEnd(ownerId, deadline, cancellationCheck)) {
-      throw WharfException.format(
-          SqlState.LOCK_NOT_AVAILABLE,
-          "canceling statement due to lock timeout: its rows are reserved by statement %s",
-          ownerId);
+  /**
+   * Throws 55P03 unless the reservation ends in time. Runs {@code onLongWait} once the wait has
+   * become long. Writers accumulate during such waits, so they then resume at a bounded rate.
+   */
+  void requireEnd(
+      UUID ownerId, Deadline deadline, Runnable cancellationCheck, Runnable onLongWait) {
+    boolean expiresSoon = deadline.getRemainingNanos() <= LONG_WAIT.toNanos();
+    if (awaitEnd(ownerId, expiresSoon ? deadline : Deadline.after(LONG_WAIT), cancellationCheck)) {
+      return;
+    }
+    if (!expiresSoon) {
+      onLongWait.run();
+      if (awaitEnd(ownerId, deadline, cancellationCheck)) {
+        awaitTurn();
+        return;
+      }
+    }
+    throw WharfException.format(
+        SqlState.LOCK_NOT_AVAILABLE,
+        "canceling statement due to lock timeout: its rows are reserved by statement %s",
+        ownerId);
+  }
+
+  private void awaitTurn() {
+    resumptionLock.lock();
+    try {
+      Futures.awaitCompletion(new CompletableFuture<>(), RESUMPTION_INTERVAL_MILLIS);
+    } finally {
+      resumptionLock.unlock();
     }
   }
 

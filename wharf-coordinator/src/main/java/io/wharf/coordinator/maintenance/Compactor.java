@@ -49,7 +49,15 @@ public final class Compactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
   private static final int OPTIMIZE_REWRITES_PER_WORKER = 4;
   private static final int AUTOMATIC_REWRITES_PER_WORKER = 2;
-  private static final Duration WARM_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * Each wide query waits for every worker, so a large cluster compacts on only a part of them: a
+   * fixed number of rewrites, and one more for each this many workers.
+   */
+  private static final int WORKERS_PER_FURTHER_REWRITE = 10;
+
+  private static final int BASE_REWRITE_COUNT = 8;
+
   private static final EvaluationContext EVALUATION = new EvaluationContext(ZoneOffset.UTC, 0);
 
   private record Partition(long tableId, List<Value> values) {}
@@ -63,7 +71,12 @@ public final class Compactor {
   public Compactor(CommitService commits, Scheduler scheduler) {
     this.commits = commits;
     this.scheduler = scheduler;
-    automaticPermits = new TaskPermits(() -> getParallelism(AUTOMATIC_REWRITES_PER_WORKER));
+    automaticPermits =
+        new TaskPermits(
+            () ->
+                Math.min(
+                    getParallelism(AUTOMATIC_REWRITES_PER_WORKER),
+                    BASE_REWRITE_COUNT + scheduler.getWorkerCount() / WORKERS_PER_FURTHER_REWRITE));
     optimizePermits = new TaskPermits(() -> getParallelism(OPTIMIZE_REWRITES_PER_WORKER));
   }
 
@@ -280,7 +293,7 @@ public final class Compactor {
                         false))
             .toList();
     long rowCount = outputs.stream().mapToLong(FileVersion::getLiveRowCount).sum();
-    scheduler.warmFiles(tableId, rowCount, () -> outputs, WARM_TIMEOUT, cancellation);
+    scheduler.warmFiles(tableId, rowCount, () -> outputs, cancellation);
     List<Long> inputIds = inputs.stream().map(version -> version.file().id()).toList();
     return MaintenanceCommits.tryCommit(
         commits,

@@ -1,13 +1,17 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.error.WharfException;
 import io.wharf.exec.cache.FileBundler;
 import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
 import io.wharf.storage.FileVersion;
 import io.wharf.worker.protocol.WarmFiles;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -23,12 +27,18 @@ final class CacheWarmer {
 
   private static final int MIN_ROWS_TO_WARM = 10_000;
 
-  private final Transport transport;
-  private final Router router;
+  private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long TIMEOUT_NANOS_PER_ROW = 250;
 
-  CacheWarmer(Transport transport, Router router) {
+  private final Transport transport;
+  private final NodeSelector nodes;
+  private final Clock clock;
+
+  CacheWarmer(Transport transport, NodeSelector nodes, Clock clock) {
     this.transport = transport;
-    this.router = router;
+    this.nodes = nodes;
+    this.clock = clock;
   }
 
   /** See {@link Scheduler#warmFiles}. */
@@ -36,33 +46,46 @@ final class CacheWarmer {
       long tableId,
       long changedRowCount,
       Supplier<List<FileVersion>> files,
-      Duration timeout,
       Cancellation cancellation) {
     if (changedRowCount < MIN_ROWS_TO_WARM) {
       return;
     }
     List<FileVersion> changedFiles = files.get();
     List<FileVersion> largeFiles =
-        changedFiles.stream().filter(version -> !FileBundler.isSmall(version.file())).toList();
+        changedFiles.stream()
+            .filter(
+                version ->
+                    !FileBundler.isSmall(version.file())
+                        || !version.deleted().storedVectors().isEmpty())
+            .toList();
     boolean warmsSmallFiles = changedFiles.size() - largeFiles.size() <= MAX_WARMED_SMALL_FILES;
-    List<CompletableFuture<Acknowledgement>> replies = new ArrayList<>();
-    router
+    long startNanos = clock.getNanos();
+    long timeoutNanos =
+        Math.min(MAX_TIMEOUT_NANOS, MIN_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_ROW * changedRowCount);
+    Map<NodeAddress, CompletableFuture<Acknowledgement>> replies = new LinkedHashMap<>();
+    nodes
+        .getRouter()
         .groupByHolder(warmsSmallFiles ? changedFiles : largeFiles)
         .forEach(
             (holder, share) ->
-                replies.add(
-                    transport
-                        .call(holder, WarmFiles.of(tableId, share))
-                        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                        .exceptionally(
-                            failure -> {
-                              LOGGER.debug(
-                                  "{} did not warm {} files: {}",
-                                  holder,
-                                  share.size(),
-                                  failure.toString());
-                              return Acknowledgement.INSTANCE;
-                            })));
-    replies.forEach(cancellation::await);
+                replies.put(holder, transport.call(holder, WarmFiles.of(tableId, share))));
+    replies.forEach(
+        (holder, reply) -> {
+          try {
+            cancellation.await(
+                reply,
+                () -> {
+                  if (!nodes.isReachable(holder) || clock.getNanos() - startNanos > timeoutNanos) {
+                    throw new NodeUnreachableException(holder, "no reply in time", false);
+                  }
+                });
+          } catch (WharfException e) {
+            cancellation.throwIfRequested();
+            LOGGER.info("{} did not warm its files of a change: {}", holder, e.getMessage());
+            if (clock.getNanos() - startNanos > timeoutNanos) {
+              replies.values().forEach(other -> other.complete(Acknowledgement.INSTANCE));
+            }
+          }
+        });
   }
 }

@@ -87,7 +87,7 @@ public final class Scheduler implements AutoCloseable {
             transport.getAddress(), membership, new Router(membership, clock, executor));
     this.hedging = new HedgingPolicy(nodes);
     this.fileLists = new FileListEncoder(transport);
-    this.warmer = new CacheWarmer(transport, nodes.getRouter());
+    this.warmer = new CacheWarmer(transport, nodes, clock);
     transport.register(
         FindEndedStatements.class,
         request ->
@@ -165,16 +165,16 @@ public final class Scheduler implements AutoCloseable {
   }
 
   /**
-   * Asks the nodes that will scan {@code files} to load them, and waits until they have, or fail,
-   * or time out. A change of few rows is cheaper to load on first use, and is skipped.
+   * Asks all holders of {@code files} to load them, and waits until they have, or fail, or reach a
+   * timeout that grows with the change. A change of few rows is cheaper to load on first use, and
+   * is skipped.
    */
   public void warmFiles(
       long tableId,
       long changedRowCount,
       Supplier<List<FileVersion>> files,
-      Duration timeout,
       Cancellation cancellation) {
-    warmer.warmFiles(tableId, changedRowCount, files, timeout, cancellation);
+    warmer.warmFiles(tableId, changedRowCount, files, cancellation);
   }
 
   /**

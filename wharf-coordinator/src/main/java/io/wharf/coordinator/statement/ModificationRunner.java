@@ -20,7 +20,6 @@ import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.worker.protocol.TaskOutput;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +31,6 @@ import java.util.stream.Stream;
  * plan, checks the row counts, and records the changes in the transaction. Thread-safe.
  */
 public final class ModificationRunner {
-  private static final Duration WARM_TIMEOUT = Duration.ofSeconds(2);
 
   private final StatementExecutor executor;
   private final KeyConstraints keyConstraints;
@@ -174,7 +172,6 @@ public final class ModificationRunner {
         table.id(),
         rows.rowCount(),
         () -> listChangedFiles(scope, table.id(), changes, rows),
-        WARM_TIMEOUT,
         scope.cancellation());
     reads.addAll(implicitReads);
     if (modification.uniqueCheck() != null && !rows.files().isEmpty()) {

@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.MergedKeySet;
-import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
-import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.Priority;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.rpc.MessageCodec;
 import io.wharf.schema.TableDefinition;
@@ -17,15 +14,11 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.DistributedPlan;
-import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.ScanRead;
 import io.wharf.table.commit.PredicateEvaluator;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
-import io.wharf.worker.LocalInputs;
 import io.wharf.worker.protocol.StatementContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -37,16 +30,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes read predicates, and evaluates them with the executor's own scan. Thread-safe. */
+/** Encodes read predicates, and has a {@link PredicateScanner} evaluate them. Thread-safe. */
 public final class ReadPredicates implements PredicateEvaluator {
   /** Increase this when a record that {@link ReadPredicate} contains changes. */
   private static final int FORMAT_VERSION = 1;
-
-  /** A batch of commits waits for these checks, so small ones do not depend on a worker. */
-  private static final int MAX_LOCAL_ROW_COUNT = 50_000;
-
-  private static final Expression ONE_ROW = new Expression.Constant(Type.BIGINT, Value.of(1));
-  private static final Expression NO_OFFSET = new Expression.Constant(Type.BIGINT, Value.NULL);
 
   /** The content of {@link ScanRead#predicate}, after one byte with the format version. */
   record ReadPredicate(
@@ -56,11 +43,11 @@ public final class ReadPredicates implements PredicateEvaluator {
       Map<Integer, String> keySetObjectNames) {}
 
   private final ObjectStore store;
-  private final Scheduler scheduler;
+  private final PredicateScanner scanner;
 
   public ReadPredicates(ObjectStore store, Scheduler scheduler) {
     this.store = store;
-    this.scheduler = scheduler;
+    this.scanner = new PredicateScanner(scheduler);
   }
 
   /**
@@ -118,36 +105,7 @@ public final class ReadPredicates implements PredicateEvaluator {
     ReadPredicate predicate =
         MessageCodec.decode(
             Arrays.copyOfRange(read.predicate(), 1, read.predicate().length), ReadPredicate.class);
-    boolean isSmall =
-        files.stream().mapToLong(version -> version.file().rowCount()).sum() <= MAX_LOCAL_ROW_COUNT;
-    Fragment fragment =
-        new Fragment(
-            0,
-            new PlanNode.Limit(predicate.scan(), ONE_ROW, NO_OFFSET),
-            isSmall ? Fragment.Distribution.SINGLE : Fragment.Distribution.SOURCE,
-            new Fragment.ToClient());
-    StatementContext context =
-        scheduler.createContext(predicate.evaluation(), 0, Priority.INTERACTIVE, false);
-    try (Execution execution =
-        scheduler.executeImmediately(
-            List.of(fragment),
-            new PlanInputs(
-                (_, _) -> files,
-                LocalInputs.NONE,
-                null,
-                predicate.inlineKeySets(),
-                predicate.keySetObjectNames(),
-                Map.of()),
-            context)) {
-      return execution.openCursor().nextBatch() != null;
-    } catch (WharfException e) {
-      // A row on which the predicate fails would have changed the statement's outcome, so it was
-      // read.
-      if (e.getSqlState().isDataException()) {
-        return true;
-      }
-      throw e;
-    }
+    return scanner.matchesAnyRow(predicate, read.schemaVersion(), files);
   }
 
   private static byte[] encodePredicate(ReadPredicate predicate) {

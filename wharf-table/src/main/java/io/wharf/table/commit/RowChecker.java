@@ -9,6 +9,7 @@ import io.wharf.storage.FileVersion;
 import io.wharf.table.ScanRead;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,45 +35,68 @@ final class RowChecker {
   }
 
   CompletableFuture<Boolean> matchesAny(List<RowCheck> checks) {
+    if (checks.stream().anyMatch(RowChecker::readsAllRows)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+    for (List<RowCheck> group : groupByRead(checks)) {
+      result = result.thenCombine(startEvaluation(group), Boolean::logicalOr);
+    }
+    return result;
+  }
+
+  /** Returns a check that matches, of the first read that has one, or null if none does. */
+  @Nullable RowCheck findFirstMatch(List<RowCheck> checks) {
+    List<List<RowCheck>> groups = groupByRead(checks);
+    List<CompletableFuture<Boolean>> matches = groups.stream().map(this::startEvaluation).toList();
+    for (int index = 0; index < groups.size(); index++) {
+      if (Completions.join(matches.get(index))) {
+        return isolateMatch(groups.get(index));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns one that matches of {@code checks}, which have one read and include a match. The most
+   * expensive one is found by elimination, so the rows of a large commit are not read again.
+   */
+  private RowCheck isolateMatch(List<RowCheck> checks) {
+    List<RowCheck> candidates =
+        checks.stream()
+            .sorted(Comparator.comparingLong(check -> RowCheck.estimateCost(List.of(check))))
+            .toList();
+    while (candidates.stream().map(RowCheck::otherId).distinct().count() > 1) {
+      List<RowCheck> cheaper = candidates.subList(0, candidates.size() / 2);
+      candidates =
+          Completions.join(startEvaluation(cheaper))
+              ? cheaper
+              : candidates.subList(cheaper.size(), candidates.size());
+    }
+    return candidates.getFirst();
+  }
+
+  private static boolean readsAllRows(RowCheck check) {
+    return check.read().predicate().length == 0;
+  }
+
+  private static List<List<RowCheck>> groupByRead(List<RowCheck> checks) {
     Map<ReadKey, List<RowCheck>> checksByRead = new LinkedHashMap<>();
     for (RowCheck check : checks) {
       ScanRead read = check.read();
-      if (read.predicate().length == 0) {
-        return CompletableFuture.completedFuture(true);
-      }
       checksByRead
           .computeIfAbsent(
               new ReadKey(read.tableId(), read.schemaVersion(), ByteBuffer.wrap(read.predicate())),
               _ -> new ArrayList<>())
           .add(check);
     }
-    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
-    for (List<RowCheck> group : checksByRead.values()) {
-      result =
-          result.thenCombine(
-              CompletableFuture.supplyAsync(() -> evaluate(group), executor), Boolean::logicalOr);
-    }
-    return result;
+    return List.copyOf(checksByRead.values());
   }
 
-  /** Returns the first check that matches, found by bisection, or null if none does. */
-  @Nullable RowCheck findFirstMatch(List<RowCheck> checks) {
-    if (!awaitMatch(checks)) {
-      return null;
-    }
-    List<RowCheck> candidates = checks;
-    while (candidates.size() > 1) {
-      List<RowCheck> firstHalf = candidates.subList(0, candidates.size() / 2);
-      candidates =
-          awaitMatch(firstHalf)
-              ? firstHalf
-              : candidates.subList(firstHalf.size(), candidates.size());
-    }
-    return candidates.getFirst();
-  }
-
-  private boolean awaitMatch(List<RowCheck> checks) {
-    return Completions.join(matchesAny(checks));
+  private CompletableFuture<Boolean> startEvaluation(List<RowCheck> checks) {
+    return readsAllRows(checks.getFirst())
+        ? CompletableFuture.completedFuture(true)
+        : CompletableFuture.supplyAsync(() -> evaluate(checks), executor);
   }
 
   private boolean evaluate(List<RowCheck> checks) {

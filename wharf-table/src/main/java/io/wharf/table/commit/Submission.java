@@ -156,7 +156,17 @@ public final class Submission {
     return checks;
   }
 
-  private static void collectReservationCheck(
+  /**
+   * Returns false if no row that the request removes can match {@code reserved}. Each of those rows
+   * matched one of its own reads, so deletes of different keys need no look at the rows.
+   */
+  private boolean mayRemoveRowsOf(ScanRead reserved) {
+    List<ScanRead> ownReads =
+        rebase.getReads().stream().filter(own -> own.tableId() == reserved.tableId()).toList();
+    return ownReads.isEmpty() || ownReads.stream().anyMatch(reserved::mayOverlap);
+  }
+
+  private void collectReservationCheck(
       UUID ownerId,
       ScanRead read,
       TableState table,
@@ -168,10 +178,12 @@ public final class Submission {
               read,
               ownerId,
               write,
-              fileId -> {
-                FileVersion file = table.findFile(fileId);
-                return file == null ? null : file.file();
-              },
+              !mayRemoveRowsOf(read)
+                  ? null
+                  : fileId -> {
+                    FileVersion file = table.findFile(fileId);
+                    return file == null ? null : file.file();
+                  },
               checks);
       case Change.AlterTable _, Change.DropTable _, Change.Truncate _ ->
           checks.add(

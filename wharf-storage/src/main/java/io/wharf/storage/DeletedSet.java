@@ -1,23 +1,218 @@
 package io.wharf.storage;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.Container;
+import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Positions of one data file: the union of disjoint stored vectors and an inline bitmap, which is
- * never modified. It describes a file's deleted rows, or the markers of one statement.
+ * Positions of one data file: the union of disjoint stored vectors and inline positions. It
+ * describes a file's deleted rows, or the markers of one statement. Immutable.
+ *
+ * <p>The inline positions are a bitmap and a short sorted array. {@link #addMarkers} copies only
+ * the array, so successive versions of a file share the bitmap. A scattered position takes 4 bytes
+ * in the array, and about 56 in a bitmap. All other operations, and serialization, leave the array
+ * empty, so that {@link #inlinePositions} is free for scans.
  *
  * <p>Invariant: a file's committed deleted set only grows, so (file id, cardinality) identifies it.
  */
-public record DeletedSet(
-    int cardinality, List<DeletionVectorReference> storedVectors, RoaringBitmap inlinePositions) {
+public final class DeletedSet {
+  private static final int MAX_LISTED_POSITIONS = 128;
+  private static final int BITMAP_OVERHEAD_BYTES = 96;
+  private static final int CONTAINER_OVERHEAD_BYTES = 52;
+  private static final int[] NO_POSITIONS = {};
+
   public static final DeletedSet EMPTY = of(new RoaringBitmap());
+
+  /** The form in messages between nodes. */
+  record Serialized(
+      int cardinality,
+      List<DeletionVectorReference> storedVectors,
+      RoaringBitmap inlinePositions) {}
+
+  private final int cardinality;
+  private final List<DeletionVectorReference> storedVectors;
+  private final RoaringBitmap bitmap;
+  private final int[] listedPositions;
+
+  /** Takes ownership of {@code inlinePositions}, which must not be modified afterward. */
+  public DeletedSet(
+      int cardinality, List<DeletionVectorReference> storedVectors, RoaringBitmap inlinePositions) {
+    this(cardinality, storedVectors, inlinePositions, NO_POSITIONS);
+  }
+
+  private DeletedSet(
+      int cardinality,
+      List<DeletionVectorReference> storedVectors,
+      RoaringBitmap bitmap,
+      int[] listedPositions) {
+    this.cardinality = cardinality;
+    this.storedVectors = storedVectors;
+    this.bitmap = bitmap;
+    this.listedPositions = listedPositions;
+  }
 
   public static DeletedSet of(RoaringBitmap positions) {
     return new DeletedSet(positions.getCardinality(), List.of(), positions);
   }
 
   public static DeletedSet of(DeletionVectorReference vector) {
-    return new DeletedSet(vector.cardinality(), List.of(vector), EMPTY.inlinePositions);
+    return new DeletedSet(vector.cardinality(), List.of(vector), EMPTY.bitmap);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static DeletedSet fromSerialized(Serialized set) {
+    return new DeletedSet(set.cardinality(), set.storedVectors(), set.inlinePositions());
+  }
+
+  @JsonValue
+  Serialized toSerialized() {
+    return new Serialized(cardinality, storedVectors, inlinePositions());
+  }
+
+  public int cardinality() {
+    return cardinality;
+  }
+
+  public List<DeletionVectorReference> storedVectors() {
+    return storedVectors;
+  }
+
+  /** Returns the positions that no stored vector holds. The result must not be modified. */
+  public RoaringBitmap inlinePositions() {
+    return listedPositions.length == 0
+        ? bitmap
+        : uniteBitmaps(bitmap, RoaringBitmap.bitmapOf(listedPositions));
+  }
+
+  public int getInlineCardinality() {
+    return bitmap.getCardinality() + listedPositions.length;
+  }
+
+  /** Returns the estimated heap bytes of the inline positions. */
+  public long estimateInlineBytes() {
+    return estimateUnsharedBytes(EMPTY);
+  }
+
+  /** Like {@link #estimateInlineBytes}, without a bitmap that {@code other} shares. */
+  @SuppressWarnings("ReferenceEquality") // Only the same instance saves memory.
+  public long estimateUnsharedBytes(DeletedSet other) {
+    long listBytes = (long) Integer.BYTES * listedPositions.length;
+    return bitmap == other.bitmap
+        ? listBytes
+        : listBytes
+            + BITMAP_OVERHEAD_BYTES
+            + (long) CONTAINER_OVERHEAD_BYTES * bitmap.getContainerCount()
+            + bitmap.getLongSizeInBytes();
+  }
+
+  /**
+   * Returns the union with the disjoint set {@code other}, in the form that is fastest to read.
+   *
+   * @throws IllegalArgumentException if the inline positions overlap
+   */
+  public DeletedSet union(DeletedSet other) {
+    if (cardinality == 0 || other.cardinality == 0) {
+      return cardinality == 0 ? other : this;
+    }
+    return new DeletedSet(
+        cardinality + other.cardinality,
+        concatenateVectors(other),
+        uniteBitmaps(inlinePositions(), other.inlinePositions()));
+  }
+
+  /** Like {@link #union}, in the form that takes the least heap beside this set. */
+  public DeletedSet addMarkers(DeletedSet markers) {
+    if (markers.cardinality == 0
+        || markers.getInlineCardinality() > MAX_LISTED_POSITIONS - listedPositions.length) {
+      return union(markers);
+    }
+    return new DeletedSet(
+        cardinality + markers.cardinality,
+        concatenateVectors(markers),
+        bitmap,
+        mergePositions(markers.inlinePositions().toArray()));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof DeletedSet set
+            && cardinality == set.cardinality
+            && storedVectors.equals(set.storedVectors)
+            && inlinePositions().equals(set.inlinePositions()));
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(cardinality, storedVectors);
+  }
+
+  @Override
+  public String toString() {
+    return "DeletedSet[cardinality=%d, storedVectors=%s, inlinePositions=%s]"
+        .formatted(cardinality, storedVectors, inlinePositions());
+  }
+
+  private List<DeletionVectorReference> concatenateVectors(DeletedSet other) {
+    return other.storedVectors.isEmpty()
+        ? storedVectors
+        : List.copyOf(Stream.concat(storedVectors.stream(), other.storedVectors.stream()).toList());
+  }
+
+  private int[] mergePositions(int[] added) {
+    if (added.length == 0) {
+      return listedPositions;
+    }
+    int[] merged = new int[listedPositions.length + added.length];
+    int start = 0;
+    for (int i = 0; i < added.length; i++) {
+      int end = ~Arrays.binarySearch(listedPositions, start, listedPositions.length, added[i]);
+      if (end < 0 || bitmap.contains(added[i])) {
+        throw createOverlapError();
+      }
+      System.arraycopy(listedPositions, start, merged, start + i, end - start);
+      merged[end + i] = added[i];
+      start = end;
+    }
+    System.arraycopy(
+        listedPositions, start, merged, start + added.length, listedPositions.length - start);
+    return merged;
+  }
+
+  /** The result shares the unchanged containers of both arguments. */
+  private static RoaringBitmap uniteBitmaps(RoaringBitmap left, RoaringBitmap right) {
+    RoaringBitmap union = new RoaringBitmap();
+    ContainerPointer first = left.getContainerPointer();
+    ContainerPointer second = right.getContainerPointer();
+    while (first.getContainer() != null || second.getContainer() != null) {
+      if (second.getContainer() == null
+          || (first.getContainer() != null && first.key() < second.key())) {
+        union.append(first.key(), first.getContainer());
+        first.advance();
+      } else if (first.getContainer() == null || second.key() < first.key()) {
+        union.append(second.key(), second.getContainer());
+        second.advance();
+      } else {
+        Container merged = first.getContainer().or(second.getContainer());
+        if (merged.getCardinality() != first.getCardinality() + second.getCardinality()) {
+          throw createOverlapError();
+        }
+        union.append(first.key(), merged);
+        first.advance();
+        second.advance();
+      }
+    }
+    return union;
+  }
+
+  private static IllegalArgumentException createOverlapError() {
+    return new IllegalArgumentException("a marker names a row that is already deleted");
   }
 }

@@ -146,7 +146,7 @@ public final class CheckpointCodec {
               FileCodec.decodeFile(file.getFile()),
               file.getFirstRowId(),
               file.getDataSequence(),
-              FileCodec.decodePositions(file.getDeleted()),
+              DeletedSets.compact(FileCodec.decodePositions(file.getDeleted())),
               true),
           file.getFirstDeleteMillis());
     }

@@ -32,6 +32,7 @@ final class FileIndex {
 
   private static final int CHUNK_SLOTS = Long.SIZE;
   private static final int GROUP_CHUNKS = Long.SIZE;
+  private static final int CHUNK_BYTES = 336;
 
   /** Modified only by the editor that copied it, before that editor builds its index. */
   private static final class Chunk {
@@ -139,6 +140,27 @@ final class FileIndex {
 
   long getLiveRowCount() {
     return liveRowCount;
+  }
+
+  /** Returns the estimated heap bytes of this index that {@code newer} does not share. */
+  long estimateUnsharedBytes(FileIndex newer) {
+    if (this == newer) {
+      return 0;
+    }
+    long bytes = (long) Integer.BYTES * chunks.length;
+    for (int i = 0; i < chunks.length; i++) {
+      Chunk other = i < newer.chunks.length ? newer.chunks[i] : null;
+      if (chunks[i] != other) {
+        bytes += CHUNK_BYTES;
+        for (long mask = chunks[i].occupiedMask; mask != 0; mask &= mask - 1) {
+          int slot = Long.numberOfTrailingZeros(mask);
+          bytes +=
+              HeapSizes.estimateFileVersion(
+                  chunks[i].files[slot], other == null ? null : other.files[slot]);
+        }
+      }
+    }
+    return bytes;
   }
 
   /** Returns null if the file is not live. */

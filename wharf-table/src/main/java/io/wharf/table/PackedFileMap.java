@@ -25,8 +25,10 @@ final class PackedFileMap<V> extends AbstractMap<Long, V> {
 
   private final long[] fileIds;
   private final IntFunction<V> valueByIndex;
+  private final long valueBytes;
 
-  private PackedFileMap(long[] fileIds, IntFunction<V> valueByIndex) {
+  private PackedFileMap(long[] fileIds, long valueBytes, IntFunction<V> valueByIndex) {
+    this.valueBytes = valueBytes;
     this.fileIds = fileIds;
     this.valueByIndex = valueByIndex;
   }
@@ -38,7 +40,8 @@ final class PackedFileMap<V> extends AbstractMap<Long, V> {
     }
     long[] fileIds = sortIds(files);
     DataFile[] values = Arrays.stream(fileIds).mapToObj(files::get).toArray(DataFile[]::new);
-    return new PackedFileMap<>(fileIds, index -> values[index]);
+    return new PackedFileMap<>(
+        fileIds, (long) Integer.BYTES * values.length, index -> values[index]);
   }
 
   /**
@@ -66,6 +69,7 @@ final class PackedFileMap<V> extends AbstractMap<Long, V> {
     }
     return new PackedFileMap<>(
         fileIds,
+        Integer.BYTES * (offsets.length + positionCount),
         index ->
             DeletedSet.of(
                 RoaringBitmap.bitmapOf(
@@ -74,6 +78,10 @@ final class PackedFileMap<V> extends AbstractMap<Long, V> {
 
   private static long[] sortIds(Map<Long, ?> map) {
     return map.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+
+  long getHeapBytes() {
+    return (long) Long.BYTES * fileIds.length + valueBytes;
   }
 
   @Override

@@ -153,9 +153,7 @@ final class TableEditor {
   private DataFile mark(long fileId, DeletedSet markers) {
     FileVersion previous =
         files.update(
-            fileId,
-            timestampMillis,
-            file -> withDeleted(file, DeletedSets.union(file.deleted(), markers)));
+            fileId, timestampMillis, file -> withDeleted(file, file.deleted().addMarkers(markers)));
     if (previous == null || markers.cardinality() > previous.getLiveRowCount()) {
       throw WharfException.format(
           SqlState.SERIALIZATION_FAILURE,

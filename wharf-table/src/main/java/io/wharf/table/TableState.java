@@ -2,14 +2,17 @@ package io.wharf.table;
 
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
+import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +25,16 @@ public final class TableState {
 
   /** A file whose deleted set has more inline positions than this should be folded. */
   public static final int MAX_INLINE_POSITIONS = 4096;
+
+  /** The inline positions of a table may take this much heap, and more for each file. */
+  private static final long INLINE_BYTES_PER_TABLE = 8 << 20;
+
+  private static final long INLINE_BYTES_PER_FILE = 128;
+
+  /** Bounds the log entries of one round of folds, which repeat the positions that they replace. */
+  private static final long MAX_FOLDED_BYTES = 8 << 20;
+
+  private static final int MAX_FOLDED_FILES = 8192;
 
   final TableDefinition definition;
   final FileIndex files;
@@ -175,14 +188,40 @@ public final class TableState {
         .toList();
   }
 
-  /** Returns the files that exceed {@link #MAX_STORED_VECTORS} or {@link #MAX_INLINE_POSITIONS}. */
+  /**
+   * Returns the next files to fold: those that exceed {@link #MAX_STORED_VECTORS} or {@link
+   * #MAX_INLINE_POSITIONS}, and those with the largest inline sets if the table's inline positions
+   * exceed their byte limit. The latter free a quarter of the limit, so that folds come in batches.
+   */
   public List<FileVersion> listFilesToFold() {
-    return getFiles().stream()
-        .filter(
-            file ->
-                file.deleted().storedVectors().size() > MAX_STORED_VECTORS
-                    || file.deleted().inlinePositions().getCardinality() > MAX_INLINE_POSITIONS)
-        .toList();
+    record Candidate(FileVersion file, long inlineBytes) {}
+
+    List<FileVersion> selected = new ArrayList<>();
+    List<Candidate> candidates = new ArrayList<>();
+    long totalBytes = 0;
+    for (FileVersion file : getFiles()) {
+      DeletedSet deleted = file.deleted();
+      if (deleted.storedVectors().size() > MAX_STORED_VECTORS
+          || deleted.getInlineCardinality() > MAX_INLINE_POSITIONS) {
+        selected.add(file);
+        continue;
+      }
+      long inlineBytes = deleted.estimateInlineBytes();
+      totalBytes += inlineBytes;
+      if (inlineBytes > INLINE_BYTES_PER_FILE) {
+        candidates.add(new Candidate(file, inlineBytes));
+      }
+    }
+    long limitBytes = INLINE_BYTES_PER_TABLE + INLINE_BYTES_PER_FILE * getFileCount();
+    if (totalBytes > limitBytes) {
+      candidates.sort(Comparator.comparingLong(Candidate::inlineBytes).reversed());
+      long bytesToFree = Math.min(MAX_FOLDED_BYTES, totalBytes - limitBytes * 3 / 4);
+      for (int i = 0; i < Math.min(MAX_FOLDED_FILES, candidates.size()) && bytesToFree > 0; i++) {
+        selected.add(candidates.get(i).file());
+        bytesToFree -= candidates.get(i).inlineBytes();
+      }
+    }
+    return selected;
   }
 
   /** Returns the files that hold a row deleted more than {@code purge_deadline_days} ago. */

@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
-import io.wharf.table.DeletedSets;
 import io.wharf.vector.Hashing;
 import io.wharf.worker.protocol.FileDescriptor;
 import io.wharf.worker.protocol.FileList;
@@ -211,7 +210,7 @@ final class FileDirectory {
     if (missingCount > 0) {
       return null;
     }
-    DeletedSet deleted = DeletedSets.union(known.deleted(), DeletedSet.of(added));
+    DeletedSet deleted = known.deleted().union(DeletedSet.of(added));
     FileVersion version =
         new FileVersion(known.file(), known.firstRowId(), known.dataSequence(), deleted, true);
     addVersion(version, base.byteCount());

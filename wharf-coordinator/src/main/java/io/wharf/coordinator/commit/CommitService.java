@@ -11,6 +11,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
+import io.wharf.table.HeapSizes;
 import io.wharf.table.Reservation;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
@@ -23,6 +24,7 @@ import io.wharf.table.commit.Validator;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
 import java.io.IOException;
@@ -43,9 +45,10 @@ import java.util.stream.Stream;
  * A coordinator's access to the log: snapshots, commits, reservations and collection. Calls block.
  */
 public final class CommitService implements AutoCloseable {
-  private static final int MIN_ENTRIES_PER_CHECKPOINT = 1000;
-  private static final int FILES_PER_CHECKPOINT_ENTRY = 10;
-  private static final int CACHED_OLD_SNAPSHOTS = 8;
+  /** Holds 8 small snapshots, or fewer large ones, and at least one. */
+  private static final int OLD_SNAPSHOT_BYTES = 128 << 20;
+
+  private static final int MIN_SNAPSHOT_WEIGHT_BYTES = OLD_SNAPSHOT_BYTES / 8;
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
   private static final Duration COLLECTION_INTERVAL = Duration.ofHours(1);
 
@@ -60,7 +63,7 @@ public final class CommitService implements AutoCloseable {
   private final GarbageCollector collector;
   private final LoadingCache<Long, Snapshot> oldSnapshots;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
-  private long checkpointSequence;
+  private final Checkpointer checkpointer;
   private Deadline nextCollection = Deadline.after(COLLECTION_INTERVAL);
 
   private CommitService(CommitLog log, RpcNode rpc, PredicateEvaluator evaluator) {
@@ -75,7 +78,17 @@ public final class CommitService implements AutoCloseable {
     router = new CommitRouter(log, rpc, follower, waiters);
     reservations = new ReservationKeeper(log, rpc, follower, router, waiters);
     collector = new GarbageCollector(log, router::commit);
-    oldSnapshots = Caffeine.newBuilder().maximumSize(CACHED_OLD_SNAPSHOTS).build(log::loadSnapshot);
+    checkpointer = new Checkpointer(log);
+    oldSnapshots =
+        Caffeine.newBuilder()
+            .maximumWeight(OLD_SNAPSHOT_BYTES)
+            .<Long, Snapshot>weigher(
+                (_, snapshot) ->
+                    Math.clamp(
+                        HeapSizes.estimateUnshared(snapshot, log.getLatest()),
+                        MIN_SNAPSHOT_WEIGHT_BYTES,
+                        OLD_SNAPSHOT_BYTES))
+            .build(log::loadSnapshot);
   }
 
   /**
@@ -321,26 +334,10 @@ public final class CommitService implements AutoCloseable {
     }
   }
 
-  /** The interval grows with the file count, which bounds the checkpoint bytes per entry. */
   private void writeCheckpointIfDue() {
-    Snapshot known = log.getLatest();
-    long fileCount = known.getTables().stream().mapToLong(TableState::getFileCount).sum();
-    long dueSequence =
-        known.getSequence()
-            - Math.max(MIN_ENTRIES_PER_CHECKPOINT, fileCount / FILES_PER_CHECKPOINT_ENTRY);
-    if (checkpointSequence > dueSequence || !queue.holdsLease()) {
-      return;
+    if (queue.holdsLease()) {
+      callStore(checkpointer::writeIfDue);
     }
-    checkpointSequence =
-        callStore(
-            () -> {
-              Long recent = log.getLogStore().listCheckpoints().higher(dueSequence);
-              if (recent != null) {
-                return recent;
-              }
-              log.getLogStore().writeCheckpoint(known);
-              return known.getSequence();
-            });
   }
 
   private void collectIfDue() {

@@ -184,7 +184,7 @@ final class LogFollower {
 
   private Acknowledgement handlePrefetch(PrefetchManifest prefetch) {
     try {
-      log.getLogStore().loadManifest(prefetch.objectName());
+      log.getLogStore().prefetchManifest(prefetch.objectName());
     } catch (IOException e) {
       throw WharfException.from(e);
     }

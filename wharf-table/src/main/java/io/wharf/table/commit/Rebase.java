@@ -6,7 +6,6 @@ import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.table.Change;
 import io.wharf.table.CommitRecord;
-import io.wharf.table.DeletedSets;
 import io.wharf.table.ErasureBatch;
 import io.wharf.table.MarkerDigest;
 import io.wharf.table.ScanRead;
@@ -152,7 +151,7 @@ final class Rebase {
           Map<Long, DeletedSet> carried = loader.translate(write.markers(), own);
           if (!carried.isEmpty()) {
             own.carriedMarkers()
-                .forEach((fileId, markers) -> carried.merge(fileId, markers, DeletedSets::union));
+                .forEach((fileId, markers) -> carried.merge(fileId, markers, DeletedSet::union));
             changes.set(
                 i,
                 new Change.Rewrite(

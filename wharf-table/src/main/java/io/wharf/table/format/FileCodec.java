@@ -22,6 +22,9 @@ public final class FileCodec {
   private static final Interner<List<Value>> PARTITION_VALUES = Interner.newWeakInterner();
   private static final Interner<List<Integer>> FIELD_IDS = Interner.newWeakInterner();
 
+  /** One Puffin object holds the vectors of many files. */
+  private static final Interner<String> VECTOR_OBJECT_NAMES = Interner.newWeakInterner();
+
   private FileCodec() {}
 
   /** Returns {@code file} in the form that takes the least memory, which decoded files have. */
@@ -125,6 +128,9 @@ public final class FileCodec {
 
   static DeletionVectorReference decodeVector(Stored.VectorReference vector) {
     return new DeletionVectorReference(
-        vector.getObjectName(), vector.getOffset(), vector.getLength(), vector.getCardinality());
+        VECTOR_OBJECT_NAMES.intern(vector.getObjectName()),
+        vector.getOffset(),
+        vector.getLength(),
+        vector.getCardinality());
   }
 }

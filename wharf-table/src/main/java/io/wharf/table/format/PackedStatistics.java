@@ -103,6 +103,10 @@ public final class PackedStatistics extends AbstractList<ColumnStatistics> {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  public int getByteCount() {
+    return bytes.length;
+  }
+
   @Override
   public Iterator<ColumnStatistics> iterator() {
     return decode(_ -> true).iterator();

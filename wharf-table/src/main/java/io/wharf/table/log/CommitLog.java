@@ -2,20 +2,19 @@ package io.wharf.table.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -26,41 +25,28 @@ import java.util.function.Consumer;
  * <p>Invariant: it holds only durable entries, and its sequence never decreases.
  */
 public final class CommitLog {
-  /** The stored size of the entries kept in memory. Older ones are read from the store. */
-  public static final long DEFAULT_HISTORY_BYTES = 32 << 20;
+  /** The heap for past entries and snapshots. Older ones are read from the store. */
+  public static final long DEFAULT_HISTORY_BYTES = 128 << 20;
 
   private static final int APPEND_ATTEMPTS = 3;
-  private static final int RETAINED_ENTRY_OVERHEAD_BYTES = 256;
-  private static final int REPLAY_STARTS_PER_HISTORY = 8;
-  private static final int MAX_REPLAY_STARTS = 64;
-  private static final int MAX_RECENT_SNAPSHOTS = 64;
-  private static final int MANIFEST_WEIGHT_BYTES = 1 << 20;
 
-  private record RetainedEntry(List<CommitRecord> commits, byte[] bytes, long weightBytes) {}
+  /** Loading this many files from a checkpoint costs about as much as replaying one entry. */
+  static final int FILES_PER_ENTRY = 10;
 
   private final Environment environment;
   private final LogStore logStore;
-  private final long maxHistoryBytes;
   private final List<Consumer<AppliedEntry>> listeners = new CopyOnWriteArrayList<>();
 
-  /** Consecutive entries that end at {@code latest}. Guarded by this, as is its weight. */
-  private final NavigableMap<Long, RetainedEntry> history = new TreeMap<>();
+  @GuardedBy("this")
+  private final LogHistory history;
 
-  /** Snapshots spaced along a longer span than {@code history}, so that replay starts nearby. */
-  private final NavigableMap<Long, Snapshot> replayStarts = new TreeMap<>();
-
-  /** The snapshots just before {@code latest}, which share nearly all of its structure. */
-  private final NavigableMap<Long, Snapshot> recentSnapshots = new TreeMap<>();
-
-  private long bytesSinceReplayStart;
-  private long historyBytes;
   private volatile Snapshot latest;
 
   private CommitLog(Environment environment, long maxHistoryBytes) throws IOException {
     this.environment = environment;
-    this.maxHistoryBytes = maxHistoryBytes;
     logStore = new LogStore(environment);
     latest = logStore.loadCheckpoint(Long.MAX_VALUE);
+    history = new LogHistory(latest, maxHistoryBytes);
   }
 
   /** Reads the log up to its tail, and creates the warehouse if there is none. */
@@ -173,16 +159,14 @@ public final class CommitLog {
 
   /** Returns the statements of entries (start, end], which must be applied; 72000 if expired. */
   public List<CommitRecord> readCommits(long start, long end) throws IOException {
-    List<CommitRecord> retained = new ArrayList<>();
     if (start >= end) {
-      return retained;
+      return List.of();
     }
+    List<CommitRecord> retained;
     long storedEnd;
     synchronized (this) {
-      storedEnd = history.isEmpty() ? end : Math.min(end, history.firstKey() - 1);
-      for (RetainedEntry entry : history.subMap(start, false, end, true).values()) {
-        retained.addAll(entry.commits());
-      }
+      storedEnd = Math.min(end, history.getFirstSequence() - 1);
+      retained = history.getCommits(start, end);
     }
     if (storedEnd <= start) {
       return retained;
@@ -193,32 +177,39 @@ public final class CommitLog {
     return commits;
   }
 
+  /** Returns the changes of a committed entry, from memory if possible; 72000 if it has expired. */
+  public LoggedChanges readChanges(long sequence) throws IOException {
+    LoggedChanges retained;
+    synchronized (this) {
+      retained = history.findChanges(sequence);
+    }
+    return retained != null ? retained : logStore.readChanges(sequence);
+  }
+
+  /** Returns the decoded size of the entries that this node has applied since it started. */
+  synchronized long getAppliedBytes() {
+    return history.getAppliedBytes();
+  }
+
   /** Returns whether the commits after {@code sequence} are all in memory. */
   public synchronized boolean hasCommitsAfter(long sequence) {
-    return sequence >= latest.getSequence() || history.containsKey(sequence + 1);
+    return sequence >= latest.getSequence() || history.hasEntry(sequence + 1);
   }
 
   /** Drops the entries up to {@code sequence}, and older snapshots, from memory. */
   public synchronized void forgetHistory(long sequence) {
-    while (!history.isEmpty() && history.firstKey() <= sequence) {
-      historyBytes -= history.pollFirstEntry().getValue().weightBytes();
-    }
-    replayStarts.headMap(sequence).clear();
+    history.removeUpTo(sequence, latest);
     logStore.forgetManifests();
   }
 
   /** Returns the statements that are still in memory, oldest first. */
   public synchronized List<CommitRecord> getRecentCommits() {
-    return history.values().stream().flatMap(entry -> entry.commits().stream()).toList();
+    return history.getCommits(0, Long.MAX_VALUE);
   }
 
   /** Returns the stored entries that follow {@code sequence}, if they are still in memory. */
   public synchronized List<byte[]> getEntriesAfter(long sequence, int maxCount) {
-    return history.containsKey(sequence + 1)
-        ? history.subMap(sequence + 1, sequence + 1 + maxCount).values().stream()
-            .map(RetainedEntry::bytes)
-            .toList()
-        : List.of();
+    return history.getEntriesAfter(sequence, maxCount);
   }
 
   /** Returns the snapshot at {@code sequence}; 72000 if it has expired. */
@@ -268,23 +259,19 @@ public final class CommitLog {
 
   /** Uses the entries in memory where it can, so that recent versions need no store. */
   private Snapshot rebuildSnapshot(long sequence) throws IOException {
-    Map.Entry<Long, Snapshot> start;
+    Snapshot snapshot;
     List<byte[]> entries;
     synchronized (this) {
-      Snapshot recent = recentSnapshots.get(sequence);
-      if (recent != null) {
-        return recent;
-      }
-      start = replayStarts.floorEntry(sequence);
+      snapshot = history.findReplayStart(sequence);
       entries =
-          start == null
+          snapshot == null
               ? List.of()
-              : getEntriesAfter(start.getKey(), Math.toIntExact(sequence - start.getKey()));
+              : getEntriesAfter(
+                  snapshot.getSequence(), Math.toIntExact(sequence - snapshot.getSequence()));
     }
-    if (start == null) {
+    if (snapshot == null || (entries.isEmpty() && hasCloserCheckpoint(snapshot, sequence))) {
       return logStore.loadSnapshot(sequence);
     }
-    Snapshot snapshot = start.getValue();
     try {
       for (byte[] bytes : entries) {
         snapshot = requireNonNull(logStore.applyEntry(snapshot, bytes)).snapshot();
@@ -295,39 +282,24 @@ public final class CommitLog {
     return logStore.loadSnapshot(snapshot, sequence);
   }
 
+  /** Returns whether a checkpoint leads to {@code sequence} at less cost than {@code start}. */
+  private boolean hasCloserCheckpoint(Snapshot start, long sequence) throws IOException {
+    long fileCount = start.getTables().stream().mapToLong(TableState::getFileCount).sum();
+    long breakEven = start.getSequence() + Environment.PARALLEL_CALLS + fileCount / FILES_PER_ENTRY;
+    return breakEven < sequence
+        && !logStore.listCheckpoints().subSet(breakEven, false, sequence, true).isEmpty();
+  }
+
   private synchronized void install(AppliedEntry entry) {
     long sequence = entry.snapshot().getSequence();
     if (sequence <= latest.getSequence()) {
       return;
     }
     if (entry.bytes().length == 0) {
-      history.clear();
-      replayStarts.clear();
-      historyBytes = 0;
+      history.removeUpTo(sequence, entry.snapshot());
     } else {
-      long weightBytes =
-          RETAINED_ENTRY_OVERHEAD_BYTES
-              + entry.bytes().length
-              + (long) MANIFEST_WEIGHT_BYTES * entry.manifestNames().size();
-      history.put(sequence, new RetainedEntry(entry.commits(), entry.bytes(), weightBytes));
-      historyBytes += weightBytes;
-      bytesSinceReplayStart += weightBytes;
-      if (replayStarts.isEmpty()) {
-        replayStarts.put(latest.getSequence(), latest);
-      }
-      if (bytesSinceReplayStart > maxHistoryBytes / REPLAY_STARTS_PER_HISTORY) {
-        bytesSinceReplayStart = 0;
-        replayStarts.put(sequence, entry.snapshot());
-        if (replayStarts.size() > MAX_REPLAY_STARTS) {
-          replayStarts.pollFirstEntry();
-        }
-      }
-      while (historyBytes > maxHistoryBytes && history.size() > 1) {
-        historyBytes -= history.pollFirstEntry().getValue().weightBytes();
-      }
+      history.addEntry(latest, entry);
     }
-    recentSnapshots.put(latest.getSequence(), latest);
-    recentSnapshots.headMap(sequence - MAX_RECENT_SNAPSHOTS).clear();
     latest = entry.snapshot();
     listeners.forEach(listener -> listener.accept(entry));
   }

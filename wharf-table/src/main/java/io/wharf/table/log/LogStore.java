@@ -45,14 +45,14 @@ public final class LogStore {
   public static final String SLOT_PREFIX = "log/";
   public static final String CHECKPOINT_PREFIX = "checkpoints/";
   private static final int SEQUENCE_DIGITS = 20;
-  private static final int CACHED_MANIFESTS = 8;
+  private static final int PREFETCHED_MANIFESTS = 4;
 
   private final Environment environment;
   private final ObjectStore store;
   private final Snapshot genesis;
   private final long baseSequence;
   private final Cache<String, Change> manifests =
-      Caffeine.newBuilder().maximumSize(CACHED_MANIFESTS).executor(Runnable::run).build();
+      Caffeine.newBuilder().maximumSize(PREFETCHED_MANIFESTS).executor(Runnable::run).build();
 
   /** Opens the log, and creates a warehouse with the schema "public" if there is none. */
   LogStore(Environment environment) throws IOException {
@@ -140,15 +140,7 @@ public final class LogStore {
               statement.getCommandTag(),
               statement.getRowCount(),
               IdempotencyCodec.decodeKey(statement));
-      List<Change> changes = new ArrayList<>();
-      for (Stored.Change change : statement.getChangesList()) {
-        if (change.hasManifestName()) {
-          manifestNames.add(change.getManifestName());
-          changes.add(loadManifest(change.getManifestName()));
-        } else {
-          changes.add(ChangeCodec.decode(change));
-        }
-      }
+      List<Change> changes = decodeChanges(statement, manifestNames);
       commits.add(
           statement.hasRefusal()
               ? editor.applyRefusal(
@@ -162,16 +154,45 @@ public final class LogStore {
     return new AppliedEntry(editor.build(), commits, manifestNames, bytes);
   }
 
-  /** Reads a change manifest. The last few stay in memory, so a follower can load one early. */
-  public Change loadManifest(String name) throws IOException {
-    Change change = manifests.getIfPresent(name);
-    if (change == null) {
-      change =
-          ChangeCodec.decode(
-              Envelope.MANIFEST.unwrap(name, store.getExisting(name), Stored.Change.parser()));
-      manifests.put(name, change);
+  /** Reads a manifest before its entry arrives, and keeps it until that entry is applied. */
+  public void prefetchManifest(String name) throws IOException {
+    manifests.put(name, readManifest(name));
+  }
+
+  /** Reads the changes of a committed entry without applying them; 72000 if it has expired. */
+  LoggedChanges readChanges(long sequence) throws IOException {
+    Stored.Entry entry = parseEntry(sequence, readFilledSlot(sequence));
+    requireWarehouse(getSlotName(sequence), ValueCodec.decodeUuid(entry.getWarehouseId()), genesis);
+    if (entry.getExpired()) {
+      throw createExpiredError(sequence);
     }
-    return change;
+    List<Change> changes = new ArrayList<>();
+    List<String> manifestNames = new ArrayList<>();
+    for (Stored.Statement statement : entry.getStatementsList()) {
+      changes.addAll(decodeChanges(statement, manifestNames));
+    }
+    return new LoggedChanges(sequence, changes, manifestNames);
+  }
+
+  /** Also adds the names of the statement's manifests to {@code manifestNames}. */
+  private List<Change> decodeChanges(Stored.Statement statement, List<String> manifestNames)
+      throws IOException {
+    List<Change> changes = new ArrayList<>();
+    for (Stored.Change change : statement.getChangesList()) {
+      if (change.hasManifestName()) {
+        manifestNames.add(change.getManifestName());
+        Change prefetched = manifests.asMap().remove(change.getManifestName());
+        changes.add(prefetched != null ? prefetched : readManifest(change.getManifestName()));
+      } else {
+        changes.add(ChangeCodec.decode(change));
+      }
+    }
+    return changes;
+  }
+
+  private Change readManifest(String name) throws IOException {
+    return ChangeCodec.decode(
+        Envelope.MANIFEST.unwrap(name, store.getExisting(name), Stored.Change.parser()));
   }
 
   /** Applies the entries after {@code start} up to {@code endSequence}; 72000 if one expired. */

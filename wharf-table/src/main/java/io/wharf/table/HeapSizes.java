@@ -1,0 +1,121 @@
+package io.wharf.table;
+
+import io.wharf.storage.DataFile;
+import io.wharf.storage.DeletedSet;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.format.PackedStatistics;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates of the heap that snapshots and commits retain, by which history is bounded. */
+public final class HeapSizes {
+  private static final int SNAPSHOT_BYTES = 512;
+  private static final int COMMIT_BYTES = 256;
+  private static final int CHANGE_BYTES = 64;
+  private static final int DESCRIPTOR_BYTES = 176;
+  private static final int DECODED_STATISTICS_BYTES = 192;
+  private static final int FILE_VERSION_BYTES = 72;
+  private static final int VECTOR_REFERENCE_BYTES = 56;
+  private static final int MAP_ENTRY_BYTES = 96;
+
+  /** An entry of {@link CommitRecord#markedFiles}, and a hash of its {@link MarkerDigest}. */
+  private static final int MARKED_FILE_BYTES = 20;
+
+  private HeapSizes() {}
+
+  /** Returns the bytes of {@code snapshot} if it shares nothing, as after a checkpoint's load. */
+  public static long estimateSnapshot(Snapshot snapshot) {
+    return estimateUnshared(snapshot, Snapshot.createEmpty(snapshot.warehouseId));
+  }
+
+  /** Returns the bytes that {@code older} retains beyond those of {@code newer}. */
+  public static long estimateUnshared(Snapshot older, Snapshot newer) {
+    return estimateUnshared(older, newer, older.tables.keySet());
+  }
+
+  /** Compares only the tables {@code tableIds}, which must include all that differ. */
+  public static long estimateUnshared(Snapshot older, Snapshot newer, Collection<Long> tableIds) {
+    long bytes = SNAPSHOT_BYTES;
+    for (long tableId : tableIds) {
+      bytes += getFiles(older, tableId).estimateUnsharedBytes(getFiles(newer, tableId));
+    }
+    return bytes;
+  }
+
+  public static long estimateCommit(CommitRecord commit) {
+    return COMMIT_BYTES
+        + (long) MARKED_FILE_BYTES * commit.markedFiles().size()
+        + commit.changes().stream().mapToLong(HeapSizes::estimateChange).sum();
+  }
+
+  /** {@code newer} is null if the newer snapshot has no file in the slot of {@code older}. */
+  @SuppressWarnings("ReferenceEquality") // Only the same instance saves memory.
+  static long estimateFileVersion(FileVersion older, @Nullable FileVersion newer) {
+    if (older == newer) {
+      return 0;
+    }
+    DeletedSet deleted = older.deleted();
+    if (newer == null || older.file() != newer.file()) {
+      return FILE_VERSION_BYTES + estimateDescriptor(older.file()) + estimatePositions(deleted);
+    }
+    return FILE_VERSION_BYTES
+        + deleted.estimateUnsharedBytes(newer.deleted())
+        + (deleted.storedVectors() == newer.deleted().storedVectors()
+            ? 0
+            : estimateVectors(deleted));
+  }
+
+  private static FileIndex getFiles(Snapshot snapshot, long tableId) {
+    TableState table = snapshot.findTable(tableId);
+    return table == null ? FileIndex.EMPTY : table.files;
+  }
+
+  /** Only a table change can be in a manifest; an entry's stored size accounts for the others. */
+  private static long estimateChange(Change change) {
+    return CHANGE_BYTES
+        + (change instanceof Change.TableChange table ? estimateTableChange(table) : 0);
+  }
+
+  private static long estimateTableChange(Change.TableChange change) {
+    return switch (change) {
+      case Change.WriteRows write ->
+          estimateDescriptors(write.addedFiles()) + estimateMarkers(write.markers());
+      case Change.Rewrite rewrite ->
+          estimateDescriptors(rewrite.outputs()) + estimateMarkers(rewrite.carriedMarkers());
+      case Change.Fold fold -> VECTOR_REFERENCE_BYTES + estimatePositions(fold.replaced());
+      case Change.ReplaceIndexes(_, _, var added) ->
+          added == null ? 0 : (long) Long.BYTES * added.fileIds().length;
+      case Change.AlterTable _, Change.DropTable _, Change.Truncate _ -> 0;
+    };
+  }
+
+  private static long estimateMarkers(Map<Long, DeletedSet> markers) {
+    return markers instanceof PackedFileMap<DeletedSet> packed
+        ? packed.getHeapBytes()
+        : markers.values().stream()
+            .mapToLong(positions -> MAP_ENTRY_BYTES + estimatePositions(positions))
+            .sum();
+  }
+
+  private static long estimatePositions(DeletedSet positions) {
+    return positions.estimateInlineBytes() + estimateVectors(positions);
+  }
+
+  private static long estimateVectors(DeletedSet positions) {
+    return (long) VECTOR_REFERENCE_BYTES * positions.storedVectors().size();
+  }
+
+  private static long estimateDescriptors(List<DataFile> files) {
+    return files.stream().mapToLong(HeapSizes::estimateDescriptor).sum();
+  }
+
+  private static long estimateDescriptor(DataFile file) {
+    long statisticsBytes =
+        file.statistics() instanceof PackedStatistics packed
+            ? packed.getByteCount()
+            : (long) DECODED_STATISTICS_BYTES * file.statistics().size();
+    return statisticsBytes + DESCRIPTOR_BYTES + file.objectName().length();
+  }
+}

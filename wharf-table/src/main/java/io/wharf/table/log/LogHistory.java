@@ -1,0 +1,157 @@
+package io.wharf.table.log;
+
+import io.wharf.table.Change;
+import io.wharf.table.CommitRecord;
+import io.wharf.table.HeapSizes;
+import io.wharf.table.Snapshot;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent entries and snapshots that a node keeps in memory. Not thread-safe.
+ *
+ * <p>Entries get half of the byte limit, the snapshots just before the newest a quarter, and older
+ * replay starts a quarter. One statement can change every file, and the writers beside it still
+ * need its entry, so four entries and three snapshots may stay whatever their size.
+ */
+final class LogHistory {
+  private static final int MIN_ENTRY_COUNT = 4;
+  private static final int REPLAY_STARTS_PER_HISTORY = 8;
+
+  private record RetainedEntry(
+      List<CommitRecord> commits, List<String> manifestNames, byte[] bytes, long weightBytes) {}
+
+  private final long maxEntryBytes;
+
+  /** Consecutive entries that end at the newest snapshot. */
+  private final NavigableMap<Long, RetainedEntry> entries = new TreeMap<>();
+
+  /** Snapshots spaced along the log, so that replay starts nearby. */
+  private final RetainedSnapshots replayStarts;
+
+  private final RetainedSnapshots recentSnapshots;
+
+  /** Joins {@code replayStarts} once its successor, and so its cost, is known. */
+  private Snapshot lastReplayStart;
+
+  private long bytesSinceReplayStart;
+  private long entryBytes;
+  private long appliedBytes;
+
+  LogHistory(Snapshot start, long maxBytes) {
+    maxEntryBytes = maxBytes / 2;
+    replayStarts = new RetainedSnapshots(maxBytes / 4);
+    recentSnapshots = new RetainedSnapshots(maxBytes / 4);
+    lastReplayStart = start;
+  }
+
+  /** Adds the entry that follows {@code previous}. */
+  void addEntry(Snapshot previous, AppliedEntry entry) {
+    Snapshot snapshot = entry.snapshot();
+    long heapBytes =
+        entry.bytes().length + entry.commits().stream().mapToLong(HeapSizes::estimateCommit).sum();
+    long weightBytes = Math.min(heapBytes, Math.max(1, maxEntryBytes / MIN_ENTRY_COUNT));
+    entries.put(
+        snapshot.getSequence(),
+        new RetainedEntry(entry.commits(), entry.manifestNames(), entry.bytes(), weightBytes));
+    appliedBytes += heapBytes;
+    entryBytes += weightBytes;
+    while (entryBytes > maxEntryBytes && entries.size() > 1) {
+      removeOldestEntry();
+    }
+    recentSnapshots.add(
+        previous, HeapSizes.estimateUnshared(previous, snapshot, listChangedTables(entry)));
+    bytesSinceReplayStart += heapBytes;
+    if (bytesSinceReplayStart > maxEntryBytes / REPLAY_STARTS_PER_HISTORY) {
+      replayStarts.add(lastReplayStart, HeapSizes.estimateUnshared(lastReplayStart, snapshot));
+      lastReplayStart = snapshot;
+      bytesSinceReplayStart = 0;
+    }
+  }
+
+  /** Drops the entries up to {@code sequence}, and the snapshots before it. */
+  void removeUpTo(long sequence, Snapshot latest) {
+    while (!entries.isEmpty() && entries.firstKey() <= sequence) {
+      removeOldestEntry();
+    }
+    replayStarts.removeBefore(sequence);
+    recentSnapshots.removeBefore(sequence);
+    if (lastReplayStart.getSequence() < sequence) {
+      lastReplayStart = latest;
+    }
+  }
+
+  /** Returns the decoded size of all entries that were ever added. */
+  long getAppliedBytes() {
+    return appliedBytes;
+  }
+
+  boolean hasEntry(long sequence) {
+    return entries.containsKey(sequence);
+  }
+
+  /** Returns the sequence of the oldest entry, or {@link Long#MAX_VALUE} if there is none. */
+  long getFirstSequence() {
+    return entries.isEmpty() ? Long.MAX_VALUE : entries.firstKey();
+  }
+
+  /** Returns the retained statements of entries (start, end]. */
+  List<CommitRecord> getCommits(long start, long end) {
+    return entries.subMap(start, false, end, true).values().stream()
+        .<CommitRecord>mapMulti((entry, target) -> entry.commits().forEach(target))
+        .toList();
+  }
+
+  /** Returns null if the entry is not retained. */
+  @Nullable LoggedChanges findChanges(long sequence) {
+    RetainedEntry entry = entries.get(sequence);
+    return entry == null
+        ? null
+        : new LoggedChanges(
+            sequence,
+            entry.commits().stream().flatMap(commit -> commit.changes().stream()).toList(),
+            entry.manifestNames());
+  }
+
+  /** Returns the stored entries that follow {@code sequence}, or none if the first is missing. */
+  List<byte[]> getEntriesAfter(long sequence, int maxCount) {
+    return hasEntry(sequence + 1)
+        ? entries.subMap(sequence + 1, sequence + 1 + maxCount).values().stream()
+            .map(RetainedEntry::bytes)
+            .toList()
+        : List.of();
+  }
+
+  /** Returns the newest retained snapshot at or before {@code sequence}, or null. */
+  @Nullable Snapshot findReplayStart(long sequence) {
+    Snapshot recent = recentSnapshots.findFloor(sequence);
+    if (recent != null) {
+      return recent;
+    }
+    return lastReplayStart.getSequence() <= sequence
+        ? lastReplayStart
+        : replayStarts.findFloor(sequence);
+  }
+
+  private void removeOldestEntry() {
+    entryBytes -= entries.pollFirstEntry().getValue().weightBytes();
+  }
+
+  private static Set<Long> listChangedTables(AppliedEntry entry) {
+    Set<Long> tableIds = new HashSet<>();
+    for (CommitRecord commit : entry.commits()) {
+      for (Change change : commit.changes()) {
+        if (change instanceof Change.TableChange table) {
+          tableIds.add(table.tableId());
+        } else if (change instanceof Change.AdvancePurge purge) {
+          tableIds.add(purge.tableId());
+        }
+      }
+    }
+    return tableIds;
+  }
+}

@@ -29,6 +29,7 @@ public final class BenchCommand implements Callable<Integer> {
     WRITERS,
     MERGE,
     HISTORY,
+    OVERLOAD,
     SCAN,
     CHECK,
     QUERIES
@@ -37,7 +38,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SCENARIO",
       description =
-          "generate, load, mixed, capacity, debris, writers, merge, history, queries, scan or check.")
+          "generate, load, mixed, capacity, debris, writers, merge, history, overload, queries, scan or check.")
   Scenario scenario = Scenario.MIXED;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the results to FILE.")
@@ -89,6 +90,7 @@ public final class BenchCommand implements Callable<Integer> {
         case WRITERS -> scenarios.runWriters();
         case MERGE -> scenarios.runMerge();
         case HISTORY -> scenarios.runHistory();
+        case OVERLOAD -> scenarios.runOverload();
         case SCAN -> scenarios.runScan();
         case CHECK -> scenarios.checkRecords();
         case QUERIES -> scenarios.runQueries();

@@ -183,7 +183,26 @@ final class Options {
       description = "Writes every call of history to FILE.")
   Optional<Path> callsFile = Optional.empty();
 
+  @Option(
+      names = "--large-sessions",
+      description = "Sessions of large statements in overload. Default: ${DEFAULT-VALUE}")
+  int largeSessionCount = 100;
+
+  @Option(
+      names = "--large-rows",
+      description = "Rows of the table that large statements read. Default: ${DEFAULT-VALUE}")
+  int largeRowCount = 10_000_000;
+
+  @Option(
+      names = "--idle-within",
+      description =
+          "Seconds for which overload lets canceled work continue. Default: ${DEFAULT-VALUE}")
+  int idleTimeoutSeconds = 2;
+
   void validate() {
+    requirePositive("--large-sessions", largeSessionCount);
+    requirePositive("--large-rows", largeRowCount);
+    requirePositive("--idle-within", idleTimeoutSeconds);
     requirePositive("--rate", readRate);
     requirePositive("--workers", workerCount);
     correctionCount.ifPresent(count -> requirePositive("--corrections", count));

@@ -6,6 +6,7 @@ import io.wharf.bench.driver.OpenLoopRun.Result;
 import io.wharf.bench.driver.Session;
 import io.wharf.bench.history.HistoryRun;
 import io.wharf.bench.oracle.HistoryFile;
+import io.wharf.bench.overload.OverloadRun;
 import io.wharf.bench.workload.Dataset;
 import io.wharf.bench.workload.Dataset.Corrections;
 import io.wharf.bench.workload.ParquetGenerator;
@@ -56,16 +57,44 @@ final class Scenarios {
 
   void runMixed() throws IOException, SQLException {
     Trial trial = startTrial(true);
+    measureMixed(trial, options.getWarmUp());
+    trial.verify(report);
+  }
+
+  /** A run of {@code mixed} without the MERGE first gives the unloaded latency. */
+  void runOverload() throws IOException, InterruptedException, SQLException {
+    Trial trial = startTrial(true);
+    Duration warmUp = options.getWarmUp();
+    if (warmUp.isPositive()) {
+      Result unloaded =
+          trial.runMixed(options.createProfile(options.readRate, warmUp, warmUp, Optional.empty()));
+      report.metrics.put("unloaded_dashboard_p99_ms", unloaded.dashboardP99Millis());
+    }
+    OverloadRun run = new OverloadRun(adminSession, options.urls);
+    run.start(options.seed, options.largeSessionCount, options.largeRowCount);
+    try {
+      measureMixed(trial, Duration.ZERO);
+    } finally {
+      OverloadRun.Result result = run.finish(Duration.ofSeconds(options.idleTimeoutSeconds));
+      report.metrics.putAll(result.metrics());
+      report.errors.addAll(0, result.violations());
+    }
+    try {
+      trial.verify(report);
+    } catch (SQLException error) {
+      report.errors.add("the final table could not be read: " + error);
+    }
+  }
+
+  private void measureMixed(Trial trial, Duration warmUp) throws SQLException {
     Duration duration = options.getDuration(300);
     Duration mergeOffset =
         options.mergeSecond.map(Duration::ofSeconds).orElse(duration.dividedBy(2));
     Result result =
         trial.runMixed(
-            options.createProfile(
-                options.readRate, options.getWarmUp(), duration, Optional.of(mergeOffset)));
+            options.createProfile(options.readRate, warmUp, duration, Optional.of(mergeOffset)));
     report.metrics.putAll(result.metrics());
     report.errors.addAll(result.violations());
-    trial.verify(report);
   }
 
   /**

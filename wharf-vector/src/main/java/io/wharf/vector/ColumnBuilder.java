@@ -130,7 +130,12 @@ public final class ColumnBuilder {
     }
   }
 
-  /** Appends rows [start, start + count) of {@code source}. */
+  /** Appends the last row again. A string shares its bytes. */
+public void repeatLastRow() {
+if (physicalType != PhysicalType.BYTES || (hasNulls && nulls[rowCount - 1])) { appendRow(getView(), rowCount - 1); return; }
+reserveRows(1); starts[rowCount] = starts[rowCount - 1]; ends[rowCount] = ends[rowCount - 1]; rowCount++; }
+
+/** Appends rows [start, start + count) of {@code source}. */
   public void appendRange(ColumnVector source, int start, int count) {
     reserveRows(count);
     switch (source) {

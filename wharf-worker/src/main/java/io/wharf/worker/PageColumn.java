@@ -29,9 +29,7 @@ final class PageColumn {
     values = new ColumnBuilder(type);
   }
 
-  long getRetainedBytes() {
-    return values.getRetainedBytes();
-  }
+  int getStringBytes() { return values.getStringBytes(); }
 
   /** Appends {@code rows[offset, offset + count)}. A page has at most {@link Batch#MAX_ROWS}. */
   void appendSelected(ColumnVector source, int[] rows, int offset, int count) {

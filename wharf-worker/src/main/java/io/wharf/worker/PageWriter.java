@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Packs one thread's rows for one destination into serialized pages. */
 final class PageWriter implements BatchSink {
-  private static final int MAX_BUFFERED_BYTES = 4 << 20;
+  private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
   private static final int[] ALL_ROWS = Buffers.createRange(0, Batch.MAX_ROWS);
 
@@ -62,11 +62,11 @@ final class PageWriter implements BatchSink {
   }
 
   private void reserveRows(int count) {
-    long retainedBytes = 0;
+    long stringBytes = 0;
     for (PageColumn column : pending) {
-      retainedBytes += column.getRetainedBytes();
+      stringBytes += column.getStringBytes();
     }
-    if (pending.size() < types.size() || retainedBytes > MAX_BUFFERED_BYTES) {
+    if (pending.size() < types.size() || stringBytes > MAX_BUFFERED_BYTES) {
       finish();
       pending = types.stream().map(PageColumn::new).toList();
     } else if (pendingRowCount + count > Batch.MAX_ROWS) {

@@ -1,4 +1,7 @@
 package io.wharf.exec.cache;
+import java.util.stream.IntStream;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 
 import io.wharf.schema.Field;
 import io.wharf.storage.DataFile;
@@ -38,6 +41,14 @@ import org.roaringbitmap.RoaringBitmap;
  * and deleted cardinality identify its rows, provided that a scan lists all of its files.
  */
 public final class FileBundle {
+/** Makes a scan read the files one by one, because a column's strings are too large for one segment. */
+public static final class ColumnTooLargeException extends WharfException { private static final long serialVersionUID = 1;
+
+private ColumnTooLargeException(Field field) { super(SqlState.INTERNAL_ERROR, "column \"%s\" is too large for a bundle".formatted(field.name())); } }
+
+private final Set<Integer> largeFieldIds = ConcurrentHashMap.newKeySet();
+
+
   /** The union of the deleted sets of all files, in some committed snapshot. */
   private volatile DeletedSet lastDeleted = DeletedSet.EMPTY;
 
@@ -80,7 +91,15 @@ public final class FileBundle {
     return findStatistics(field).filter(ColumnStatistics::isConstantLong).isEmpty();
   }
 
-  private Optional<ColumnStatistics> findStatistics(Field field) {
+  /** Returns whether loading {@code field} has failed with {@link ColumnTooLargeException}. */
+public boolean isTooLarge(Field field) { return largeFieldIds.contains(field.id()); }
+
+/** Returns those of the bundle's {@code positions} that are in {@code file}, as positions of the file. */
+public RoaringBitmap translatePositions(RoaringBitmap positions, DataFile file) {
+long first = firstPositions[IntStream.range(0, fileIds.length).filter(i -> fileIds[i] == file.id()).findFirst().orElseThrow()];
+return RoaringBitmap.addOffset(RoaringBitmap.and(positions, RoaringBitmap.bitmapOfRange(first, first + file.rowCount())), -first); }
+
+private Optional<ColumnStatistics> findStatistics(Field field) {
     return statisticsByFieldId.computeIfAbsent(field.id(), _ -> uniteStatistics(field));
   }
 
@@ -155,7 +174,8 @@ public final class FileBundle {
   List<PackedColumn> readColumns(List<Field> fields, Function<DataFile, RangeReader> opener) {
     List<Concatenation> columns =
         fields.stream().map(field -> new Concatenation(field.type(), getRowCount())).toList();
-    fields.forEach(field -> loadedFieldIds.add(field.id()));
+    for (Field field : fields) { if (isTooLarge(field)) { throw new ColumnTooLargeException(field); } loadedFieldIds.add(field.id()); }
+long[] stringBytes = new long[fields.size()];
     ColumnReader reader = new ColumnReader();
     for (DataFile file : files) {
 
@@ -168,7 +188,8 @@ public final class FileBundle {
           if (chunk == null) {
             columns.get(i).appendCopies(file.getConstant(field.id()), segment.rowCount());
           } else {
-            reader.open(input, chunk);
+            stringBytes[i] += segment.firstRow() == 0 ? chunk.getStringBytes() : 0;
+if (stringBytes[i] > CachedFile.MAX_SEGMENT_STRING_BYTES) { largeFieldIds.add(field.id()); throw new ColumnTooLargeException(field); } reader.open(input, chunk);
             columns
                 .get(i)
                 .append(

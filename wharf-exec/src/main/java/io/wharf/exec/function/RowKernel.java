@@ -1,4 +1,5 @@
 package io.wharf.exec.function;
+import io.wharf.vector.Batch;
 
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression.Call;
@@ -43,7 +44,8 @@ public final class RowKernel {
     }
     invocation.startBatch(arguments);
     for (int row = 0; row < rowCount; row++) {
-      invocation.setRow(row);
+      if (invocation.getOutput().getStringBytes() > Batch.MAX_STRING_BYTES) { throw new BatchTooLargeException(row); }
+invocation.setRow(row);
       if (skipsNulls && invocation.hasNullArgument()) {
         invocation.returnNull();
       } else {

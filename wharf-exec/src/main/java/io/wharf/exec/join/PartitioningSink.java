@@ -1,4 +1,5 @@
 package io.wharf.exec.join;
+import io.wharf.exec.spill.MemoryBudget;
 
 import io.wharf.exec.spill.Partitioning;
 import io.wharf.exec.spill.SpilledPartitions;
@@ -15,7 +16,7 @@ import java.util.List;
 
 /** Writes one driver's rows of either join input to spilled partitions, by the hash of the keys. */
 final class PartitioningSink implements BatchSink {
-  private static final int MAX_BUFFER_BYTES = 128 << 10;
+  private static final int MAX_BUFFER_BYTES = 128 << 10; private static final int MIN_BUFFER_BYTES = 8 << 10;
 
   private final JoinLayout layout;
   private final List<Type> types;
@@ -25,20 +26,20 @@ final class PartitioningSink implements BatchSink {
   private final BatchCodec codec = new BatchCodec();
   private final BatchBuilder[] buffers = new BatchBuilder[Partitioning.PARTITION_COUNT];
   private final long[] hashes = new long[Batch.MAX_ROWS];
-  private long unmatchableCount;
+  private final MemoryBudget.Lease lease; private long unmatchableCount; private int maxBufferBytes = MAX_BUFFER_BYTES;
 
   PartitioningSink(
       JoinLayout layout,
       List<Variable> columns,
       int[] keyIndexes,
       int level,
-      SpilledPartitions target) {
+      SpilledPartitions target, MemoryBudget.Lease lease) { this.lease = lease;
     this.layout = layout;
     this.types = Expressions.getTypes(columns);
     this.keyIndexes = keyIndexes;
     this.level = level;
     this.target = target;
-    Arrays.setAll(buffers, _ -> new BatchBuilder(types));
+    Arrays.setAll(buffers, _ -> new BatchBuilder(types)); while (maxBufferBytes > MIN_BUFFER_BYTES && !lease.tryResize((long) maxBufferBytes * buffers.length)) { maxBufferBytes /= 2; }
   }
 
   @Override
@@ -59,7 +60,7 @@ final class PartitioningSink implements BatchSink {
         flushPartition(partition);
       }
       buffers[partition].appendSelected(batch, partitioning.rows(), start, count);
-      if (buffers[partition].getRetainedBytes() > MAX_BUFFER_BYTES) {
+      if (buffers[partition].getRetainedBytes() > maxBufferBytes) {
         flushPartition(partition);
         buffers[partition] = new BatchBuilder(types);
       }
@@ -69,9 +70,7 @@ final class PartitioningSink implements BatchSink {
 
   @Override
   public void finish() {
-    for (int partition = 0; partition < buffers.length; partition++) {
-      flushPartition(partition);
-    }
+    for (int partition = 0; partition < buffers.length; partition++) { flushPartition(partition); buffers[partition] = new BatchBuilder(types); } lease.release();
   }
 
   private void flushPartition(int partition) {

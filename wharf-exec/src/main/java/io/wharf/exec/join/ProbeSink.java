@@ -1,4 +1,5 @@
 package io.wharf.exec.join;
+import io.wharf.vector.BatchSplitter;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -24,7 +25,7 @@ final class ProbeSink extends StreamingSink {
   private final JoinIndex.Prober prober;
   private final PairAssembler outputs;
   private final PairAssembler conditionInputs;
-  private final boolean tracksProbeMatches;
+  private final boolean tracksProbeMatches; private final int maxPairCount;
 
   /** Null if the join has no condition. */
   private final @Nullable RowFilter condition;
@@ -62,7 +63,7 @@ final class ProbeSink extends StreamingSink {
     this.buildMatched = buildMatched;
     this.slice = slice;
     this.ranges = ranges;
-    index = table.index();
+    index = table.index(); maxPairCount = table.pages().getMaxGatherRowCount();
     prober = index.openProber();
     outputs = new PairAssembler(layout.outputs, layout.unmatchedOnlyOutputs, layout, table);
     conditionInputs = new PairAssembler(layout.conditionInputs, layout, table);
@@ -175,7 +176,12 @@ final class ProbeSink extends StreamingSink {
    */
   private boolean processPairs(
       Batch probe, int[] rows, int[] ids, int pairCount, boolean distinctRows) {
-    int count = pairCount;
+    if (pairCount > maxPairCount) {
+boolean needsInput = true;
+for (int start = 0; needsInput && start < pairCount; start += maxPairCount) { int end = Math.min(pairCount, start + maxPairCount); runtime.checkpoint();
+needsInput = processPairs(probe, Arrays.copyOfRange(rows, start, end), Arrays.copyOfRange(ids, start, end), end - start, false); }
+return needsInput; }
+int count = pairCount;
     if (condition != null && count > 0) {
       selected = Buffers.reserve(selected, count);
       int[] inputRows = distinctRows && count == probe.rowCount() ? null : rows;
@@ -207,7 +213,7 @@ final class ProbeSink extends StreamingSink {
       return true;
     }
     int[] outputRows = distinctRows && count == probe.rowCount() ? null : rows;
-    return downstream.accept(outputs.assemble(probe, outputRows, ids, count));
+    return BatchSplitter.emitSlices(outputs.assemble(probe, outputRows, ids, count), downstream);
   }
 
   private void flagProbeRows(int[] rows, int count) {

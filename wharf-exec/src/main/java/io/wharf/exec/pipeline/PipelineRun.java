@@ -1,4 +1,5 @@
 package io.wharf.exec.pipeline;
+import io.wharf.vector.BatchSplitter;
 
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
@@ -119,7 +120,7 @@ final class PipelineRun {
     @Override
     public boolean accept(Batch batch) {
       runtime.checkpoint();
-      return !stopped && sink.accept(batch);
+      return !stopped && BatchSplitter.emitSlices(batch, sink);
     }
 
     /** Returns false if the time slice ended before the morsels did. */

@@ -1,4 +1,5 @@
 package io.wharf.exec.scan;
+import io.wharf.exec.cache.FileBundle;
 
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.FileBundler;
@@ -71,7 +72,7 @@ public final class MorselReader implements BatchSource.Reader {
           }
         } else if (morsel.positions() == null && TinyFile.isTiny(version.file())) {
           tinyRows = tinyRows == null ? new TinyFileRows(scan) : tinyRows;
-          tinyRows.append(version, workspace.selectedRows);
+          if (!tinyRows.tryAppend(version, workspace.selectedRows) && !readFile(version)) { return false; }
         } else if (!readFile(version)) {
           return false;
         }
@@ -93,11 +94,14 @@ public final class MorselReader implements BatchSource.Reader {
         workspace.mask.selectAll(version.file().rowCount());
         workspace.mask.removePositions(version.deleted().inlinePositions(), 0);
       }
-      return emitMatches(columns);
+      try { return emitMatches(columns); } catch (FileBundle.ColumnTooLargeException _) {
+// Columns are loaded before the first row is emitted.
+return selection.listFiles().stream().allMatch(file -> readFile(file, positions == null ? null : selection.bundle.translatePositions(positions, file.file()))); }
     }
 
-    private boolean readFile(FileVersion version) {
-      RoaringBitmap positions = morsel.positions();
+    private boolean readFile(FileVersion version) { return readFile(version, morsel.positions()); }
+
+private boolean readFile(FileVersion version, @Nullable RoaringBitmap positions) {
       RoaringBitmap candidates = positions != null ? positions : findCandidates(version.file());
       if (candidates != null && candidates.isEmpty()) {
         return true;

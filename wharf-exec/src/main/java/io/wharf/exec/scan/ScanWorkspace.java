@@ -51,10 +51,10 @@ final class ScanWorkspace {
   }
 
   /**
-   * Returns the workspace to its thread. Not called after a failure, which may leave it
+   * Returns the workspace to its thread, unless wide values have enlarged it. Not called after a failure, which may leave it
    * inconsistent.
    */
-  void release() {
+  void release() { if (segmentReader.hasLargeBuffers() || readers.stream().anyMatch(ColumnReader::hasLargeBuffers)) { return; }
     if (Thread.currentThread().isVirtual()) {
       boolean _ = SHARED_WORKSPACES.offer(this);
     } else {

@@ -33,9 +33,8 @@ final class TinyFileRows {
     return rowCount;
   }
 
-  /** Appends the live rows of {@code version}, using {@code liveRows} as scratch space. */
-  void append(FileVersion version, int[] liveRows) {
-    TinyFile file = scan.cache.getTinyFile(version.file(), scan.storeBytes);
+  /** Appends the live rows of {@code version}, using {@code liveRows} as scratch space. Returns false if they are too wide. */
+boolean tryAppend(FileVersion version, int[] liveRows) { TinyFile file = scan.cache.getTinyFile(version.file(), scan.storeBytes); if (!file.isDecoded()) { return false; }
     List<RoaringBitmap> deletedParts =
         scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
     int fileRowCount = version.file().rowCount();
@@ -69,7 +68,7 @@ final class TinyFileRows {
         }
       }
     }
-    rowCount += liveCount;
+    rowCount += liveCount; return true;
   }
 
   /** Returns the appended rows, which are valid until {@link #reset}. */

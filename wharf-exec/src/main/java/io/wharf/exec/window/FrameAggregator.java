@@ -1,4 +1,5 @@
 package io.wharf.exec.window;
+import io.wharf.exec.spill.MemoryBudget;
 
 import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
@@ -33,10 +34,13 @@ final class FrameAggregator {
   private final CallInput input;
   private final ColumnBuilder output;
 
+/** Covers the results and states, which can be far larger than the rows. */
+private final MemoryBudget.Lease lease;
+
   /** The states of the rows outside the chunk, which belong to every frame. */
   private final Level outerStates;
 
-  FrameAggregator(TaskRuntime runtime, WindowChunk chunk, WindowCall.Aggregated aggregated) {
+  FrameAggregator(TaskRuntime runtime, WindowChunk chunk, WindowCall.Aggregated aggregated, MemoryBudget.Lease lease) { this.lease = lease;
     this.runtime = runtime;
     this.chunk = chunk;
     call = aggregated.call();
@@ -92,7 +96,7 @@ final class FrameAggregator {
       boolean isFirst = row == chunk.partitions.getStart(row);
       int start = isFirst ? frames.starts()[row] : frames.ends()[row - 1];
       if (!isFirst && start == frames.ends()[row]) {
-        output.appendRow(output.getView(), row - 1);
+        output.repeatLastRow();
       } else {
         if (isFirst) {
           addOuterStates(accumulator, group);
@@ -221,7 +225,7 @@ final class FrameAggregator {
       } else {
         input.addStates(accumulator, groups, batch.getColumn(0));
       }
-      pendingCount = 0;
+      pendingCount = 0; lease.resize(accumulator.getRetainedBytes() + 2L * output.getStringBytes());
     }
   }
 }

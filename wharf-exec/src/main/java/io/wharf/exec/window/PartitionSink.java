@@ -1,4 +1,6 @@
 package io.wharf.exec.window;
+import io.wharf.vector.BatchSplitter;
+import java.util.stream.Stream;
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
@@ -29,7 +31,7 @@ final class PartitionSink implements BatchSink {
   private final TaskRuntime runtime;
   private final PlanNode.Window node;
   private final MemoryBudget.Lease lease;
-  private final BatchSink downstream;
+  private final List<MemoryBudget.Lease> resultLeases; private final BatchSink downstream;
   private final List<Type> types;
   private final RowComparator partitionComparator;
   private final Gatherer[] gatherers;
@@ -43,7 +45,7 @@ final class PartitionSink implements BatchSink {
       TaskRuntime runtime, PlanNode.Window node, MemoryBudget.Lease lease, BatchSink downstream) {
     this.runtime = runtime;
     this.node = node;
-    this.lease = lease;
+    this.lease = lease; resultLeases = Stream.generate(runtime.createMemoryBudget("window")::createLease).limit(node.calls().size()).toList();
     this.downstream = downstream;
     types = Expressions.getTypes(node.input().outputs());
     partitionComparator = new RowComparator(WindowChunk.resolvePartitioning(node));
@@ -91,7 +93,7 @@ final class PartitionSink implements BatchSink {
   public void finish() {
     emitRows();
     lease.release();
-    downstream.finish();
+    resultLeases.forEach(MemoryBudget.Lease::release); downstream.finish();
   }
 
   private boolean continuesPartition(Batch batch, int row) {
@@ -127,23 +129,23 @@ final class PartitionSink implements BatchSink {
 
   private boolean emitChunk(WindowChunk chunk, int start, int end) {
     ColumnVector[] results = new ColumnVector[node.calls().size()];
-    Arrays.setAll(results, i -> evaluateCall(chunk, node.calls().get(i)));
+    Arrays.setAll(results, i -> evaluateCall(chunk, node.calls().get(i), resultLeases.get(i)));
     Batch output = Batches.appendColumns(chunk.rows, results);
     for (int first = start; first < end; first += Batch.MAX_ROWS) {
       runtime.checkpoint();
       int[] range = Buffers.createRange(first, Math.min(end, first + Batch.MAX_ROWS));
-      if (!downstream.accept(Batches.selectAscending(gatherers, output, range, range.length))) {
+      if (!BatchSplitter.emitSlices(Batches.selectAscending(gatherers, output, range, range.length), downstream)) {
         return false;
       }
     }
     return true;
   }
 
-  private ColumnVector evaluateCall(WindowChunk chunk, WindowCall call) {
+  private ColumnVector evaluateCall(WindowChunk chunk, WindowCall call, MemoryBudget.Lease resultLease) {
     return switch (call) {
       case WindowCall.Builtin builtin -> BuiltinEvaluator.evaluate(chunk, builtin);
       case WindowCall.Aggregated aggregated ->
-          new FrameAggregator(runtime, chunk, aggregated).evaluate();
+          new FrameAggregator(runtime, chunk, aggregated, resultLease).evaluate();
     };
   }
 }

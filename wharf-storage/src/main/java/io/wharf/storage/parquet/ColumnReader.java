@@ -1,4 +1,5 @@
 package io.wharf.storage.parquet;
+import io.wharf.vector.Batch;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,7 +26,7 @@ public final class ColumnReader {
   private final DataPage page = new DataPage(dictionary);
   private final RowAssembler assembler = new RowAssembler();
   private int[] pageRows = {};
-  private int loadedPage = NO_PAGE;
+  private int loadedPage = NO_PAGE; private boolean hasLargeBuffers;
 
   /** Both are null before the first call of {@link #open}. */
   private @Nullable RangeReader input;
@@ -38,7 +39,7 @@ public final class ColumnReader {
   /** Starts to read {@code chunk}. It performs no I/O. */
   public void open(RangeReader input, ColumnChunk chunk) {
     this.input = input;
-    this.chunk = chunk;
+    this.chunk = chunk; hasLargeBuffers |= chunk.getStringBytes() / chunk.getRowCount() > Batch.MAX_STRING_BYTES / Batch.MAX_ROWS;
     locations = null;
   }
 
@@ -70,7 +71,10 @@ public final class ColumnReader {
     }
   }
 
-  private ColumnVector decodeRange(ColumnChunk current, int startRow, int rowCount) {
+  /** Returns whether it has opened a chunk of wide values, and so should not be kept for reuse. */
+public boolean hasLargeBuffers() { return hasLargeBuffers; }
+
+private ColumnVector decodeRange(ColumnChunk current, int startRow, int rowCount) {
     PageLocations pages = locatePages(current);
     int endRow = startRow + rowCount;
     int firstPage = pages.findPage(startRow);

@@ -25,7 +25,7 @@ public final class MemoryReservation implements AutoCloseable {
 
   /** Sets the reservation to {@code newBytes} for a consumer that cannot spill. */
   public void resize(long newBytes) {
-    if (!tryResize(newBytes)) {
+    if (!tryResize(newBytes) && !pool.tryOverdraw(newBytes - bytes)) {
       throw WharfException.format(
           SqlState.OUT_OF_MEMORY,
           "out of memory: %s could not reserve %d more bytes (%d reserved, limit %d)",
@@ -33,7 +33,7 @@ public final class MemoryReservation implements AutoCloseable {
           newBytes - bytes,
           pool.getReservedBytes(),
           pool.getLimitBytes());
-    }
+    } bytes = newBytes;
   }
 
   public long getBytes() {

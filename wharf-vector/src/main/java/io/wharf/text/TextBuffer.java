@@ -1,4 +1,5 @@
 package io.wharf.text;
+import io.wharf.memory.HeapGuard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -49,8 +50,7 @@ public final class TextBuffer {
           requiredLength,
           MAX_LENGTH);
     }
-    data =
-        Arrays.copyOf(data, Math.clamp(Math.max(2L * data.length, requiredLength), 64, MAX_LENGTH));
+    int newLength = Math.clamp(Math.max(2L * data.length, requiredLength), 64, MAX_LENGTH); HeapGuard.requireSpace(newLength); data = Arrays.copyOf(data, newLength);
   }
 
   public void appendByte(int value) {

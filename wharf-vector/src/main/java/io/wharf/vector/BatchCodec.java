@@ -1,4 +1,5 @@
 package io.wharf.vector;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -54,7 +55,8 @@ public final class BatchCodec {
   public byte[] encode(Batch batch) {
     int rowCount = batch.rowCount();
     int sizeBound = computeSizeBound(batch);
-    if (scratch.capacity() < sizeBound) {
+    if (scratch.capacity() < sizeBound) { HeapGuard.requireSpace(2L * sizeBound); // With the result.
+
       scratch = ByteBuffer.allocate(sizeBound).order(ByteOrder.LITTLE_ENDIAN);
     }
     scratch.clear().putInt(rowCount).putInt(batch.columns().length);

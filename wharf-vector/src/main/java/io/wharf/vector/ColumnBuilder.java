@@ -1,4 +1,5 @@
 package io.wharf.vector;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -203,7 +204,7 @@ reserveRows(1); starts[rowCount] = starts[rowCount - 1]; ends[rowCount] = ends[r
 
   private void reserveBytes(long length) {
     if (length > data.length - dataLength) {
-      data = Arrays.copyOf(data, computeCapacity(data.length, dataLength + length));
+      int newLength = computeCapacity(data.length, dataLength + length); HeapGuard.requireSpace(newLength); data = Arrays.copyOf(data, newLength);
     }
   }
 
@@ -231,7 +232,7 @@ reserveRows(1); starts[rowCount] = starts[rowCount - 1]; ends[rowCount] = ends[r
   }
 
   private void growRows(long requiredCapacity) {
-    capacity = computeCapacity(capacity, requiredCapacity);
+    capacity = computeCapacity(capacity, requiredCapacity); HeapGuard.requireSpace((long) Long.BYTES * capacity);
     switch (physicalType) {
       case LONG -> longs = Arrays.copyOf(longs, capacity);
       case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);

@@ -85,7 +85,9 @@ final class AttemptRegistry implements AutoCloseable {
     return attempt;
   }
 
-  int getAttemptCount() {
+  List<Attempt> listAttempts() { return List.copyOf(attempts.values()); }
+
+int getAttemptCount() {
     return attempts.size();
   }
 

@@ -1,4 +1,7 @@
 package io.wharf.worker;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.spill.SpillFile;
 
 import static java.util.Objects.requireNonNull;
 
@@ -32,7 +35,7 @@ final class PageStore implements AutoCloseable {
 
   private record InMemory(byte[] bytes) implements Page {}
 
-  private record Spilled(FileChannel file, long offset, int length, long checksum)
+  private record Spilled(SpillFile file, SpillFile.Block block, long checksum)
       implements Page {}
 
   private record BucketId(int exchangeId, int bucket) {}
@@ -43,15 +46,15 @@ final class PageStore implements AutoCloseable {
   }
 
   private final MemoryReservation memory;
-  private final Path spillDirectory;
+  private final SpillFile spillFile;
   private final Map<BucketId, Bucket> buckets = new HashMap<>();
   private final Map<Integer, List<Page>> pagesByExchangeId = new ConcurrentHashMap<>();
-  private @Nullable FileChannel spillFile;
+  
   private boolean closed;
 
-  PageStore(MemoryPool pool, Path spillDirectory) {
+  PageStore(MemoryPool pool, SpillFile spillFile) {
     this.memory = pool.createReservation();
-    this.spillDirectory = spillDirectory;
+    this.spillFile = spillFile;
   }
 
   synchronized void addPage(int exchangeId, int bucketIndex, byte[] bytes) {
@@ -95,39 +98,14 @@ final class PageStore implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     memory.close();
-    if (spillFile != null) {
-      try {
-        spillFile.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    spillFile.close();
   }
 
   private Bucket getBucket(int exchangeId, int bucketIndex) {
     return buckets.computeIfAbsent(new BucketId(exchangeId, bucketIndex), _ -> new Bucket());
   }
 
-  private Page spill(byte[] bytes) {
-    try {
-      if (spillFile == null) {
-        spillFile =
-            FileChannel.open(
-                spillDirectory.resolve(UUID.randomUUID() + ".exchange"),
-                StandardOpenOption.CREATE_NEW,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
-      }
-      SpillCounter.add(bytes.length);
-      long offset = spillFile.position();
-      for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-        spillFile.write(buffer);
-      }
-      return new Spilled(spillFile, offset, bytes.length, computeChecksum(bytes));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private Page spill(byte[] bytes) { return new Spilled(spillFile, spillFile.appendBytes(ByteBuffer.wrap(bytes)), computeChecksum(bytes));
   }
 
   private static List<byte[]> load(List<Page> pages) {
@@ -143,21 +121,7 @@ final class PageStore implements AutoCloseable {
   }
 
   private static byte[] readSpilled(Spilled page) {
-    byte[] bytes = new byte[page.length()];
-    try {
-      for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-        if (page.file().read(buffer, page.offset() + buffer.position()) < 0) {
-          throw new EOFException(
-              "exchange spill file ends before offset " + (page.offset() + page.length()));
-        }
-      }
-      if (computeChecksum(bytes) != page.checksum()) {
-        throw new IOException(
-            "exchange spill file has a wrong checksum at offset " + page.offset());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    byte[] bytes = page.file().readBytes(page.block()); if (computeChecksum(bytes) != page.checksum()) { throw WharfException.format(SqlState.IO_ERROR, "exchange spill file has a wrong checksum at offset %d", page.block().offset()); }
     return bytes;
   }
 

@@ -1,4 +1,6 @@
 package io.wharf.worker;
+import io.wharf.exec.spill.SpillFile;
+import io.wharf.memory.HeapGuard;
 
 import static java.util.Objects.requireNonNull;
 
@@ -85,7 +87,7 @@ public final class TaskService implements AutoCloseable {
   private final MemoryPool exchangeMemory;
   private final FileDirectory fileDirectory;
   private final StoredKeySets storedKeySets;
-  private final AttemptRegistry attempts;
+  private final AttemptRegistry attempts; private final ReclaimableMemory reclaimableMemory; private final SpillQuotas spillQuotas;
   private final CacheReplicator replicator;
 
   /** Registers the runtime's handlers with {@code rpc}. */
@@ -112,7 +114,7 @@ public final class TaskService implements AutoCloseable {
     this.fileDirectory =
         new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
     this.storedKeySets = new StoredKeySets(store);
-    this.attempts = new AttemptRegistry(rpc);
+    this.attempts = new AttemptRegistry(rpc); this.spillQuotas = new SpillQuotas(spillDirectory); this.reclaimableMemory = new ReclaimableMemory(scanService.getCache(), attempts); HeapGuard.addNode(reclaimableMemory);
     this.replicator =
         new CacheReplicator(rpc, scanService, fileDirectory, scheduler, configuration.cacheBytes());
     TaskRelay relay = new TaskRelay(rpc, SystemClock.INSTANCE, this::tryMergeOutputs);
@@ -304,7 +306,7 @@ public final class TaskService implements AutoCloseable {
 
   @Override
   public void close() {
-    attempts.close();
+    HeapGuard.removeNode(reclaimableMemory); attempts.close();
     scheduler.close();
   }
 
@@ -373,7 +375,7 @@ public final class TaskService implements AutoCloseable {
             taskCount,
             memory,
             spillDirectory,
-            new PageStore(exchangeMemory, spillDirectory),
+            spillQuotas, new PageStore(exchangeMemory, new SpillFile(() -> spillDirectory, () -> spillQuotas.getQuota(statement))),
             sourceFactory);
     attempts.add(new AttemptId(statement.statementId(), attemptNumber), attempt);
     return attempt;

@@ -1,4 +1,5 @@
 package io.wharf.coordinator.scheduler;
+import java.util.concurrent.Semaphore;
 
 import io.wharf.exec.scan.KeyRuns;
 import io.wharf.exec.scan.KeySet;
@@ -19,6 +20,14 @@ import java.util.concurrent.Future;
 final class KeySetMerger {
   private static final int KEYS_PER_MERGE = 1 << 20;
   private static final int MIN_CONCURRENT_MERGES = 8;
+
+/** A smaller union never waits. Dense keys take about 32 times their serialized size while they are united. */
+private static final int SERIALIZED_BYTES_PER_PERMIT = 32 << 10;
+
+/** The unions of all statements share an eighth of the heap, and a larger one runs alone. */
+private static final int UNION_PERMIT_COUNT = (int) (Runtime.getRuntime().maxMemory() / 8 / 32 / SERIALIZED_BYTES_PER_PERMIT);
+
+private static final Semaphore UNION_PERMITS = new Semaphore(UNION_PERMIT_COUNT, true);
 
   /**
    * A smaller union is read back, because its keys select files more exactly than its directory.
@@ -42,7 +51,7 @@ final class KeySetMerger {
     KeySet keys =
         source.isStorable()
             ? mergeStorable(source.tableId(), parts.stream().map(KeySet::deserialize).toList())
-            : KeySet.unionSerialized(parts, Runtime.getRuntime().maxMemory() / 2);
+            : uniteResident(parts);
     byte[] serialized =
         parts.size() == 1 && !source.isStorable() ? parts.getFirst() : keys.serialize();
     MergedKeySet merged = new MergedKeySet(keys, serialized, null);
@@ -51,7 +60,12 @@ final class KeySetMerger {
         : merged;
   }
 
-  private KeySet mergeStorable(long tableId, List<KeySet> parts) {
+  private static KeySet uniteResident(List<byte[]> parts) {
+int permitCount = Math.clamp(parts.stream().mapToLong(part -> part.length).sum() / SERIALIZED_BYTES_PER_PERMIT, 0, UNION_PERMIT_COUNT);
+if (permitCount > 0) { UNION_PERMITS.acquireUninterruptibly(permitCount); }
+try { return KeySet.unionSerialized(parts, Runtime.getRuntime().maxMemory() / 2); } finally { UNION_PERMITS.release(permitCount); } }
+
+private KeySet mergeStorable(long tableId, List<KeySet> parts) {
     List<KeySet> residentParts = parts.stream().filter(part -> !part.isStored()).toList();
     List<KeySet> runs = new ArrayList<>(parts.stream().filter(KeySet::isStored).toList());
     if (runs.isEmpty()) {

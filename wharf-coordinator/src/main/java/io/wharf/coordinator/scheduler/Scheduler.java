@@ -108,9 +108,7 @@ public final class Scheduler implements AutoCloseable {
         startSequence,
         priority,
         useResultCache,
-        false,
-        false,
-        null);
+        false, false, null, Long.MAX_VALUE);
   }
 
   /**

@@ -1,4 +1,5 @@
 package io.wharf.exec.aggregate;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -129,7 +130,7 @@ final class KeyHashTable {
       throw WharfException.format(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "hash table exceeds %d keys", MAX_KEY_COUNT);
     }
-    long[] table = new long[Math.max(16, Integer.highestOneBit(2 * keyCount - 1) << 1)];
+    int slotCount = Math.max(16, Integer.highestOneBit(2 * keyCount - 1) << 1); HeapGuard.requireSpace((long) Long.BYTES * slotCount); long[] table = new long[slotCount];
     int mask = table.length - 1;
     for (long slot : slots) {
       if (slot != 0) {

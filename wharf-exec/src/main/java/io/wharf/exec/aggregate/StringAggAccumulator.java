@@ -1,4 +1,5 @@
 package io.wharf.exec.aggregate;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
@@ -94,7 +95,7 @@ final class StringAggAccumulator implements Accumulator {
       bufferBytes += buffer.capacity();
     } else if (buffer.remaining() < length) {
       int capacity = States.computeCapacity(buffer.capacity(), buffer.position() + length);
-      bufferBytes += capacity - buffer.capacity();
+      HeapGuard.requireSpace(capacity); bufferBytes += capacity - buffer.capacity();
       buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
     }
     buffers[group] = buffer;

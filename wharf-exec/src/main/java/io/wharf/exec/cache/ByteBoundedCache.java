@@ -66,7 +66,14 @@ public final class ByteBoundedCache {
     return maxBytes;
   }
 
-  long getRetainedBytes() {
+  /** Evicts {@code bytes} and lowers the limit, to no less than a third of the maximum. Returns the evicted bytes. */
+long shrinkLimit(long bytes) { long retainedBytes = getRetainedBytes(); setLimit(retainedBytes - bytes); return Math.max(0, retainedBytes - getRetainedBytes()); }
+
+void growLimit(long bytes) { setLimit(entries.policy().eviction().orElseThrow().getMaximum() + bytes); }
+
+private void setLimit(long bytes) { entries.policy().eviction().orElseThrow().setMaximum(Math.clamp(bytes, maxBytes / 3, maxBytes)); }
+
+long getRetainedBytes() {
     return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 

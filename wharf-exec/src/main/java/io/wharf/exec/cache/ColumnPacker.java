@@ -1,4 +1,5 @@
 package io.wharf.exec.cache;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.type.Type;
 import io.wharf.vector.BytesColumn;
@@ -104,7 +105,7 @@ public final class ColumnPacker {
       contiguous &= column.getStart(row) == firstStart + offsets[row];
       offsets[row + 1] = Math.addExact(offsets[row], column.getEnd(row) - column.getStart(row));
     }
-    if (contiguous) {
+    HeapGuard.requireSpace(offsets[rowCount]); if (contiguous) {
       return new Dictionary(
           Arrays.copyOfRange(column.data(), firstStart, firstStart + offsets[rowCount]),
           offsets,

@@ -187,7 +187,12 @@ public final class DataCache {
     contents.retainFiles(isLive);
   }
 
-  public FileBundler getBundler() {
+  /** See {@link ByteBoundedCache#shrinkLimit}. The partial results of dashboards keep their share. */
+public long shrinkLimit(long bytes) { return cache.shrinkLimit(bytes); }
+
+public void growLimit(long bytes) { cache.growLimit(bytes); }
+
+public FileBundler getBundler() {
     return bundler;
   }
 

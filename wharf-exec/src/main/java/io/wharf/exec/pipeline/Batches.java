@@ -1,4 +1,5 @@
 package io.wharf.exec.pipeline;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -138,7 +139,7 @@ public final class Batches {
           rowCount,
           length);
     }
-    byte[] data = new byte[(int) length];
+    HeapGuard.requireSpace(length); byte[] data = new byte[(int) length];
     int[] starts = new int[rowCount];
     int[] ends = new int[rowCount];
     for (int row = 0, position = 0; row < rowCount; row++) {

@@ -1,4 +1,5 @@
 package io.wharf.exec.pipeline;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
@@ -89,7 +90,7 @@ public final class TaskRuntime {
   }
 
   /** Throws if the task was canceled, and lets tasks of a higher priority run. */
-  public void checkpoint() {
+  public void checkpoint() { if (account.getLevel() > 0) { HeapGuard.awaitCollection(); }
     context.checkCanceled();
     MorselScheduler.yieldIfPreempted();
   }
@@ -102,7 +103,7 @@ public final class TaskRuntime {
 
   /** Returns a file that is created by its first write. */
   public SpillFile createSpillFile() {
-    SpillFile file = new SpillFile(context::getSpillDirectory);
+    SpillFile file = new SpillFile(context::getSpillDirectory, context::getSpillQuota);
     releaseActions.add(file::close);
     return file;
   }

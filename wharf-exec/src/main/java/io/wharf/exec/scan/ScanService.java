@@ -143,7 +143,9 @@ public final class ScanService {
     return byteCounts;
   }
 
-  public long getCachedBytes() {
+  public DataCache getCache() { return cache; }
+
+public long getCachedBytes() {
     return cache.getRetainedBytes();
   }
 

@@ -1,4 +1,5 @@
 package io.wharf.exec.task;
+import io.wharf.exec.spill.SpillQuota;
 
 import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.memory.MemoryPool;
@@ -39,6 +40,9 @@ public interface TaskContext {
 
   /** Returns an existing directory for spill files. Whoever creates a file deletes it. */
   Path getSpillDirectory();
+
+/** Returns the limit on the spill files of the statement on this node. */
+default SpillQuota getSpillQuota() { return SpillQuota.UNLIMITED; }
 
   /**
    * Throws 57014 if the task was canceled. Called at least once for each morsel and in long loops.

@@ -1,4 +1,5 @@
 package io.wharf.server.cli;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -109,6 +110,7 @@ abstract class NodeCommand implements Callable<Integer> {
     if (options.warmUpSeconds > 0) {
       HeapSizer.start();
     }
-    CompilerWarmUp.run(configuration, Duration.ofSeconds(options.warmUpSeconds));
+    HeapGuard.start();
+CompilerWarmUp.run(configuration, Duration.ofSeconds(options.warmUpSeconds));
   }
 }

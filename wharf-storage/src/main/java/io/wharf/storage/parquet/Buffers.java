@@ -1,4 +1,5 @@
 package io.wharf.storage.parquet;
+import io.wharf.memory.HeapGuard;
 
 import io.wharf.storage.RangeReader;
 import java.io.IOException;
@@ -82,7 +83,7 @@ final class Buffers {
   }
 
   static int computeCapacity(int currentLength, int requiredLength) {
-    return Math.max(requiredLength, (int) Math.min(2L * currentLength, MAX_BYTES));
+    int capacity = Math.max(requiredLength, (int) Math.min(2L * currentLength, MAX_BYTES)); HeapGuard.requireSpace(capacity); return capacity;
   }
 
   /**

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param profilesOperators whether tasks measure their operators, and discard the client's rows
  * @param modifiesRows whether the statement writes rows or markers
  * @param quota null if the user has no memory limit
+ * @param tempFileLimitBytes the most bytes in the statement's spill files on each node
  */
 public record StatementContext(
     UUID statementId,
@@ -25,8 +26,8 @@ public record StatementContext(
     boolean useResultCache,
     boolean profilesOperators,
     boolean modifiesRows,
-    @Nullable MemoryQuota quota) {
-  public StatementContext withQuota(@Nullable MemoryQuota newQuota) {
+    @Nullable MemoryQuota quota, long tempFileLimitBytes) {
+  public StatementContext withLimits(@Nullable MemoryQuota newQuota, long newTempFileLimitBytes) {
     return new StatementContext(
         statementId,
         coordinator,
@@ -35,8 +36,7 @@ public record StatementContext(
         priority,
         useResultCache,
         profilesOperators,
-        modifiesRows,
-        newQuota);
+        modifiesRows, newQuota, newTempFileLimitBytes);
   }
 
   /** Returns this context for EXPLAIN ANALYZE, which measures the operators. */
@@ -49,8 +49,7 @@ public record StatementContext(
         priority,
         useResultCache,
         true,
-        modifiesRows,
-        quota);
+        modifiesRows, quota, tempFileLimitBytes);
   }
 
   public StatementContext withModification() {
@@ -62,7 +61,6 @@ public record StatementContext(
         priority,
         useResultCache,
         profilesOperators,
-        true,
-        quota);
+        true, quota, tempFileLimitBytes);
   }
 }

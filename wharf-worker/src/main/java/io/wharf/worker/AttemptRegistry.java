@@ -87,6 +87,8 @@ final class AttemptRegistry implements AutoCloseable {
 
   List<Attempt> listAttempts() { return List.copyOf(attempts.values()); }
 
+boolean isCanceledBeforeStart(AttemptId id) { return earlyReleases.getIfPresent(id) != null; }
+
 int getAttemptCount() {
     return attempts.size();
   }

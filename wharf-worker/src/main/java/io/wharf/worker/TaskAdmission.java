@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  */
 final class TaskAdmission {
   private static final long HEAP_BYTES_PER_TASK_THREAD = 64 << 20;
-  private static final int MIN_TASK_COUNT = 16; static final int LONG_TASKS_PER_PERMIT = 8;
+private static final int MIN_TASK_COUNT = 16;  private static final int LONG_TASKS_PER_PERMIT = 8;
 
   private final Semaphore permits;
   private final Semaphore longTaskPermits; private final Duration lease;

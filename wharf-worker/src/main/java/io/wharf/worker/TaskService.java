@@ -125,7 +125,8 @@ public final class TaskService implements AutoCloseable {
         request -> attempts.get(request.attempt()).releaseSplits(request.helperCount()));
     rpc.register(FetchScanProgress.class, attempts::listProgress);
     TaskAdmission admission = TaskAdmission.create(configuration.threadCount());
-    rpc.register(RunTask.class, task -> admission.run(() -> runTask(task, LocalInputs.NONE)));
+    BulkTaskQueue bulkTasks = new BulkTaskQueue(operatorMemory.getLimitBytes());
+rpc.register(RunTask.class, task -> bulkTasks.runTask(task, () -> attempts.isCanceledBeforeStart(task.getAttemptId()), () -> admission.run(() -> runTask(task, LocalInputs.NONE))));
     rpc.register(
         AbandonProducer.class,
         request -> {

@@ -229,7 +229,7 @@ private boolean readFile(FileVersion version, @Nullable RoaringBitmap positions)
     private boolean appendPendingRows(Batch batch) {
       pendingRows = pendingRows == null ? new BatchBuilder(scan.getOutputTypes()) : pendingRows;
       pendingRows.append(batch);
-      return pendingRows.getRowCount() <= Batch.MAX_ROWS - MIN_DIRECT_ROW_COUNT
+      return (pendingRows.getRowCount() <= Batch.MAX_ROWS - MIN_DIRECT_ROW_COUNT && pendingRows.getStringBytes() < Batch.MAX_STRING_BYTES)
           || flushPendingRows();
     }
 

@@ -53,7 +53,10 @@ public final class DataFileWriter implements AutoCloseable {
   /** One task may write this many, however many tasks there are. */
   private static final int MIN_TASK_PARTITION_LIMIT = 20_000;
 
-  private static final int DESCRIPTOR_BYTES = 400;
+  /** Beyond that, a partition needs this much of the pool, so that its empty buffers force no write. */
+private static final int PARTITION_BYTES_PER_FIELD = 1024;
+
+private static final int DESCRIPTOR_BYTES = 400;
   private static final int DESCRIPTOR_BYTES_PER_FIELD = 150;
 
   private final TableDefinition table;
@@ -69,7 +72,7 @@ public final class DataFileWriter implements AutoCloseable {
   private final AtomicInteger nextSinkIndex = new AtomicInteger();
   private final Queue<DataFile> files = new ConcurrentLinkedQueue<>();
   private final WriterMemory memory;
-  private final int maxPartitionCount;
+  private final long maxPartitionCount;
 
   /** Rows that have left their partition's buffer. */
   private record PendingFile(List<Value> partitionValues, RowBuffer rows, long bytes) {}
@@ -94,7 +97,7 @@ public final class DataFileWriter implements AutoCloseable {
     this.maxPartitionCount =
         Math.max(
             MIN_TASK_PARTITION_LIMIT,
-            MAX_STATEMENT_PARTITION_COUNT / context.task().getTaskCount());
+            Math.min(MAX_STATEMENT_PARTITION_COUNT / context.task().getTaskCount(), context.task().getMemoryPool().getLimitBytes() / PARTITION_BYTES_PER_FIELD / (fields.size() + 1)));
     this.memory = new WriterMemory(context.task().getMemoryPool());
   }
 

@@ -16,7 +16,7 @@ private static final int MIN_COUNTED_TEXT_LENGTH = 64 << 10;
 private static final int HEAP_BYTES_PER_CHARACTER = 100;
 
 /** A statement that runs alone may be this many times longer than those that run together. */
-private static final int SINGLE_STATEMENT_FACTOR = 6;
+private static final int SINGLE_STATEMENT_FACTOR = 4;
 
 private final int sharedTextLength; private final Semaphore characters; private final Duration timeout;
 

@@ -1,87 +1,191 @@
 package io.wharf.tests;
-import org.postgresql.PGConnection;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import java.math.BigDecimal;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletionException;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
-import io.wharf.bench.suite.Rows;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.bench.suite.Rows;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Runs statements whose rows, lists or intermediate results exceed the heaps of real processes. */
 final class LargeStatementTest {
-@TempDir private static Path directory; private static TestCluster cluster;
+  @TempDir private static Path directory;
+  private static TestCluster cluster;
 
-@BeforeAll static void startCluster() {
-cluster = TestCluster.start(directory, 1, 2, "--worker-heap=384m", "--coordinator-heap=384m", "--threads=2");
-execute("CREATE TABLE big AS SELECT i::bigint id, i::bigint * 7 cust, i % 10 d, md5(i::text) s FROM generate_series(1, 200000) i"); }
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        TestCluster.start(
+            directory, 1, 2, "--worker-heap=384m", "--coordinator-heap=384m", "--threads=2");
+    execute(
+        "CREATE TABLE big AS SELECT i::bigint id, i::bigint * 7 cust, i % 10 d, md5(i::text) s FROM generate_series(1, 200000) i");
+  }
 
-@AfterAll static void stopCluster() { cluster.close(); }
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
 
-@AfterEach void requireAllNodes() { assertThat(queryLong("SELECT count(*) FROM system.nodes WHERE reachable")).isEqualTo(3); }
+  @AfterEach
+  void requireAllNodes() {
+    assertThat(queryLong("SELECT count(*) FROM system.nodes WHERE reachable")).isEqualTo(3);
+  }
 
-@Test void compactsScansAndJoinsMegabyteStrings() {
-execute("CREATE TABLE docs (id int, body text) WITH (auto_compaction = false)");
-for (int first = 100; first < 700; first += 30) { execute("INSERT INTO docs SELECT i, i || repeat('x', 1000000) FROM generate_series(%d, %d) i".formatted(first, first + 29)); }
-assertThat(queryLong("SELECT sum(octet_length(body)) FROM docs")).isEqualTo(600 * 1_000_003L);
-execute("OPTIMIZE docs");
-assertThat(queryLong("SELECT sum(octet_length(body)) FROM docs")).isEqualTo(600 * 1_000_003L);
-assertThat(queryLong("SELECT sum(octet_length(body || s)) FROM big JOIN docs ON docs.id = 100 + d WHERE big.id <= 1000 AND docs.id < 110")).isEqualTo(1000 * 1_000_035L); }
+  @Test
+  void compactsScansAndJoinsMegabyteStrings() {
+    execute("CREATE TABLE docs (id int, body text) WITH (auto_compaction = false)");
+    for (int first = 100; first < 700; first += 30) {
+      execute(
+          "INSERT INTO docs SELECT i, i || repeat('x', 1000000) FROM generate_series(%d, %d) i"
+              .formatted(first, first + 29));
+    }
+    assertThat(queryLong("SELECT sum(octet_length(body)) FROM docs")).isEqualTo(600 * 1_000_003L);
+    execute("OPTIMIZE docs");
+    assertThat(queryLong("SELECT sum(octet_length(body)) FROM docs")).isEqualTo(600 * 1_000_003L);
+    assertThat(
+            queryLong(
+                "SELECT sum(octet_length(body || s)) FROM big JOIN docs ON docs.id = 100 + d WHERE big.id <= 1000 AND docs.id < 110"))
+        .isEqualTo(1000 * 1_000_035L);
+  }
 
-@Test void subtractsDeletedRowsOfSmallFilesWithWideValues() {
-execute("CREATE TABLE notes (id int, body text) WITH (auto_compaction = false)");
-for (int first = 1000; first < 7000; first += 150) { execute("INSERT INTO notes SELECT i, i || repeat('x', 100000) FROM generate_series(%d, %d) i".formatted(first, first + 149)); }
-String query = "SELECT sum(octet_length(body) + id) FROM notes";
-for (int remainder = 0; remainder < 3; remainder++) { int firstLiveRemainder = remainder;
-assertThat(queryLong(query)).isEqualTo(LongStream.range(1000, 7000).filter(id -> id % 70 >= firstLiveRemainder).map(id -> id + 100_004).sum());
-execute("DELETE FROM notes WHERE id % 70 = " + remainder); } }
+  @Test
+  void subtractsDeletedRowsOfSmallFilesWithWideValues() {
+    execute("CREATE TABLE notes (id int, body text) WITH (auto_compaction = false)");
+    for (int first = 1000; first < 7000; first += 150) {
+      execute(
+          "INSERT INTO notes SELECT i, i || repeat('x', 100000) FROM generate_series(%d, %d) i"
+              .formatted(first, first + 149));
+    }
+    String query = "SELECT sum(octet_length(body) + id) FROM notes";
+    for (int remainder = 0; remainder < 3; remainder++) {
+      int firstLiveRemainder = remainder;
+      assertThat(queryLong(query))
+          .isEqualTo(
+              LongStream.range(1000, 7000)
+                  .filter(id -> id % 70 >= firstLiveRemainder)
+                  .map(id -> id + 100_004)
+                  .sum());
+      execute("DELETE FROM notes WHERE id % 70 = " + remainder);
+    }
+  }
 
-@Test void slicesExpressionsThatExpandValues() {
-assertThat(queryLong("SELECT sum(octet_length(repeat(s, 8192)) + id) FROM big WHERE id <= 3000")).isEqualTo(3000 * 262_144L + 3000 * 3001 / 2);
-assertThat(queryLong("SELECT sum(id) FROM big WHERE id <= 3000 AND octet_length(repeat(s, 8192 + d)) = 262144")).isEqualTo(10 * 300 * 301 / 2);
-assertSqlState("SELECT max(octet_length(repeat(s, 20000000))) FROM big WHERE id = 1", "53200"); }
+  @Test
+  void slicesExpressionsThatExpandValues() {
+    assertThat(
+            queryLong("SELECT sum(octet_length(repeat(s, 8192)) + id) FROM big WHERE id <= 3000"))
+        .isEqualTo(3000 * 262_144L + 3000 * 3001 / 2);
+    assertThat(
+            queryLong(
+                "SELECT sum(id) FROM big WHERE id <= 3000 AND octet_length(repeat(s, 8192 + d)) = 262144"))
+        .isEqualTo(10 * 300 * 301 / 2);
+    assertSqlState("SELECT max(octet_length(repeat(s, 20000000))) FROM big WHERE id = 1", "53200");
+  }
 
-@Test void sharesOrRefusesLargeWindowResults() {
-assertThat(queryLong("SELECT min(octet_length(a)) FROM (SELECT string_agg(s, ',') OVER (PARTITION BY d) a FROM big WHERE d = 0) w")).isEqualTo(20_000 * 33 - 1);
-assertSqlState("SELECT min(octet_length(a)) FROM (SELECT string_agg(s, ',') OVER (ORDER BY id) a FROM big WHERE d = 0) w", "53200"); }
+  @Test
+  void sharesOrRefusesLargeWindowResults() {
+    assertThat(
+            queryLong(
+                "SELECT min(octet_length(a)) FROM (SELECT string_agg(s, ',') OVER (PARTITION BY d) a FROM big WHERE d = 0) w"))
+        .isEqualTo(20_000 * 33 - 1);
+    assertSqlState(
+        "SELECT min(octet_length(a)) FROM (SELECT string_agg(s, ',') OVER (ORDER BY id) a FROM big WHERE d = 0) w",
+        "53200");
+  }
 
-@Test void looksUpLongListsOfPairs() {
-String pairs = LongStream.rangeClosed(1, 20_000).mapToObj(id -> "(%d,%d)".formatted(id, 7 * id + id % 2)).collect(Collectors.joining(","));
-assertThat(queryLong("SELECT count(*) FROM big WHERE (id, cust) IN (" + pairs + ")")).isEqualTo(10_000);
-assertThat(queryLong("SELECT count(*) FROM big WHERE id BETWEEN 19901 AND 20100 AND ((id, CASE WHEN d > 0 THEN cust END) IN (" + pairs + ")) IS NULL")).isEqualTo(10); }
+  @Test
+  void looksUpLongListsOfPairs() {
+    String pairs =
+        LongStream.rangeClosed(1, 20_000)
+            .mapToObj(id -> "(%d,%d)".formatted(id, 7 * id + id % 2))
+            .collect(Collectors.joining(","));
+    assertThat(queryLong("SELECT count(*) FROM big WHERE (id, cust) IN (" + pairs + ")"))
+        .isEqualTo(10_000);
+    assertThat(
+            queryLong(
+                "SELECT count(*) FROM big WHERE id BETWEEN 19901 AND 20100 AND ((id, CASE WHEN d > 0 THEN cust END) IN ("
+                    + pairs
+                    + ")) IS NULL"))
+        .isEqualTo(10);
+  }
 
-@Test void queuesLongStatements() {
-String query = LongStream.rangeClosed(1, 100_000).mapToObj(id -> Long.toString(3 * id)).collect(Collectors.joining(",", "SELECT count(*) FROM big WHERE id IN (", ")"));
-assertThat(Collections.nCopies(16, query).stream().gather(Gatherers.mapConcurrent(16, LargeStatementTest::queryLong))).containsOnly(66_666L); }
+  @Test
+  void queuesLongStatements() {
+    String query =
+        LongStream.rangeClosed(1, 100_000)
+            .mapToObj(id -> Long.toString(3 * id))
+            .collect(Collectors.joining(",", "SELECT count(*) FROM big WHERE id IN (", ")"));
+    assertThat(
+            Collections.nCopies(16, query).stream()
+                .gather(Gatherers.mapConcurrent(16, LargeStatementTest::queryLong)))
+        .containsOnly(66_666L);
+  }
 
-@Test void slowsAClientThatCopiesMoreThanTheHeap() throws SQLException {
-execute("CREATE TABLE copied (body text) WITH (auto_compaction = false)");
-byte[] line = ("x".repeat(1_000_000) + "\n").getBytes(StandardCharsets.UTF_8);
-try (Connection connection = cluster.connect(0)) { var copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY copied FROM STDIN");
-for (int row = 0; row < 600; row++) { copy.writeToCopy(line, 0, line.length); }
-assertThat(copy.endCopy()).isEqualTo(600); }
-assertThat(queryLong("SELECT sum(octet_length(body)) FROM copied")).isEqualTo(600_000_000); }
+  @Test
+  void slowsAClientThatCopiesMoreThanTheHeap() throws SQLException {
+    execute("CREATE TABLE copied (body text) WITH (auto_compaction = false)");
+    byte[] line = ("x".repeat(1_000_000) + "\n").getBytes(StandardCharsets.UTF_8);
+    try (Connection connection = cluster.connect(0)) {
+      var copy =
+          connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY copied FROM STDIN");
+      for (int row = 0; row < 600; row++) {
+        copy.writeToCopy(line, 0, line.length);
+      }
+      assertThat(copy.endCopy()).isEqualTo(600);
+    }
+    assertThat(queryLong("SELECT sum(octet_length(body)) FROM copied")).isEqualTo(600_000_000);
+  }
 
-@Test void refusesTooManyPartitions() { assertSqlState("CREATE TABLE parts WITH (partitioning = 'i') AS SELECT i FROM generate_series(1, 1000000) i", "54000"); }
+  @Test
+  void refusesTooManyPartitions() {
+    assertSqlState(
+        "CREATE TABLE parts WITH (partitioning = 'i') AS SELECT i FROM generate_series(1, 1000000) i",
+        "54000");
+  }
 
-@Test void limitsSpillFiles() { assertSqlState("SET temp_file_limit = '20MB'; SELECT a.s, b.s FROM big a, big b ORDER BY 1, 2", "53400"); }
+  @Test
+  void limitsSpillFiles() {
+    assertSqlState(
+        "SET temp_file_limit = '20MB'; SELECT a.s, b.s FROM big a, big b ORDER BY 1, 2", "53400");
+  }
 
-private static void assertSqlState(String sql, String expected) { assertThatThrownBy(() -> execute(sql)).cause().isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(expected)); }
+  private static void assertSqlState(String sql, String expected) {
+    assertThatThrownBy(() -> execute(sql))
+        .cause()
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(expected));
+  }
 
-private static void execute(String sql) { try (Connection connection = cluster.connect(0); Statement statement = connection.createStatement()) { statement.execute(sql); } catch (SQLException e) { throw new CompletionException(e); } }
+  private static void execute(String sql) {
+    try (Connection connection = cluster.connect(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw new CompletionException(e);
+    }
+  }
 
-private static long queryLong(String query) { try (Connection connection = cluster.connect(0); Statement statement = connection.createStatement()) { return ((BigDecimal) Rows.read(statement, query).getFirst().getFirst()).longValueExact(); } catch (SQLException e) { throw new CompletionException(e); } }
+  private static long queryLong(String query) {
+    try (Connection connection = cluster.connect(0);
+        Statement statement = connection.createStatement()) {
+      return ((BigDecimal) Rows.read(statement, query).getFirst().getFirst()).longValueExact();
+    } catch (SQLException e) {
+      throw new CompletionException(e);
+    }
+  }
 }

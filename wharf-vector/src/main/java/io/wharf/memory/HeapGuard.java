@@ -1,107 +1,185 @@
 package io.wharf.memory;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.util.List;
 import java.util.Objects;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
-
-import java.lang.management.ManagementFactory;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * The budget of the whole process, which also covers what no {@link MemoryPool} accounts for. When the heap is nearly full, long tasks and
- * large allocations pause while a collection measures the live data. If that is too large, caches shrink, and then the largest tasks fail
- * instead of the node. See journal/memory.md. Thread-safe.
+ * The budget of the whole process, which also covers what no {@link MemoryPool} accounts for. When
+ * the heap is nearly full, long tasks and large allocations pause while a collection measures the
+ * live data. If that is too large, caches shrink, and then the largest tasks fail instead of the
+ * node. See journal/memory.md. Thread-safe.
  */
 public final class HeapGuard {
-private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
-private static final long PERCENT = MAX_BYTES / 100;
-private static final long COLLECTION_USED_BYTES = 90 * PERCENT;
-private static final long ALLOCATION_LIVE_BYTES = 85 * PERCENT;
-private static final long FAILURE_LIVE_BYTES = 80 * PERCENT;
-private static final long TARGET_LIVE_BYTES = 72 * PERCENT;
-private static final long MAX_ALLOCATION_BYTES = 25 * PERCENT;
-private static final long MIN_CHECKED_BYTES = 1 << 20;
-private static final long MIN_REFUSED_BYTES = 8 << 20;
-private static final long POLL_NANOS = 10_000_000;
-private static final long RESTORE_INTERVAL_NANOS = 2_000_000_000;
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long PERCENT = MAX_BYTES / 100;
+  private static final long COLLECTION_USED_BYTES = 90 * PERCENT;
+  private static final long ALLOCATION_LIVE_BYTES = 85 * PERCENT;
+  private static final long FAILURE_LIVE_BYTES = 80 * PERCENT;
+  private static final long TARGET_LIVE_BYTES = 72 * PERCENT;
+  private static final long MAX_ALLOCATION_BYTES = 25 * PERCENT;
+  private static final long MIN_CHECKED_BYTES = 1 << 20;
+  private static final long MIN_REFUSED_BYTES = 8 << 20;
+  private static final long POLL_NANOS = 10_000_000;
+  private static final long RESTORE_INTERVAL_NANOS = 2_000_000_000;
 
-/** A node's memory that can be given up. */
-public interface Reclaimable {
-/** Lowers the limit of the caches by up to {@code bytes}, and returns the bytes that were evicted. */
-long shrinkCaches(long bytes);
+  /** A node's memory that can be given up. */
+  public interface Reclaimable {
+    /**
+     * Lowers the limit of the caches by up to {@code bytes}, and returns the bytes that were
+     * evicted.
+     */
+    long shrinkCaches(long bytes);
 
-/** Raises the limit of the caches by up to {@code bytes}. */
-void growCaches(long bytes);
+    /** Raises the limit of the caches by up to {@code bytes}. */
+    void growCaches(long bytes);
 
-/** Fails the largest tasks that together hold about {@code bytes}. */
-void failLargestTasks(long bytes); }
+    /** Fails the largest tasks that together hold about {@code bytes}. */
+    void failLargestTasks(long bytes);
+  }
 
-private static final List<Reclaimable> NODES = new CopyOnWriteArrayList<>();
+  private static final List<Reclaimable> NODES = new CopyOnWriteArrayList<>();
 
-/** The largest allocation that waits for a collection, or 0. */
-private static final AtomicLong REQUESTED_BYTES = new AtomicLong();
+  /** The largest allocation that waits for a collection, or 0. */
+  private static final AtomicLong REQUESTED_BYTES = new AtomicLong();
 
-/** The result of the last collection, and the allocations that it allowed. */
-private static final AtomicLong LIVE_BYTES = new AtomicLong();
+  /** The result of the last collection, and the allocations that it allowed. */
+  private static final AtomicLong LIVE_BYTES = new AtomicLong();
 
-private static final AtomicLong COLLECTION_COUNT = new AtomicLong();
-private static volatile boolean isRunning;
-private static volatile boolean isCollecting;
+  private static final AtomicLong COLLECTION_COUNT = new AtomicLong();
+  private static volatile boolean isRunning;
+  private static volatile boolean isCollecting;
 
-private HeapGuard() {}
+  private HeapGuard() {}
 
-/** Monitors the heap until the process exits. Called once. */
-public static void start() { isRunning = true; Thread.ofPlatform().daemon().name("heap-guard").start(HeapGuard::monitorHeap); }
+  /** Monitors the heap until the process exits. Called once. */
+  public static void start() {
+    isRunning = true;
+    Thread.ofPlatform().daemon().name("heap-guard").start(HeapGuard::monitorHeap);
+  }
 
-public static void addNode(Reclaimable node) { NODES.add(node); }
+  public static void addNode(Reclaimable node) {
+    NODES.add(node);
+  }
 
-public static void removeNode(Reclaimable node) { NODES.remove(node); }
+  public static void removeNode(Reclaimable node) {
+    NODES.remove(node);
+  }
 
-/** Returns once an array of {@code bytes} fits into the heap, or throws 53200. A small one costs one comparison. */
-public static void requireSpace(long bytes) { if (bytes >= MIN_CHECKED_BYTES) { requireLargeSpace(bytes); } }
+  /**
+   * Returns once an array of {@code bytes} fits into the heap, or throws 53200. A small one costs
+   * one comparison.
+   */
+  public static void requireSpace(long bytes) {
+    if (bytes >= MIN_CHECKED_BYTES) {
+      requireLargeSpace(bytes);
+    }
+  }
 
-/** Waits while the live data is being measured. */
-public static void awaitCollection() { while (isCollecting) { LockSupport.parkNanos(POLL_NANOS / 4); } }
+  /** Waits while the live data is being measured. */
+  public static void awaitCollection() {
+    while (isCollecting) {
+      LockSupport.parkNanos(POLL_NANOS / 4);
+    }
+  }
 
-private static void requireLargeSpace(long bytes) {
-if (bytes > MAX_ALLOCATION_BYTES) { throw WharfException.format(SqlState.OUT_OF_MEMORY, "out of memory: a buffer of %d bytes exceeds the limit of %d, a quarter of the node's heap", bytes, MAX_ALLOCATION_BYTES); }
-if (!isRunning || getUsedBytes() + bytes <= COLLECTION_USED_BYTES) { return; }
-long count = COLLECTION_COUNT.get();
-REQUESTED_BYTES.accumulateAndGet(bytes, Math::max);
-while (isRunning && COLLECTION_COUNT.get() == count) { LockSupport.parkNanos(POLL_NANOS / 4); }
-if (LIVE_BYTES.addAndGet(bytes) > ALLOCATION_LIVE_BYTES && bytes >= MIN_REFUSED_BYTES) {
-throw WharfException.format(SqlState.OUT_OF_MEMORY, "out of memory: a buffer of %d bytes does not fit beside %d live bytes into a heap of %d", bytes, LIVE_BYTES.addAndGet(-bytes), MAX_BYTES); } }
+  private static void requireLargeSpace(long bytes) {
+    if (bytes > MAX_ALLOCATION_BYTES) {
+      throw WharfException.format(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: a buffer of %d bytes exceeds the limit of %d, a quarter of the node's heap",
+          bytes,
+          MAX_ALLOCATION_BYTES);
+    }
+    if (!isRunning || getUsedBytes() + bytes <= COLLECTION_USED_BYTES) {
+      return;
+    }
+    long count = COLLECTION_COUNT.get();
+    REQUESTED_BYTES.accumulateAndGet(bytes, Math::max);
+    while (isRunning && COLLECTION_COUNT.get() == count) {
+      LockSupport.parkNanos(POLL_NANOS / 4);
+    }
+    if (LIVE_BYTES.addAndGet(bytes) > ALLOCATION_LIVE_BYTES && bytes >= MIN_REFUSED_BYTES) {
+      throw WharfException.format(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: a buffer of %d bytes does not fit beside %d live bytes into a heap of %d",
+          bytes,
+          LIVE_BYTES.addAndGet(-bytes),
+          MAX_BYTES);
+    }
+  }
 
-private static void monitorHeap() {
-try { long restoreNanos = System.nanoTime();
-while (isRunning) { LockSupport.parkNanos(POLL_NANOS);
-if ((REQUESTED_BYTES.get() > 0 || getUsedBytes() > COLLECTION_USED_BYTES) && collectAndReclaim()) { restoreNanos = System.nanoTime(); }
-else if (System.nanoTime() - restoreNanos > RESTORE_INTERVAL_NANOS) { NODES.forEach(node -> node.growCaches(2 * PERCENT)); restoreNanos = System.nanoTime(); } }
-} finally { isRunning = false; isCollecting = false; } }
+  private static void monitorHeap() {
+    try {
+      long restoreNanos = System.nanoTime();
+      while (isRunning) {
+        LockSupport.parkNanos(POLL_NANOS);
+        if ((REQUESTED_BYTES.get() > 0 || getUsedBytes() > COLLECTION_USED_BYTES)
+            && collectAndReclaim()) {
+          restoreNanos = System.nanoTime();
+        } else if (System.nanoTime() - restoreNanos > RESTORE_INTERVAL_NANOS) {
+          NODES.forEach(node -> node.growCaches(2 * PERCENT));
+          restoreNanos = System.nanoTime();
+        }
+      }
+    } finally {
+      isRunning = false;
+      isCollecting = false;
+    }
+  }
 
-/** Returns whether the live data exceeded its target. */
-private static boolean collectAndReclaim() {
-isCollecting = true; System.gc();
-long liveBytes = measureLiveBytes(); long requestedBytes = REQUESTED_BYTES.getAndSet(0);
-LIVE_BYTES.set(reclaimMemory(NODES, liveBytes, requestedBytes));
-COLLECTION_COUNT.incrementAndGet(); isCollecting = false;
-return liveBytes + requestedBytes > TARGET_LIVE_BYTES; }
+  /** Returns whether the live data exceeded its target. */
+  private static boolean collectAndReclaim() {
+    isCollecting = true;
+    System.gc();
+    long liveBytes = measureLiveBytes();
+    long requestedBytes = REQUESTED_BYTES.getAndSet(0);
+    LIVE_BYTES.set(reclaimMemory(NODES, liveBytes, requestedBytes));
+    COLLECTION_COUNT.incrementAndGet();
+    isCollecting = false;
+    return liveBytes + requestedBytes > TARGET_LIVE_BYTES;
+  }
 
-/** Returns what remains of {@code liveBytes} after caches have shrunk. */
-static long reclaimMemory(List<Reclaimable> nodes, long liveBytes, long requestedBytes) {
-long remainingBytes = liveBytes;
-for (Reclaimable node : nodes) { if (remainingBytes + requestedBytes > TARGET_LIVE_BYTES) { remainingBytes -= node.shrinkCaches(remainingBytes + requestedBytes - TARGET_LIVE_BYTES); } }
-for (Reclaimable node : nodes) { if (remainingBytes > FAILURE_LIVE_BYTES) { node.failLargestTasks(remainingBytes - TARGET_LIVE_BYTES); } }
-return remainingBytes; }
+  /** Returns what remains of {@code liveBytes} after caches have shrunk. */
+  static long reclaimMemory(List<Reclaimable> nodes, long liveBytes, long requestedBytes) {
+    long remainingBytes = liveBytes;
+    for (Reclaimable node : nodes) {
+      if (remainingBytes + requestedBytes > TARGET_LIVE_BYTES) {
+        remainingBytes -= node.shrinkCaches(remainingBytes + requestedBytes - TARGET_LIVE_BYTES);
+      }
+    }
+    for (Reclaimable node : nodes) {
+      if (remainingBytes > FAILURE_LIVE_BYTES) {
+        node.failLargestTasks(remainingBytes - TARGET_LIVE_BYTES);
+      }
+    }
+    return remainingBytes;
+  }
 
-/** An explicit collection moves all live data to the old generation, which is then the largest pool. */
-private static long measureLiveBytes() {
-return ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP).map(MemoryPoolMXBean::getCollectionUsage).filter(Objects::nonNull).mapToLong(MemoryUsage::getUsed).max().orElseThrow(); }
+  /**
+   * An explicit collection moves all live data to the old generation, which is then the largest
+   * pool.
+   */
+  private static long measureLiveBytes() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .map(MemoryPoolMXBean::getCollectionUsage)
+        .filter(Objects::nonNull)
+        .mapToLong(MemoryUsage::getUsed)
+        .max()
+        .orElseThrow();
+  }
 
-private static long getUsedBytes() { Runtime runtime = Runtime.getRuntime(); return runtime.totalMemory() - runtime.freeMemory(); }
+  private static long getUsedBytes() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory();
+  }
 }

@@ -5,9 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A limit on reserved bytes: a node's, or a query's within its node's. Thread-safe. */
 public final class MemoryPool {
-  private static final int SMALL_TASK_RATIO = 64; private static final int OVERDRAFT_RATIO = 2;
+  private static final int SMALL_TASK_RATIO = 64;
+  private static final int OVERDRAFT_RATIO = 2;
 
-private final String name;
+  private final String name;
   private final long limitBytes;
   private final @Nullable MemoryPool parent;
   private final AtomicLong reservedBytes = new AtomicLong();
@@ -42,11 +43,15 @@ private final String name;
     return name;
   }
 
-  boolean tryReserve(long bytes) { return tryReserve(bytes, false); }
+  boolean tryReserve(long bytes) {
+    return tryReserve(bytes, false);
+  }
 
-private boolean tryReserve(long bytes, boolean mayOverdraw) {
-long allowedBytes = limitBytes + (mayOverdraw && parent == null ? limitBytes / OVERDRAFT_RATIO : 0);
-if (reservedBytes.addAndGet(bytes) <= allowedBytes && (parent == null || parent.tryReserve(bytes, mayOverdraw))) {
+  private boolean tryReserve(long bytes, boolean mayOverdraw) {
+    long allowedBytes =
+        limitBytes + (mayOverdraw && parent == null ? limitBytes / OVERDRAFT_RATIO : 0);
+    if (reservedBytes.addAndGet(bytes) <= allowedBytes
+        && (parent == null || parent.tryReserve(bytes, mayOverdraw))) {
       return true;
     }
     reservedBytes.addAndGet(-bytes);
@@ -54,13 +59,16 @@ if (reservedBytes.addAndGet(bytes) <= allowedBytes && (parent == null || parent.
   }
 
   /**
- * Reserves a small amount beyond the limit of the node's pool, so that large tasks that have filled it cannot make a short one fail.
- * The limits of the pools between still hold.
- */
-boolean tryOverdraw(long bytes) {
-return parent != null && reservedBytes.get() + bytes <= limitBytes / SMALL_TASK_RATIO && tryReserve(bytes, true); }
+   * Reserves a small amount beyond the limit of the node's pool, so that large tasks that have
+   * filled it cannot make a short one fail. The limits of the pools between still hold.
+   */
+  boolean tryOverdraw(long bytes) {
+    return parent != null
+        && reservedBytes.get() + bytes <= limitBytes / SMALL_TASK_RATIO
+        && tryReserve(bytes, true);
+  }
 
-void release(long bytes) {
+  void release(long bytes) {
     reservedBytes.addAndGet(-bytes);
     if (parent != null) {
       parent.release(bytes);

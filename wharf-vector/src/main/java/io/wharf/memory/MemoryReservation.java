@@ -33,7 +33,8 @@ public final class MemoryReservation implements AutoCloseable {
           newBytes - bytes,
           pool.getReservedBytes(),
           pool.getLimitBytes());
-    } bytes = newBytes;
+    }
+    bytes = newBytes;
   }
 
   public long getBytes() {

@@ -1,10 +1,10 @@
 package io.wharf.text;
-import io.wharf.memory.HeapGuard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import io.wharf.type.Decimals;
 import java.util.Arrays;
 
@@ -50,7 +50,9 @@ public final class TextBuffer {
           requiredLength,
           MAX_LENGTH);
     }
-    int newLength = Math.clamp(Math.max(2L * data.length, requiredLength), 64, MAX_LENGTH); HeapGuard.requireSpace(newLength); data = Arrays.copyOf(data, newLength);
+    int newLength = Math.clamp(Math.max(2L * data.length, requiredLength), 64, MAX_LENGTH);
+    HeapGuard.requireSpace(newLength);
+    data = Arrays.copyOf(data, newLength);
   }
 
   public void appendByte(int value) {

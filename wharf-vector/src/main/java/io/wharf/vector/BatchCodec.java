@@ -1,8 +1,8 @@
 package io.wharf.vector;
-import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import io.wharf.type.PhysicalType;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -55,7 +55,8 @@ public final class BatchCodec {
   public byte[] encode(Batch batch) {
     int rowCount = batch.rowCount();
     int sizeBound = computeSizeBound(batch);
-    if (scratch.capacity() < sizeBound) { HeapGuard.requireSpace(2L * sizeBound); // With the result.
+    if (scratch.capacity() < sizeBound) {
+      HeapGuard.requireSpace(2L * sizeBound); // With the result.
 
       scratch = ByteBuffer.allocate(sizeBound).order(ByteOrder.LITTLE_ENDIAN);
     }

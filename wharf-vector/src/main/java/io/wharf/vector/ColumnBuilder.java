@@ -1,8 +1,8 @@
 package io.wharf.vector;
-import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -132,11 +132,18 @@ public final class ColumnBuilder {
   }
 
   /** Appends the last row again. A string shares its bytes. */
-public void repeatLastRow() {
-if (physicalType != PhysicalType.BYTES || (hasNulls && nulls[rowCount - 1])) { appendRow(getView(), rowCount - 1); return; }
-reserveRows(1); starts[rowCount] = starts[rowCount - 1]; ends[rowCount] = ends[rowCount - 1]; rowCount++; }
+  public void repeatLastRow() {
+    if (physicalType != PhysicalType.BYTES || (hasNulls && nulls[rowCount - 1])) {
+      appendRow(getView(), rowCount - 1);
+      return;
+    }
+    reserveRows(1);
+    starts[rowCount] = starts[rowCount - 1];
+    ends[rowCount] = ends[rowCount - 1];
+    rowCount++;
+  }
 
-/** Appends rows [start, start + count) of {@code source}. */
+  /** Appends rows [start, start + count) of {@code source}. */
   public void appendRange(ColumnVector source, int start, int count) {
     reserveRows(count);
     switch (source) {
@@ -204,7 +211,9 @@ reserveRows(1); starts[rowCount] = starts[rowCount - 1]; ends[rowCount] = ends[r
 
   private void reserveBytes(long length) {
     if (length > data.length - dataLength) {
-      int newLength = computeCapacity(data.length, dataLength + length); HeapGuard.requireSpace(newLength); data = Arrays.copyOf(data, newLength);
+      int newLength = computeCapacity(data.length, dataLength + length);
+      HeapGuard.requireSpace(newLength);
+      data = Arrays.copyOf(data, newLength);
     }
   }
 
@@ -232,7 +241,8 @@ reserveRows(1); starts[rowCount] = starts[rowCount - 1]; ends[rowCount] = ends[r
   }
 
   private void growRows(long requiredCapacity) {
-    capacity = computeCapacity(capacity, requiredCapacity); HeapGuard.requireSpace((long) Long.BYTES * capacity);
+    capacity = computeCapacity(capacity, requiredCapacity);
+    HeapGuard.requireSpace((long) Long.BYTES * capacity);
     switch (physicalType) {
       case LONG -> longs = Arrays.copyOf(longs, capacity);
       case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);

@@ -1,5 +1,4 @@
 package io.wharf.worker;
-import io.wharf.exec.spill.SpillQuota;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
@@ -9,6 +8,7 @@ import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.exec.scan.MorselClaims;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.exec.scan.TableScan;
+import io.wharf.exec.spill.SpillQuota;
 import io.wharf.exec.task.TaskContext;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.expression.EvaluationContext;
@@ -26,20 +26,25 @@ import org.jspecify.annotations.Nullable;
 
 /** One task attempt on this node, from its start until its output is released. Thread-safe. */
 final class Attempt implements TaskContext {
-  private static final long MIN_HEAVY_NANOS = 500_000_000; private static final long MIN_HEAVY_BYTES = 4 << 20;
+  private static final long MIN_HEAVY_NANOS = 500_000_000;
+  private static final long MIN_HEAVY_BYTES = 4 << 20;
 
-private final long startNanos = System.nanoTime(); private final StatementContext statement;
+  private final long startNanos = System.nanoTime();
+  private final StatementContext statement;
   private final int taskIndex;
   private final int taskCount;
   private final MemoryPool memoryPool;
-  private final Path spillDirectory; private final SpillQuotas spillQuotas;
+  private final Path spillDirectory;
+  private final SpillQuotas spillQuotas;
   private final PageStore pageStore;
   private final ProducerLosses producerLosses = new ProducerLosses();
   private final ResultStream results = new ResultStream();
   private final BiFunction<PlanNode, Attempt, BatchSource> sourceFactory;
   private final List<TableScan> scans = new CopyOnWriteArrayList<>();
   private final List<ExchangeSource> exchangeInputs = new CopyOnWriteArrayList<>();
-  private volatile boolean released; private volatile boolean hasRun; private volatile boolean isOutOfMemory;
+  private volatile boolean released;
+  private volatile boolean hasRun;
+  private volatile boolean isOutOfMemory;
 
   /** Null until the fragment's partitioned scan is open. */
   @GuardedBy("this")
@@ -56,13 +61,16 @@ private final long startNanos = System.nanoTime(); private final StatementContex
       int taskIndex,
       int taskCount,
       MemoryPool memoryPool,
-      Path spillDirectory, SpillQuotas spillQuotas, PageStore pageStore,
+      Path spillDirectory,
+      SpillQuotas spillQuotas,
+      PageStore pageStore,
       BiFunction<PlanNode, Attempt, BatchSource> sourceFactory) {
     this.statement = statement;
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
     this.memoryPool = memoryPool;
-    this.spillDirectory = spillDirectory; this.spillQuotas = spillQuotas;
+    this.spillDirectory = spillDirectory;
+    this.spillQuotas = spillQuotas;
     this.pageStore = pageStore;
     this.sourceFactory = sourceFactory;
   }
@@ -130,19 +138,30 @@ private final long startNanos = System.nanoTime(); private final StatementContex
   }
 
   /** Frees what was read ahead, once the attempt has run. */
-  void closeInputs() { hasRun = true;
+  void closeInputs() {
+    hasRun = true;
     exchangeInputs.forEach(ExchangeSource::close);
   }
 
   /** Returns whether the attempt holds much memory or has been running for long. */
-boolean isHeavy() { return memoryPool.getReservedBytes() >= MIN_HEAVY_BYTES || (!hasRun && System.nanoTime() - startNanos >= MIN_HEAVY_NANOS); }
+  boolean isHeavy() {
+    return memoryPool.getReservedBytes() >= MIN_HEAVY_BYTES
+        || (!hasRun && System.nanoTime() - startNanos >= MIN_HEAVY_NANOS);
+  }
 
-/** Makes the attempt fail with 53200 at its next check. */
-void failForMemory() { isOutOfMemory = true; results.finish(createMemoryError()); }
+  /** Makes the attempt fail with 53200 at its next check. */
+  void failForMemory() {
+    isOutOfMemory = true;
+    results.finish(createMemoryError());
+  }
 
-private static WharfException createMemoryError() { return new WharfException(SqlState.OUT_OF_MEMORY, "out of memory: the heap of a node is nearly full, and this statement is among its largest"); }
+  private static WharfException createMemoryError() {
+    return new WharfException(
+        SqlState.OUT_OF_MEMORY,
+        "out of memory: the heap of a node is nearly full, and this statement is among its largest");
+  }
 
-/** Makes the attempt stop at its next check. */
+  /** Makes the attempt stop at its next check. */
   void cancel() {
     released = true;
   }
@@ -203,10 +222,16 @@ private static WharfException createMemoryError() { return new WharfException(Sq
     return spillDirectory;
   }
 
-@Override public SpillQuota getSpillQuota() { return spillQuotas.getQuota(statement); }
+  @Override
+  public SpillQuota getSpillQuota() {
+    return spillQuotas.getQuota(statement);
+  }
 
   @Override
-  public void checkCanceled() { if (isOutOfMemory) { throw createMemoryError(); }
+  public void checkCanceled() {
+    if (isOutOfMemory) {
+      throw createMemoryError();
+    }
     if (released) {
       throw new WharfException(SqlState.QUERY_CANCELED, "task was canceled");
     }

@@ -85,11 +85,15 @@ final class AttemptRegistry implements AutoCloseable {
     return attempt;
   }
 
-  List<Attempt> listAttempts() { return List.copyOf(attempts.values()); }
+  List<Attempt> listAttempts() {
+    return List.copyOf(attempts.values());
+  }
 
-boolean isCanceledBeforeStart(AttemptId id) { return earlyReleases.getIfPresent(id) != null; }
+  boolean isCanceledBeforeStart(AttemptId id) {
+    return earlyReleases.getIfPresent(id) != null;
+  }
 
-int getAttemptCount() {
+  int getAttemptCount() {
     return attempts.size();
   }
 

@@ -29,7 +29,9 @@ final class PageColumn {
     values = new ColumnBuilder(type);
   }
 
-  int getStringBytes() { return values.getStringBytes(); }
+  int getStringBytes() {
+    return values.getStringBytes();
+  }
 
   /** Appends {@code rows[offset, offset + count)}. A page has at most {@link Batch#MAX_ROWS}. */
   void appendSelected(ColumnVector source, int[] rows, int offset, int count) {

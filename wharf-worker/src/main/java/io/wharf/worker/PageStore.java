@@ -1,31 +1,22 @@
 package io.wharf.worker;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
-import io.wharf.exec.spill.SpillFile;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.exec.spill.SpillCounter;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.spill.SpillFile;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.worker.protocol.ExchangeOutput;
 import io.wharf.worker.protocol.FetchPages;
-import java.io.EOFException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The exchange output of one attempt: in memory while the pool allows, then in a file. Thread-safe.
@@ -35,8 +26,7 @@ final class PageStore implements AutoCloseable {
 
   private record InMemory(byte[] bytes) implements Page {}
 
-  private record Spilled(SpillFile file, SpillFile.Block block, long checksum)
-      implements Page {}
+  private record Spilled(SpillFile file, SpillFile.Block block, long checksum) implements Page {}
 
   private record BucketId(int exchangeId, int bucket) {}
 
@@ -49,7 +39,7 @@ final class PageStore implements AutoCloseable {
   private final SpillFile spillFile;
   private final Map<BucketId, Bucket> buckets = new HashMap<>();
   private final Map<Integer, List<Page>> pagesByExchangeId = new ConcurrentHashMap<>();
-  
+
   private boolean closed;
 
   PageStore(MemoryPool pool, SpillFile spillFile) {
@@ -105,7 +95,9 @@ final class PageStore implements AutoCloseable {
     return buckets.computeIfAbsent(new BucketId(exchangeId, bucketIndex), _ -> new Bucket());
   }
 
-  private Page spill(byte[] bytes) { return new Spilled(spillFile, spillFile.appendBytes(ByteBuffer.wrap(bytes)), computeChecksum(bytes));
+  private Page spill(byte[] bytes) {
+    return new Spilled(
+        spillFile, spillFile.appendBytes(ByteBuffer.wrap(bytes)), computeChecksum(bytes));
   }
 
   private static List<byte[]> load(List<Page> pages) {
@@ -121,7 +113,13 @@ final class PageStore implements AutoCloseable {
   }
 
   private static byte[] readSpilled(Spilled page) {
-    byte[] bytes = page.file().readBytes(page.block()); if (computeChecksum(bytes) != page.checksum()) { throw WharfException.format(SqlState.IO_ERROR, "exchange spill file has a wrong checksum at offset %d", page.block().offset()); }
+    byte[] bytes = page.file().readBytes(page.block());
+    if (computeChecksum(bytes) != page.checksum()) {
+      throw WharfException.format(
+          SqlState.IO_ERROR,
+          "exchange spill file has a wrong checksum at offset %d",
+          page.block().offset());
+    }
     return bytes;
   }
 

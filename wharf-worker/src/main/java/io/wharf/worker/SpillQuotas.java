@@ -1,24 +1,36 @@
 package io.wharf.worker;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.nio.file.Path;
 import io.wharf.exec.spill.SpillQuota;
 import io.wharf.worker.protocol.StatementContext;
+import java.nio.file.Path;
 import java.util.UUID;
 
 /** Divides a node's disk space for spill files among statements. Thread-safe. */
 final class SpillQuotas {
-private static final long MAX_FREE_SPACE_FLOOR_BYTES = 4L << 30;
+  private static final long MAX_FREE_SPACE_FLOOR_BYTES = 4L << 30;
 
-private final SpillQuota nodeQuota;
+  private final SpillQuota nodeQuota;
 
-/** The spill files of a statement keep its quota alive. */
-private final Cache<UUID, SpillQuota> quotasByStatementId = Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+  /** The spill files of a statement keep its quota alive. */
+  private final Cache<UUID, SpillQuota> quotasByStatementId =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
-/** Allows half of the free space, and always leaves some: the store or other nodes may share the disk. */
-SpillQuotas(Path directory) {
-long usableBytes = directory.toFile().getUsableSpace(); long floorBytes = Math.min(MAX_FREE_SPACE_FLOOR_BYTES, usableBytes / 10);
-nodeQuota = SpillQuota.createForNode(usableBytes / 2, () -> directory.toFile().getUsableSpace() > floorBytes); }
+  /**
+   * Allows half of the free space, and always leaves some: the store or other nodes may share the
+   * disk.
+   */
+  SpillQuotas(Path directory) {
+    long usableBytes = directory.toFile().getUsableSpace();
+    long floorBytes = Math.min(MAX_FREE_SPACE_FLOOR_BYTES, usableBytes / 10);
+    nodeQuota =
+        SpillQuota.createForNode(
+            usableBytes / 2, () -> directory.toFile().getUsableSpace() > floorBytes);
+  }
 
-SpillQuota getQuota(StatementContext statement) { return quotasByStatementId.get(statement.statementId(), _ -> nodeQuota.createForStatement(statement.tempFileLimitBytes())); }
+  SpillQuota getQuota(StatementContext statement) {
+    return quotasByStatementId.get(
+        statement.statementId(), _ -> nodeQuota.createForStatement(statement.tempFileLimitBytes()));
+  }
 }

@@ -1,6 +1,4 @@
 package io.wharf.worker;
-import io.wharf.exec.spill.SpillFile;
-import io.wharf.memory.HeapGuard;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,10 +13,12 @@ import io.wharf.exec.pipeline.Priority;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.TableScan;
+import io.wharf.exec.spill.SpillFile;
 import io.wharf.exec.task.TaskContext;
 import io.wharf.exec.write.FileRewriter;
 import io.wharf.exec.write.SpanningIndexBuilder;
 import io.wharf.exec.write.WriteContext;
+import io.wharf.memory.HeapGuard;
 import io.wharf.memory.MemoryPool;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.NodeAddress;
@@ -87,7 +87,9 @@ public final class TaskService implements AutoCloseable {
   private final MemoryPool exchangeMemory;
   private final FileDirectory fileDirectory;
   private final StoredKeySets storedKeySets;
-  private final AttemptRegistry attempts; private final ReclaimableMemory reclaimableMemory; private final SpillQuotas spillQuotas;
+  private final AttemptRegistry attempts;
+  private final ReclaimableMemory reclaimableMemory;
+  private final SpillQuotas spillQuotas;
   private final CacheReplicator replicator;
 
   /** Registers the runtime's handlers with {@code rpc}. */
@@ -114,7 +116,10 @@ public final class TaskService implements AutoCloseable {
     this.fileDirectory =
         new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
     this.storedKeySets = new StoredKeySets(store);
-    this.attempts = new AttemptRegistry(rpc); this.spillQuotas = new SpillQuotas(spillDirectory); this.reclaimableMemory = new ReclaimableMemory(scanService.getCache(), attempts); HeapGuard.addNode(reclaimableMemory);
+    this.attempts = new AttemptRegistry(rpc);
+    this.spillQuotas = new SpillQuotas(spillDirectory);
+    this.reclaimableMemory = new ReclaimableMemory(scanService.getCache(), attempts);
+    HeapGuard.addNode(reclaimableMemory);
     this.replicator =
         new CacheReplicator(rpc, scanService, fileDirectory, scheduler, configuration.cacheBytes());
     TaskRelay relay = new TaskRelay(rpc, SystemClock.INSTANCE, this::tryMergeOutputs);
@@ -126,7 +131,13 @@ public final class TaskService implements AutoCloseable {
     rpc.register(FetchScanProgress.class, attempts::listProgress);
     TaskAdmission admission = TaskAdmission.create(configuration.threadCount());
     BulkTaskQueue bulkTasks = new BulkTaskQueue(operatorMemory.getLimitBytes());
-rpc.register(RunTask.class, task -> bulkTasks.runTask(task, () -> attempts.isCanceledBeforeStart(task.getAttemptId()), () -> admission.run(() -> runTask(task, LocalInputs.NONE))));
+    rpc.register(
+        RunTask.class,
+        task ->
+            bulkTasks.runTask(
+                task,
+                () -> attempts.isCanceledBeforeStart(task.getAttemptId()),
+                () -> admission.run(() -> runTask(task, LocalInputs.NONE))));
     rpc.register(
         AbandonProducer.class,
         request -> {
@@ -307,7 +318,8 @@ rpc.register(RunTask.class, task -> bulkTasks.runTask(task, () -> attempts.isCan
 
   @Override
   public void close() {
-    HeapGuard.removeNode(reclaimableMemory); attempts.close();
+    HeapGuard.removeNode(reclaimableMemory);
+    attempts.close();
     scheduler.close();
   }
 
@@ -376,7 +388,10 @@ rpc.register(RunTask.class, task -> bulkTasks.runTask(task, () -> attempts.isCan
             taskCount,
             memory,
             spillDirectory,
-            spillQuotas, new PageStore(exchangeMemory, new SpillFile(() -> spillDirectory, () -> spillQuotas.getQuota(statement))),
+            spillQuotas,
+            new PageStore(
+                exchangeMemory,
+                new SpillFile(() -> spillDirectory, () -> spillQuotas.getQuota(statement))),
             sourceFactory);
     attempts.add(new AttemptId(statement.statementId(), attemptNumber), attempt);
     return attempt;

@@ -1,5 +1,4 @@
 package io.wharf.coordinator.scheduler;
-import java.util.concurrent.Semaphore;
 
 import io.wharf.exec.scan.KeyRuns;
 import io.wharf.exec.scan.KeySet;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 
 /**
  * Computes the union of the key sets of a stage's tasks. Workers merge stored runs by key range, so
@@ -21,13 +21,17 @@ final class KeySetMerger {
   private static final int KEYS_PER_MERGE = 1 << 20;
   private static final int MIN_CONCURRENT_MERGES = 8;
 
-/** A smaller union never waits. Dense keys take about 32 times their serialized size while they are united. */
-private static final int SERIALIZED_BYTES_PER_PERMIT = 32 << 10;
+  /**
+   * A smaller union never waits. Dense keys take about 32 times their serialized size while they
+   * are united.
+   */
+  private static final int SERIALIZED_BYTES_PER_PERMIT = 32 << 10;
 
-/** The unions of all statements share an eighth of the heap, and a larger one runs alone. */
-private static final int UNION_PERMIT_COUNT = (int) (Runtime.getRuntime().maxMemory() / 8 / 32 / SERIALIZED_BYTES_PER_PERMIT);
+  /** The unions of all statements share an eighth of the heap, and a larger one runs alone. */
+  private static final int UNION_PERMIT_COUNT =
+      (int) (Runtime.getRuntime().maxMemory() / 8 / 32 / SERIALIZED_BYTES_PER_PERMIT);
 
-private static final Semaphore UNION_PERMITS = new Semaphore(UNION_PERMIT_COUNT, true);
+  private static final Semaphore UNION_PERMITS = new Semaphore(UNION_PERMIT_COUNT, true);
 
   /**
    * A smaller union is read back, because its keys select files more exactly than its directory.
@@ -61,11 +65,22 @@ private static final Semaphore UNION_PERMITS = new Semaphore(UNION_PERMIT_COUNT,
   }
 
   private static KeySet uniteResident(List<byte[]> parts) {
-int permitCount = Math.clamp(parts.stream().mapToLong(part -> part.length).sum() / SERIALIZED_BYTES_PER_PERMIT, 0, UNION_PERMIT_COUNT);
-if (permitCount > 0) { UNION_PERMITS.acquireUninterruptibly(permitCount); }
-try { return KeySet.unionSerialized(parts, Runtime.getRuntime().maxMemory() / 2); } finally { UNION_PERMITS.release(permitCount); } }
+    int permitCount =
+        Math.clamp(
+            parts.stream().mapToLong(part -> part.length).sum() / SERIALIZED_BYTES_PER_PERMIT,
+            0,
+            UNION_PERMIT_COUNT);
+    if (permitCount > 0) {
+      UNION_PERMITS.acquireUninterruptibly(permitCount);
+    }
+    try {
+      return KeySet.unionSerialized(parts, Runtime.getRuntime().maxMemory() / 2);
+    } finally {
+      UNION_PERMITS.release(permitCount);
+    }
+  }
 
-private KeySet mergeStorable(long tableId, List<KeySet> parts) {
+  private KeySet mergeStorable(long tableId, List<KeySet> parts) {
     List<KeySet> residentParts = parts.stream().filter(part -> !part.isStored()).toList();
     List<KeySet> runs = new ArrayList<>(parts.stream().filter(KeySet::isStored).toList());
     if (runs.isEmpty()) {

@@ -108,7 +108,10 @@ public final class Scheduler implements AutoCloseable {
         startSequence,
         priority,
         useResultCache,
-        false, false, null, Long.MAX_VALUE);
+        false,
+        false,
+        null,
+        Long.MAX_VALUE);
   }
 
   /**

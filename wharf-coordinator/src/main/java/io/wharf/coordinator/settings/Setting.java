@@ -33,7 +33,7 @@ public record Setting(
     @Nullable UnaryOperator<String> normalizer) {
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
   private static final Pattern SIZE = Pattern.compile("(\\d{1,10}) *(kB|MB|GB|TB)?");
-private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d)?");
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d)?");
 
   public static final Setting SERVER_VERSION = new Setting("server_version", "17.0", true, null);
   public static final Setting TIME_ZONE =
@@ -44,8 +44,9 @@ private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h
   public static final Setting ROLE = new Setting("role", "none", false, text -> text);
   public static final Setting STATEMENT_TIMEOUT =
       new Setting("statement_timeout", "0", false, Setting::validateDuration);
-  public static final Setting TEMP_FILE_LIMIT = new Setting("temp_file_limit", "100GB", false, Setting::validateSizeLimit);
-public static final Setting LOCK_TIMEOUT =
+  public static final Setting TEMP_FILE_LIMIT =
+      new Setting("temp_file_limit", "100GB", false, Setting::validateSizeLimit);
+  public static final Setting LOCK_TIMEOUT =
       new Setting("lock_timeout", "0", false, Setting::validateDuration);
   public static final Setting IDLE_IN_TRANSACTION_TIMEOUT =
       new Setting("idle_in_transaction_session_timeout", "0", false, Setting::validateDuration);
@@ -79,7 +80,8 @@ public static final Setting LOCK_TIMEOUT =
           SEARCH_PATH,
           ROLE,
           STATEMENT_TIMEOUT,
-          LOCK_TIMEOUT, TEMP_FILE_LIMIT,
+          LOCK_TIMEOUT,
+          TEMP_FILE_LIMIT,
           IDLE_IN_TRANSACTION_TIMEOUT,
           DEFAULT_ISOLATION,
           DEFAULT_READ_ONLY,
@@ -181,16 +183,29 @@ public static final Setting LOCK_TIMEOUT =
   }
 
   /** Returns the bytes of a size whose default unit is kB. -1 stands for no limit. */
-public static long parseSizeLimit(String text) {
-if (text.equals("-1")) { return Long.MAX_VALUE; }
-Matcher matcher = SIZE.matcher(text);
-if (!matcher.matches()) { throw new IllegalArgumentException("expected -1, or an integer with an optional unit: kB, MB, GB or TB"); }
-int shift = 10 + 10 * List.of("kB", "MB", "GB", "TB").indexOf(Objects.requireNonNullElse(matcher.group(2), "kB"));
-return Math.min(Long.parseLong(matcher.group(1)), Long.MAX_VALUE >> shift) << shift; }
+  public static long parseSizeLimit(String text) {
+    if (text.equals("-1")) {
+      return Long.MAX_VALUE;
+    }
+    Matcher matcher = SIZE.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(
+          "expected -1, or an integer with an optional unit: kB, MB, GB or TB");
+    }
+    int shift =
+        10
+            + 10
+                * List.of("kB", "MB", "GB", "TB")
+                    .indexOf(Objects.requireNonNullElse(matcher.group(2), "kB"));
+    return Math.min(Long.parseLong(matcher.group(1)), Long.MAX_VALUE >> shift) << shift;
+  }
 
-private static String validateSizeLimit(String text) { long _ = parseSizeLimit(text); return text; }
+  private static String validateSizeLimit(String text) {
+    long _ = parseSizeLimit(text);
+    return text;
+  }
 
-private static String validateDuration(String text) {
+  private static String validateDuration(String text) {
     if (parseDuration(text).toMillis() > Integer.MAX_VALUE) {
       throw new IllegalArgumentException("expected at most " + Integer.MAX_VALUE + " ms");
     }

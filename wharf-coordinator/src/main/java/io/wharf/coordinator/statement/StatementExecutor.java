@@ -47,7 +47,10 @@ public final class StatementExecutor {
   Execution execute(StatementScope scope, List<Fragment> fragments, PlanInputs inputs) {
     StatementContext context =
         (scope.profilesOperators() ? createContext(scope).withProfiling() : createContext(scope))
-            .withLimits(RoleLimits.findMemoryQuota(scope.session().user().getRole()), Setting.parseSizeLimit(scope.transactions().getSettings().get(Setting.TEMP_FILE_LIMIT)));
+            .withLimits(
+                RoleLimits.findMemoryQuota(scope.session().user().getRole()),
+                Setting.parseSizeLimit(
+                    scope.transactions().getSettings().get(Setting.TEMP_FILE_LIMIT)));
     if (fragments.stream().anyMatch(Fragment::writesTable)) {
       context = context.withModification();
     }

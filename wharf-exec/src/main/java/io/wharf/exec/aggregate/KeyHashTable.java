@@ -1,9 +1,9 @@
 package io.wharf.exec.aggregate;
-import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.memory.HeapGuard;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
@@ -130,7 +130,9 @@ final class KeyHashTable {
       throw WharfException.format(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "hash table exceeds %d keys", MAX_KEY_COUNT);
     }
-    int slotCount = Math.max(16, Integer.highestOneBit(2 * keyCount - 1) << 1); HeapGuard.requireSpace((long) Long.BYTES * slotCount); long[] table = new long[slotCount];
+    int slotCount = Math.max(16, Integer.highestOneBit(2 * keyCount - 1) << 1);
+    HeapGuard.requireSpace((long) Long.BYTES * slotCount);
+    long[] table = new long[slotCount];
     int mask = table.length - 1;
     for (long slot : slots) {
       if (slot != 0) {

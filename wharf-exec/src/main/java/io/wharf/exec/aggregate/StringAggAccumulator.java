@@ -1,6 +1,6 @@
 package io.wharf.exec.aggregate;
-import io.wharf.memory.HeapGuard;
 
+import io.wharf.memory.HeapGuard;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
@@ -95,7 +95,8 @@ final class StringAggAccumulator implements Accumulator {
       bufferBytes += buffer.capacity();
     } else if (buffer.remaining() < length) {
       int capacity = States.computeCapacity(buffer.capacity(), buffer.position() + length);
-      HeapGuard.requireSpace(capacity); bufferBytes += capacity - buffer.capacity();
+      HeapGuard.requireSpace(capacity);
+      bufferBytes += capacity - buffer.capacity();
       buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
     }
     buffers[group] = buffer;

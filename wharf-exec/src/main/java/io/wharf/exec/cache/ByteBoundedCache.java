@@ -66,14 +66,25 @@ public final class ByteBoundedCache {
     return maxBytes;
   }
 
-  /** Evicts {@code bytes} and lowers the limit, to no less than a third of the maximum. Returns the evicted bytes. */
-long shrinkLimit(long bytes) { long retainedBytes = getRetainedBytes(); setLimit(retainedBytes - bytes); return Math.max(0, retainedBytes - getRetainedBytes()); }
+  /**
+   * Evicts {@code bytes} and lowers the limit, to no less than a third of the maximum. Returns the
+   * evicted bytes.
+   */
+  long shrinkLimit(long bytes) {
+    long retainedBytes = getRetainedBytes();
+    setLimit(retainedBytes - bytes);
+    return Math.max(0, retainedBytes - getRetainedBytes());
+  }
 
-void growLimit(long bytes) { setLimit(entries.policy().eviction().orElseThrow().getMaximum() + bytes); }
+  void growLimit(long bytes) {
+    setLimit(entries.policy().eviction().orElseThrow().getMaximum() + bytes);
+  }
 
-private void setLimit(long bytes) { entries.policy().eviction().orElseThrow().setMaximum(Math.clamp(bytes, maxBytes / 3, maxBytes)); }
+  private void setLimit(long bytes) {
+    entries.policy().eviction().orElseThrow().setMaximum(Math.clamp(bytes, maxBytes / 3, maxBytes));
+  }
 
-long getRetainedBytes() {
+  long getRetainedBytes() {
     return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 

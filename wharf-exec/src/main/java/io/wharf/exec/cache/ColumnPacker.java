@@ -1,6 +1,6 @@
 package io.wharf.exec.cache;
-import io.wharf.memory.HeapGuard;
 
+import io.wharf.memory.HeapGuard;
 import io.wharf.type.Type;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
@@ -105,7 +105,8 @@ public final class ColumnPacker {
       contiguous &= column.getStart(row) == firstStart + offsets[row];
       offsets[row + 1] = Math.addExact(offsets[row], column.getEnd(row) - column.getStart(row));
     }
-    HeapGuard.requireSpace(offsets[rowCount]); if (contiguous) {
+    HeapGuard.requireSpace(offsets[rowCount]);
+    if (contiguous) {
       return new Dictionary(
           Arrays.copyOfRange(column.data(), firstStart, firstStart + offsets[rowCount]),
           offsets,

@@ -187,12 +187,18 @@ public final class DataCache {
     contents.retainFiles(isLive);
   }
 
-  /** See {@link ByteBoundedCache#shrinkLimit}. The partial results of dashboards keep their share. */
-public long shrinkLimit(long bytes) { return cache.shrinkLimit(bytes); }
+  /**
+   * See {@link ByteBoundedCache#shrinkLimit}. The partial results of dashboards keep their share.
+   */
+  public long shrinkLimit(long bytes) {
+    return cache.shrinkLimit(bytes);
+  }
 
-public void growLimit(long bytes) { cache.growLimit(bytes); }
+  public void growLimit(long bytes) {
+    cache.growLimit(bytes);
+  }
 
-public FileBundler getBundler() {
+  public FileBundler getBundler() {
     return bundler;
   }
 

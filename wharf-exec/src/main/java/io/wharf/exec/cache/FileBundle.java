@@ -1,8 +1,7 @@
 package io.wharf.exec.cache;
-import java.util.stream.IntStream;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-
 import io.wharf.schema.Field;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -41,13 +41,21 @@ import org.roaringbitmap.RoaringBitmap;
  * and deleted cardinality identify its rows, provided that a scan lists all of its files.
  */
 public final class FileBundle {
-/** Makes a scan read the files one by one, because a column's strings are too large for one segment. */
-public static final class ColumnTooLargeException extends WharfException { private static final long serialVersionUID = 1;
+  /**
+   * Makes a scan read the files one by one, because a column's strings are too large for one
+   * segment.
+   */
+  public static final class ColumnTooLargeException extends WharfException {
+    private static final long serialVersionUID = 1;
 
-private ColumnTooLargeException(Field field) { super(SqlState.INTERNAL_ERROR, "column \"%s\" is too large for a bundle".formatted(field.name())); } }
+    private ColumnTooLargeException(Field field) {
+      super(
+          SqlState.INTERNAL_ERROR,
+          "column \"%s\" is too large for a bundle".formatted(field.name()));
+    }
+  }
 
-private final Set<Integer> largeFieldIds = ConcurrentHashMap.newKeySet();
-
+  private final Set<Integer> largeFieldIds = ConcurrentHashMap.newKeySet();
 
   /** The union of the deleted sets of all files, in some committed snapshot. */
   private volatile DeletedSet lastDeleted = DeletedSet.EMPTY;
@@ -92,14 +100,27 @@ private final Set<Integer> largeFieldIds = ConcurrentHashMap.newKeySet();
   }
 
   /** Returns whether loading {@code field} has failed with {@link ColumnTooLargeException}. */
-public boolean isTooLarge(Field field) { return largeFieldIds.contains(field.id()); }
+  public boolean isTooLarge(Field field) {
+    return largeFieldIds.contains(field.id());
+  }
 
-/** Returns those of the bundle's {@code positions} that are in {@code file}, as positions of the file. */
-public RoaringBitmap translatePositions(RoaringBitmap positions, DataFile file) {
-long first = firstPositions[IntStream.range(0, fileIds.length).filter(i -> fileIds[i] == file.id()).findFirst().orElseThrow()];
-return RoaringBitmap.addOffset(RoaringBitmap.and(positions, RoaringBitmap.bitmapOfRange(first, first + file.rowCount())), -first); }
+  /**
+   * Returns those of the bundle's {@code positions} that are in {@code file}, as positions of the
+   * file.
+   */
+  public RoaringBitmap translatePositions(RoaringBitmap positions, DataFile file) {
+    long first =
+        firstPositions[
+            IntStream.range(0, fileIds.length)
+                .filter(i -> fileIds[i] == file.id())
+                .findFirst()
+                .orElseThrow()];
+    return RoaringBitmap.addOffset(
+        RoaringBitmap.and(positions, RoaringBitmap.bitmapOfRange(first, first + file.rowCount())),
+        -first);
+  }
 
-private Optional<ColumnStatistics> findStatistics(Field field) {
+  private Optional<ColumnStatistics> findStatistics(Field field) {
     return statisticsByFieldId.computeIfAbsent(field.id(), _ -> uniteStatistics(field));
   }
 
@@ -174,8 +195,13 @@ private Optional<ColumnStatistics> findStatistics(Field field) {
   List<PackedColumn> readColumns(List<Field> fields, Function<DataFile, RangeReader> opener) {
     List<Concatenation> columns =
         fields.stream().map(field -> new Concatenation(field.type(), getRowCount())).toList();
-    for (Field field : fields) { if (isTooLarge(field)) { throw new ColumnTooLargeException(field); } loadedFieldIds.add(field.id()); }
-long[] stringBytes = new long[fields.size()];
+    for (Field field : fields) {
+      if (isTooLarge(field)) {
+        throw new ColumnTooLargeException(field);
+      }
+      loadedFieldIds.add(field.id());
+    }
+    long[] stringBytes = new long[fields.size()];
     ColumnReader reader = new ColumnReader();
     for (DataFile file : files) {
 
@@ -189,7 +215,11 @@ long[] stringBytes = new long[fields.size()];
             columns.get(i).appendCopies(file.getConstant(field.id()), segment.rowCount());
           } else {
             stringBytes[i] += segment.firstRow() == 0 ? chunk.getStringBytes() : 0;
-if (stringBytes[i] > CachedFile.MAX_SEGMENT_STRING_BYTES) { largeFieldIds.add(field.id()); throw new ColumnTooLargeException(field); } reader.open(input, chunk);
+            if (stringBytes[i] > CachedFile.MAX_SEGMENT_STRING_BYTES) {
+              largeFieldIds.add(field.id());
+              throw new ColumnTooLargeException(field);
+            }
+            reader.open(input, chunk);
             columns
                 .get(i)
                 .append(

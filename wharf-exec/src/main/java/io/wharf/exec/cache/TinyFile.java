@@ -21,17 +21,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TinyFile {
   private static final int MAX_ROW_COUNT = 128;
-  private static final int COLUMN_OVERHEAD_BYTES = 100; private static final int MAX_STRING_BYTES = 128 << 10;
+  private static final int COLUMN_OVERHEAD_BYTES = 100;
+  private static final int MAX_STRING_BYTES = 128 << 10;
 
   private final int[] fieldIds;
   private final Type[] types;
   private final ColumnVector[] columns;
-  private final long retainedBytes; private final boolean isDecoded;
+  private final long retainedBytes;
+  private final boolean isDecoded;
 
   TinyFile(CachedFile file, RangeReader input) {
     List<ParquetColumn> storedColumns = file.footer().getColumns();
-    isDecoded = file.footer().getRowGroups().stream().mapToLong(group -> group.getStringBytes()).sum() <= MAX_STRING_BYTES;
-int[] columnIndexes = IntStream.range(0, isDecoded ? storedColumns.size() : 0)
+    isDecoded =
+        file.footer().getRowGroups().stream().mapToLong(group -> group.getStringBytes()).sum()
+            <= MAX_STRING_BYTES;
+    int[] columnIndexes =
+        IntStream.range(0, isDecoded ? storedColumns.size() : 0)
             .filter(
                 index ->
                     storedColumns.get(index).isSupported()
@@ -62,10 +67,15 @@ int[] columnIndexes = IntStream.range(0, isDecoded ? storedColumns.size() : 0)
     return file.rowCount() <= MAX_ROW_COUNT && file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES;
   }
 
-  /** Returns false if the file is small only because wide values compress well. It then holds no column. */
-public boolean isDecoded() { return isDecoded; }
+  /**
+   * Returns false if the file is small only because wide values compress well. It then holds no
+   * column.
+   */
+  public boolean isDecoded() {
+    return isDecoded;
+  }
 
-/** Returns null if the file lacks {@code field}. */
+  /** Returns null if the file lacks {@code field}. */
   public @Nullable ColumnVector findColumn(Field field) {
     for (int i = 0; i < fieldIds.length; i++) {
       if (fieldIds[i] == field.id()) {

@@ -50,16 +50,24 @@ public final class ExpressionCompiler {
   /** Returns an evaluator for batches whose columns are {@code inputs}. */
   public static Evaluator compile(
       Expression expression, List<Variable> inputs, EvaluationContext context) {
-    return SlicedEvaluation.wrapEvaluator(compileForSlices(expression, inputs, context), expression.type()); }
+    return SlicedEvaluation.wrapEvaluator(
+        compileForSlices(expression, inputs, context), expression.type());
+  }
 
-/** Returns an evaluator that only {@link SlicedEvaluation#evaluateSlices} may call. */
-public static Evaluator compileForSlices(Expression expression, List<Variable> inputs, EvaluationContext context) { return new ExpressionCompiler(inputs, context, true).compile(expression);
+  /** Returns an evaluator that only {@link SlicedEvaluation#evaluateSlices} may call. */
+  public static Evaluator compileForSlices(
+      Expression expression, List<Variable> inputs, EvaluationContext context) {
+    return new ExpressionCompiler(inputs, context, true).compile(expression);
   }
 
   /** Returns a filter for batches whose columns are {@code inputs}. */
   public static RowFilter compileFilter(
       Expression predicate, List<Variable> inputs, EvaluationContext context) {
-    return SlicedEvaluation.wrapFilter(new ConjunctionFilter(new ExpressionCompiler(inputs, context, true).compileOperands(Expressions.splitConjuncts(predicate))), SlicedEvaluation.computeMaxRowCount(List.of(predicate)));
+    return SlicedEvaluation.wrapFilter(
+        new ConjunctionFilter(
+            new ExpressionCompiler(inputs, context, true)
+                .compileOperands(Expressions.splitConjuncts(predicate))),
+        SlicedEvaluation.computeMaxRowCount(List.of(predicate)));
   }
 
   public static ConstantEvaluator createConstantEvaluator(EvaluationContext context) {
@@ -93,8 +101,13 @@ public static Evaluator compileForSlices(Expression expression, List<Variable> i
               compile(comparison.left()),
               compile(comparison.right()));
       case And(List<Expression> operands) -> new LogicalEvaluator(false, compileOperands(operands));
-      case Or(List<Expression> operands) -> { TupleInEvaluator.Tuples tuples = TupleInEvaluator.findTuples(expression);
-yield tuples == null ? new LogicalEvaluator(true, compileOperands(operands)) : new TupleInEvaluator(tuples, Lists.mapAll(tuples.operands(), operand -> compile(operand))); }
+      case Or(List<Expression> operands) -> {
+        TupleInEvaluator.Tuples tuples = TupleInEvaluator.findTuples(expression);
+        yield tuples == null
+            ? new LogicalEvaluator(true, compileOperands(operands))
+            : new TupleInEvaluator(
+                tuples, Lists.mapAll(tuples.operands(), operand -> compile(operand)));
+      }
       case Not(Expression operand) -> UnaryEvaluators.createNot(compile(operand));
       case IsNull(Expression operand) -> UnaryEvaluators.createIsNull(compile(operand));
       case InList in -> compileInList(in);

@@ -1,9 +1,9 @@
 package io.wharf.exec.function;
-import io.wharf.vector.Batch;
 
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import java.util.List;
 
@@ -44,8 +44,10 @@ public final class RowKernel {
     }
     invocation.startBatch(arguments);
     for (int row = 0; row < rowCount; row++) {
-      if (invocation.getOutput().getStringBytes() > Batch.MAX_STRING_BYTES) { throw new BatchTooLargeException(row); }
-invocation.setRow(row);
+      if (invocation.getOutput().getStringBytes() > Batch.MAX_STRING_BYTES) {
+        throw new BatchTooLargeException(row);
+      }
+      invocation.setRow(row);
       if (skipsNulls && invocation.hasNullArgument()) {
         invocation.returnNull();
       } else {

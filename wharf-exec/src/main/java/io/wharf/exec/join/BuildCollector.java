@@ -91,7 +91,12 @@ final class BuildCollector {
         new LazySink(
             () ->
                 new PartitioningSink(
-                    layout, layout.buildColumns, layout.buildKeyIndexes, level, partitions, budget.createLease()));
+                    layout,
+                    layout.buildColumns,
+                    layout.buildKeyIndexes,
+                    level,
+                    partitions,
+                    budget.createLease()));
     private long pageBytes;
 
     @Override
@@ -133,7 +138,10 @@ final class BuildCollector {
       if (count < batch.rowCount()) {
         flushStaging();
         staging.appendRange(batch, count, batch.rowCount() - count);
-      } if (staging.getStringBytes() >= 2 * Batch.MAX_STRING_BYTES) { flushStaging(); }
+      }
+      if (staging.getStringBytes() >= 2 * Batch.MAX_STRING_BYTES) {
+        flushStaging();
+      }
     }
 
     void flushStaging() {

@@ -1,10 +1,10 @@
 package io.wharf.exec.join;
-import io.wharf.vector.ByteRanges;
-import io.wharf.vector.BytesColumn;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.vector.Batch;
+import io.wharf.vector.ByteRanges;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.List;
@@ -23,8 +23,8 @@ final class BuildPages {
   private final Batch[] pages;
   private final int rowCount;
 
-/** 0 until it is first needed. Racing threads compute equal values. */
-private int maxGatherRowCount;
+  /** 0 until it is first needed. Racing threads compute equal values. */
+  private int maxGatherRowCount;
 
   BuildPages(List<Batch> pages) {
     if (pages.size() > MAX_PAGE_COUNT) {
@@ -68,15 +68,30 @@ private int maxGatherRowCount;
     return vectors;
   }
 
-/** Returns how many rows fit into one batch, even if each is a copy of the widest. */
-int getMaxGatherRowCount() { int count = maxGatherRowCount;
-if (count == 0) { long rowBytes = 1;
-for (int i = 0; pages.length > 0 && i < pages[0].columns().length; i++) { rowBytes += findMaxLength(i); }
-count = Math.clamp(2L * Batch.MAX_STRING_BYTES / rowBytes, 1, Batch.MAX_ROWS); maxGatherRowCount = count; }
-return count; }
+  /** Returns how many rows fit into one batch, even if each is a copy of the widest. */
+  int getMaxGatherRowCount() {
+    int count = maxGatherRowCount;
+    if (count == 0) {
+      long rowBytes = 1;
+      for (int i = 0; pages.length > 0 && i < pages[0].columns().length; i++) {
+        rowBytes += findMaxLength(i);
+      }
+      count = Math.clamp(2L * Batch.MAX_STRING_BYTES / rowBytes, 1, Batch.MAX_ROWS);
+      maxGatherRowCount = count;
+    }
+    return count;
+  }
 
-private int findMaxLength(int columnIndex) { int length = 0;
-for (Batch page : pages) { if (page.getColumn(columnIndex) instanceof BytesColumn strings) { ByteRanges ranges = new ByteRanges(strings);
-for (int row = 0; row < page.rowCount(); row++) { length = Math.max(length, ranges.getEnd(row) - ranges.getStart(row)); } } }
-return length; }
+  private int findMaxLength(int columnIndex) {
+    int length = 0;
+    for (Batch page : pages) {
+      if (page.getColumn(columnIndex) instanceof BytesColumn strings) {
+        ByteRanges ranges = new ByteRanges(strings);
+        for (int row = 0; row < page.rowCount(); row++) {
+          length = Math.max(length, ranges.getEnd(row) - ranges.getStart(row));
+        }
+      }
+    }
+    return length;
+  }
 }

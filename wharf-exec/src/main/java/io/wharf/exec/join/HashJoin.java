@@ -160,7 +160,12 @@ public final class HashJoin implements Producer {
         .produce(
             () ->
                 new PartitioningSink(
-                    layout, layout.probeColumns, layout.probeKeyIndexes, level, probePartitions, runtime.createMemoryBudget("join").createLease()))
+                    layout,
+                    layout.probeColumns,
+                    layout.probeKeyIndexes,
+                    level,
+                    probePartitions,
+                    runtime.createMemoryBudget("join").createLease()))
         .thenCompose(_ -> Producer.concatenate(joins).produce(sinks))
         .thenRun(probePartitions::close);
   }

@@ -1,6 +1,6 @@
 package io.wharf.exec.join;
-import io.wharf.exec.spill.MemoryBudget;
 
+import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.Partitioning;
 import io.wharf.exec.spill.SpilledPartitions;
 import io.wharf.sql.expression.Expressions;
@@ -16,7 +16,8 @@ import java.util.List;
 
 /** Writes one driver's rows of either join input to spilled partitions, by the hash of the keys. */
 final class PartitioningSink implements BatchSink {
-  private static final int MAX_BUFFER_BYTES = 128 << 10; private static final int MIN_BUFFER_BYTES = 8 << 10;
+  private static final int MAX_BUFFER_BYTES = 128 << 10;
+  private static final int MIN_BUFFER_BYTES = 8 << 10;
 
   private final JoinLayout layout;
   private final List<Type> types;
@@ -26,20 +27,28 @@ final class PartitioningSink implements BatchSink {
   private final BatchCodec codec = new BatchCodec();
   private final BatchBuilder[] buffers = new BatchBuilder[Partitioning.PARTITION_COUNT];
   private final long[] hashes = new long[Batch.MAX_ROWS];
-  private final MemoryBudget.Lease lease; private long unmatchableCount; private int maxBufferBytes = MAX_BUFFER_BYTES;
+  private final MemoryBudget.Lease lease;
+  private long unmatchableCount;
+  private int maxBufferBytes = MAX_BUFFER_BYTES;
 
   PartitioningSink(
       JoinLayout layout,
       List<Variable> columns,
       int[] keyIndexes,
       int level,
-      SpilledPartitions target, MemoryBudget.Lease lease) { this.lease = lease;
+      SpilledPartitions target,
+      MemoryBudget.Lease lease) {
+    this.lease = lease;
     this.layout = layout;
     this.types = Expressions.getTypes(columns);
     this.keyIndexes = keyIndexes;
     this.level = level;
     this.target = target;
-    Arrays.setAll(buffers, _ -> new BatchBuilder(types)); while (maxBufferBytes > MIN_BUFFER_BYTES && !lease.tryResize((long) maxBufferBytes * buffers.length)) { maxBufferBytes /= 2; }
+    Arrays.setAll(buffers, _ -> new BatchBuilder(types));
+    while (maxBufferBytes > MIN_BUFFER_BYTES
+        && !lease.tryResize((long) maxBufferBytes * buffers.length)) {
+      maxBufferBytes /= 2;
+    }
   }
 
   @Override
@@ -70,7 +79,11 @@ final class PartitioningSink implements BatchSink {
 
   @Override
   public void finish() {
-    for (int partition = 0; partition < buffers.length; partition++) { flushPartition(partition); buffers[partition] = new BatchBuilder(types); } lease.release();
+    for (int partition = 0; partition < buffers.length; partition++) {
+      flushPartition(partition);
+      buffers[partition] = new BatchBuilder(types);
+    }
+    lease.release();
   }
 
   private void flushPartition(int partition) {

@@ -1,5 +1,4 @@
 package io.wharf.exec.join;
-import io.wharf.vector.BatchSplitter;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -11,6 +10,7 @@ import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSplitter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,8 @@ final class ProbeSink extends StreamingSink {
   private final JoinIndex.Prober prober;
   private final PairAssembler outputs;
   private final PairAssembler conditionInputs;
-  private final boolean tracksProbeMatches; private final int maxPairCount;
+  private final boolean tracksProbeMatches;
+  private final int maxPairCount;
 
   /** Null if the join has no condition. */
   private final @Nullable RowFilter condition;
@@ -63,7 +64,8 @@ final class ProbeSink extends StreamingSink {
     this.buildMatched = buildMatched;
     this.slice = slice;
     this.ranges = ranges;
-    index = table.index(); maxPairCount = table.pages().getMaxGatherRowCount();
+    index = table.index();
+    maxPairCount = table.pages().getMaxGatherRowCount();
     prober = index.openProber();
     outputs = new PairAssembler(layout.outputs, layout.unmatchedOnlyOutputs, layout, table);
     conditionInputs = new PairAssembler(layout.conditionInputs, layout, table);
@@ -177,11 +179,21 @@ final class ProbeSink extends StreamingSink {
   private boolean processPairs(
       Batch probe, int[] rows, int[] ids, int pairCount, boolean distinctRows) {
     if (pairCount > maxPairCount) {
-boolean needsInput = true;
-for (int start = 0; needsInput && start < pairCount; start += maxPairCount) { int end = Math.min(pairCount, start + maxPairCount); runtime.checkpoint();
-needsInput = processPairs(probe, Arrays.copyOfRange(rows, start, end), Arrays.copyOfRange(ids, start, end), end - start, false); }
-return needsInput; }
-int count = pairCount;
+      boolean needsInput = true;
+      for (int start = 0; needsInput && start < pairCount; start += maxPairCount) {
+        int end = Math.min(pairCount, start + maxPairCount);
+        runtime.checkpoint();
+        needsInput =
+            processPairs(
+                probe,
+                Arrays.copyOfRange(rows, start, end),
+                Arrays.copyOfRange(ids, start, end),
+                end - start,
+                false);
+      }
+      return needsInput;
+    }
+    int count = pairCount;
     if (condition != null && count > 0) {
       selected = Buffers.reserve(selected, count);
       int[] inputRows = distinctRows && count == probe.rowCount() ? null : rows;

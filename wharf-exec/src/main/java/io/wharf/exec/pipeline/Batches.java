@@ -1,8 +1,8 @@
 package io.wharf.exec.pipeline;
-import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import io.wharf.sql.expression.Variable;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSplitter;
@@ -139,7 +139,8 @@ public final class Batches {
           rowCount,
           length);
     }
-    HeapGuard.requireSpace(length); byte[] data = new byte[(int) length];
+    HeapGuard.requireSpace(length);
+    byte[] data = new byte[(int) length];
     int[] starts = new int[rowCount];
     int[] ends = new int[rowCount];
     for (int row = 0, position = 0; row < rowCount; row++) {

@@ -1,9 +1,9 @@
 package io.wharf.exec.pipeline;
-import io.wharf.vector.BatchSplitter;
 
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import io.wharf.vector.BatchSplitter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,9 +1,9 @@
 package io.wharf.exec.pipeline;
-import io.wharf.memory.HeapGuard;
 
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.exec.task.TaskContext;
+import io.wharf.memory.HeapGuard;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
@@ -90,7 +90,10 @@ public final class TaskRuntime {
   }
 
   /** Throws if the task was canceled, and lets tasks of a higher priority run. */
-  public void checkpoint() { if (account.getLevel() > 0) { HeapGuard.awaitCollection(); }
+  public void checkpoint() {
+    if (account.getLevel() > 0) {
+      HeapGuard.awaitCollection();
+    }
     context.checkCanceled();
     MorselScheduler.yieldIfPreempted();
   }

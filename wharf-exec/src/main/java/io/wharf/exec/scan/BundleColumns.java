@@ -104,7 +104,10 @@ final class BundleColumns implements ScanColumns {
         scan.cache.getBundleColumns(
             bundle,
             storedIndexes.stream().map(scan.filter.getFields()::get).toList(),
-            () -> scan.hotFields.listFields().stream().filter(field -> bundle.needsColumn(field) && !bundle.isTooLarge(field)).toList(),
+            () ->
+                scan.hotFields.listFields().stream()
+                    .filter(field -> bundle.needsColumn(field) && !bundle.isTooLarge(field))
+                    .toList(),
             scan.storeBytes);
     for (int i = 0; i < columns.size(); i++) {
       int index = storedIndexes.get(i);

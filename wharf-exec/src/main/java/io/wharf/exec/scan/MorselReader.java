@@ -1,7 +1,7 @@
 package io.wharf.exec.scan;
-import io.wharf.exec.cache.FileBundle;
 
 import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.cache.FileBundle;
 import io.wharf.exec.cache.FileBundler;
 import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
@@ -72,7 +72,9 @@ public final class MorselReader implements BatchSource.Reader {
           }
         } else if (morsel.positions() == null && TinyFile.isTiny(version.file())) {
           tinyRows = tinyRows == null ? new TinyFileRows(scan) : tinyRows;
-          if (!tinyRows.tryAppend(version, workspace.selectedRows) && !readFile(version)) { return false; }
+          if (!tinyRows.tryAppend(version, workspace.selectedRows) && !readFile(version)) {
+            return false;
+          }
         } else if (!readFile(version)) {
           return false;
         }
@@ -94,14 +96,26 @@ public final class MorselReader implements BatchSource.Reader {
         workspace.mask.selectAll(version.file().rowCount());
         workspace.mask.removePositions(version.deleted().inlinePositions(), 0);
       }
-      try { return emitMatches(columns); } catch (FileBundle.ColumnTooLargeException _) {
-// Columns are loaded before the first row is emitted.
-return selection.listFiles().stream().allMatch(file -> readFile(file, positions == null ? null : selection.bundle.translatePositions(positions, file.file()))); }
+      try {
+        return emitMatches(columns);
+      } catch (FileBundle.ColumnTooLargeException _) {
+        // Columns are loaded before the first row is emitted.
+        return selection.listFiles().stream()
+            .allMatch(
+                file ->
+                    readFile(
+                        file,
+                        positions == null
+                            ? null
+                            : selection.bundle.translatePositions(positions, file.file())));
+      }
     }
 
-    private boolean readFile(FileVersion version) { return readFile(version, morsel.positions()); }
+    private boolean readFile(FileVersion version) {
+      return readFile(version, morsel.positions());
+    }
 
-private boolean readFile(FileVersion version, @Nullable RoaringBitmap positions) {
+    private boolean readFile(FileVersion version, @Nullable RoaringBitmap positions) {
       RoaringBitmap candidates = positions != null ? positions : findCandidates(version.file());
       if (candidates != null && candidates.isEmpty()) {
         return true;
@@ -229,7 +243,8 @@ private boolean readFile(FileVersion version, @Nullable RoaringBitmap positions)
     private boolean appendPendingRows(Batch batch) {
       pendingRows = pendingRows == null ? new BatchBuilder(scan.getOutputTypes()) : pendingRows;
       pendingRows.append(batch);
-      return (pendingRows.getRowCount() <= Batch.MAX_ROWS - MIN_DIRECT_ROW_COUNT && pendingRows.getStringBytes() < Batch.MAX_STRING_BYTES)
+      return (pendingRows.getRowCount() <= Batch.MAX_ROWS - MIN_DIRECT_ROW_COUNT
+              && pendingRows.getStringBytes() < Batch.MAX_STRING_BYTES)
           || flushPendingRows();
     }
 

@@ -143,9 +143,11 @@ public final class ScanService {
     return byteCounts;
   }
 
-  public DataCache getCache() { return cache; }
+  public DataCache getCache() {
+    return cache;
+  }
 
-public long getCachedBytes() {
+  public long getCachedBytes() {
     return cache.getRetainedBytes();
   }
 

@@ -51,10 +51,14 @@ final class ScanWorkspace {
   }
 
   /**
-   * Returns the workspace to its thread, unless wide values have enlarged it. Not called after a failure, which may leave it
-   * inconsistent.
+   * Returns the workspace to its thread, unless wide values have enlarged it. Not called after a
+   * failure, which may leave it inconsistent.
    */
-  void release() { if (segmentReader.hasLargeBuffers() || readers.stream().anyMatch(ColumnReader::hasLargeBuffers)) { return; }
+  void release() {
+    if (segmentReader.hasLargeBuffers()
+        || readers.stream().anyMatch(ColumnReader::hasLargeBuffers)) {
+      return;
+    }
     if (Thread.currentThread().isVirtual()) {
       boolean _ = SHARED_WORKSPACES.offer(this);
     } else {

@@ -33,8 +33,15 @@ final class TinyFileRows {
     return rowCount;
   }
 
-  /** Appends the live rows of {@code version}, using {@code liveRows} as scratch space. Returns false if they are too wide. */
-boolean tryAppend(FileVersion version, int[] liveRows) { TinyFile file = scan.cache.getTinyFile(version.file(), scan.storeBytes); if (!file.isDecoded()) { return false; }
+  /**
+   * Appends the live rows of {@code version}, using {@code liveRows} as scratch space. Returns
+   * false if they are too wide.
+   */
+  boolean tryAppend(FileVersion version, int[] liveRows) {
+    TinyFile file = scan.cache.getTinyFile(version.file(), scan.storeBytes);
+    if (!file.isDecoded()) {
+      return false;
+    }
     List<RoaringBitmap> deletedParts =
         scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
     int fileRowCount = version.file().rowCount();
@@ -68,7 +75,8 @@ boolean tryAppend(FileVersion version, int[] liveRows) { TinyFile file = scan.ca
         }
       }
     }
-    rowCount += liveCount; return true;
+    rowCount += liveCount;
+    return true;
   }
 
   /** Returns the appended rows, which are valid until {@link #reset}. */

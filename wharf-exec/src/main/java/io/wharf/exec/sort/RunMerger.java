@@ -59,7 +59,9 @@ final class RunMerger {
         heap[0] = heap[--heapSize];
       }
       siftDown(0);
-      if (output.getRowCount() == Batch.MAX_ROWS || heapSize == 0 || (first.row == 0 && output.getStringBytes() >= Batch.MAX_STRING_BYTES)) {
+      if (output.getRowCount() == Batch.MAX_ROWS
+          || heapSize == 0
+          || (first.row == 0 && output.getStringBytes() >= Batch.MAX_STRING_BYTES)) {
         if (!sink.accept(output.getView())) {
           return false;
         }

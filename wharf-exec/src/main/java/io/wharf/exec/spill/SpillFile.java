@@ -1,6 +1,6 @@
 package io.wharf.exec.spill;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.vector.Batch;
@@ -19,21 +19,25 @@ import org.slf4j.LoggerFactory;
 
 /** A temporary file of batches, created by the first write and deleted on close. Thread-safe. */
 public final class SpillFile {
-  private final Supplier<Path> directory; private final Supplier<SpillQuota> quotaSupplier;
+  private final Supplier<Path> directory;
+  private final Supplier<SpillQuota> quotaSupplier;
   private final AtomicLong length = new AtomicLong();
 
   /** Null before the first write and after closing. */
   private @Nullable FileChannel channel;
 
-/** Null before the first write. */
-@GuardedBy("this") private @Nullable SpillQuota quota;
+  /** Null before the first write. */
+  @GuardedBy("this")
+  private @Nullable SpillQuota quota;
 
-@GuardedBy("this") private long reservedBytes;
+  @GuardedBy("this")
+  private long reservedBytes;
 
   /** The location of one batch. */
   public record Block(long offset, int length) {}
 
-  public SpillFile(Supplier<Path> directory, Supplier<SpillQuota> quotaSupplier) { this.quotaSupplier = quotaSupplier;
+  public SpillFile(Supplier<Path> directory, Supplier<SpillQuota> quotaSupplier) {
+    this.quotaSupplier = quotaSupplier;
     this.directory = directory;
   }
 
@@ -42,7 +46,8 @@ public final class SpillFile {
   }
 
   /** Appends {@code buffer}, whose position is 0. */
-  public Block appendBytes(ByteBuffer buffer) { reserveBytes(buffer.remaining());
+  public Block appendBytes(ByteBuffer buffer) {
+    reserveBytes(buffer.remaining());
     Block block = new Block(length.getAndAdd(buffer.remaining()), buffer.remaining());
     SpillCounter.add(block.length());
     try {
@@ -93,9 +98,18 @@ public final class SpillFile {
     } catch (IOException e) {
       LoggerFactory.getLogger(SpillFile.class).warn("could not close a spill file", e);
     }
-    channel = null; if (quota != null) { quota.releaseBytes(reservedBytes); } reservedBytes = 0; }
+    channel = null;
+    if (quota != null) {
+      quota.releaseBytes(reservedBytes);
+    }
+    reservedBytes = 0;
+  }
 
-private synchronized void reserveBytes(int bytes) { quota = quota == null ? quotaSupplier.get() : quota; quota.reserveBytes(bytes); reservedBytes += bytes; }
+  private synchronized void reserveBytes(int bytes) {
+    quota = quota == null ? quotaSupplier.get() : quota;
+    quota.reserveBytes(bytes);
+    reservedBytes += bytes;
+  }
 
   private synchronized FileChannel getChannel() throws IOException {
     if (channel == null) {

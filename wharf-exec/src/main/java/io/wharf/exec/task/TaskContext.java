@@ -1,7 +1,7 @@
 package io.wharf.exec.task;
-import io.wharf.exec.spill.SpillQuota;
 
 import io.wharf.exec.pipeline.OperatorProfiler;
+import io.wharf.exec.spill.SpillQuota;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
@@ -41,8 +41,10 @@ public interface TaskContext {
   /** Returns an existing directory for spill files. Whoever creates a file deletes it. */
   Path getSpillDirectory();
 
-/** Returns the limit on the spill files of the statement on this node. */
-default SpillQuota getSpillQuota() { return SpillQuota.UNLIMITED; }
+  /** Returns the limit on the spill files of the statement on this node. */
+  default SpillQuota getSpillQuota() {
+    return SpillQuota.UNLIMITED;
+  }
 
   /**
    * Throws 57014 if the task was canceled. Called at least once for each morsel and in long loops.

@@ -1,5 +1,4 @@
 package io.wharf.exec.window;
-import io.wharf.exec.spill.MemoryBudget;
 
 import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
@@ -7,6 +6,7 @@ import io.wharf.exec.aggregate.CallInput;
 import io.wharf.exec.aggregate.GroupIds;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.WindowCall;
@@ -34,13 +34,18 @@ final class FrameAggregator {
   private final CallInput input;
   private final ColumnBuilder output;
 
-/** Covers the results and states, which can be far larger than the rows. */
-private final MemoryBudget.Lease lease;
+  /** Covers the results and states, which can be far larger than the rows. */
+  private final MemoryBudget.Lease lease;
 
   /** The states of the rows outside the chunk, which belong to every frame. */
   private final Level outerStates;
 
-  FrameAggregator(TaskRuntime runtime, WindowChunk chunk, WindowCall.Aggregated aggregated, MemoryBudget.Lease lease) { this.lease = lease;
+  FrameAggregator(
+      TaskRuntime runtime,
+      WindowChunk chunk,
+      WindowCall.Aggregated aggregated,
+      MemoryBudget.Lease lease) {
+    this.lease = lease;
     this.runtime = runtime;
     this.chunk = chunk;
     call = aggregated.call();
@@ -225,7 +230,8 @@ private final MemoryBudget.Lease lease;
       } else {
         input.addStates(accumulator, groups, batch.getColumn(0));
       }
-      pendingCount = 0; lease.resize(accumulator.getRetainedBytes() + 2L * output.getStringBytes());
+      pendingCount = 0;
+      lease.resize(accumulator.getRetainedBytes() + 2L * output.getStringBytes());
     }
   }
 }

@@ -1,6 +1,4 @@
 package io.wharf.exec.window;
-import io.wharf.vector.BatchSplitter;
-import java.util.stream.Stream;
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
@@ -14,10 +12,12 @@ import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSplitter;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,8 @@ final class PartitionSink implements BatchSink {
   private final TaskRuntime runtime;
   private final PlanNode.Window node;
   private final MemoryBudget.Lease lease;
-  private final List<MemoryBudget.Lease> resultLeases; private final BatchSink downstream;
+  private final List<MemoryBudget.Lease> resultLeases;
+  private final BatchSink downstream;
   private final List<Type> types;
   private final RowComparator partitionComparator;
   private final Gatherer[] gatherers;
@@ -45,7 +46,11 @@ final class PartitionSink implements BatchSink {
       TaskRuntime runtime, PlanNode.Window node, MemoryBudget.Lease lease, BatchSink downstream) {
     this.runtime = runtime;
     this.node = node;
-    this.lease = lease; resultLeases = Stream.generate(runtime.createMemoryBudget("window")::createLease).limit(node.calls().size()).toList();
+    this.lease = lease;
+    resultLeases =
+        Stream.generate(runtime.createMemoryBudget("window")::createLease)
+            .limit(node.calls().size())
+            .toList();
     this.downstream = downstream;
     types = Expressions.getTypes(node.input().outputs());
     partitionComparator = new RowComparator(WindowChunk.resolvePartitioning(node));
@@ -93,7 +98,8 @@ final class PartitionSink implements BatchSink {
   public void finish() {
     emitRows();
     lease.release();
-    resultLeases.forEach(MemoryBudget.Lease::release); downstream.finish();
+    resultLeases.forEach(MemoryBudget.Lease::release);
+    downstream.finish();
   }
 
   private boolean continuesPartition(Batch batch, int row) {
@@ -134,14 +140,16 @@ final class PartitionSink implements BatchSink {
     for (int first = start; first < end; first += Batch.MAX_ROWS) {
       runtime.checkpoint();
       int[] range = Buffers.createRange(first, Math.min(end, first + Batch.MAX_ROWS));
-      if (!BatchSplitter.emitSlices(Batches.selectAscending(gatherers, output, range, range.length), downstream)) {
+      if (!BatchSplitter.emitSlices(
+          Batches.selectAscending(gatherers, output, range, range.length), downstream)) {
         return false;
       }
     }
     return true;
   }
 
-  private ColumnVector evaluateCall(WindowChunk chunk, WindowCall call, MemoryBudget.Lease resultLease) {
+  private ColumnVector evaluateCall(
+      WindowChunk chunk, WindowCall call, MemoryBudget.Lease resultLease) {
     return switch (call) {
       case WindowCall.Builtin builtin -> BuiltinEvaluator.evaluate(chunk, builtin);
       case WindowCall.Aggregated aggregated ->

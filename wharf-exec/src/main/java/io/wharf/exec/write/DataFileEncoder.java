@@ -149,7 +149,8 @@ final class DataFileEncoder implements AutoCloseable {
 
   private void spillPart(ByteBuffer part) {
     if (spilledPrefix == null) {
-      spilledPrefix = new SpillFile(context.task()::getSpillDirectory, context.task()::getSpillQuota);
+      spilledPrefix =
+          new SpillFile(context.task()::getSpillDirectory, context.task()::getSpillQuota);
     }
     SpillFile.Block _ = spilledPrefix.appendBytes(part);
   }

@@ -53,10 +53,12 @@ public final class DataFileWriter implements AutoCloseable {
   /** One task may write this many, however many tasks there are. */
   private static final int MIN_TASK_PARTITION_LIMIT = 20_000;
 
-  /** Beyond that, a partition needs this much of the pool, so that its empty buffers force no write. */
-private static final int PARTITION_BYTES_PER_FIELD = 1024;
+  /**
+   * Beyond that, a partition needs this much of the pool, so that its empty buffers force no write.
+   */
+  private static final int PARTITION_BYTES_PER_FIELD = 1024;
 
-private static final int DESCRIPTOR_BYTES = 400;
+  private static final int DESCRIPTOR_BYTES = 400;
   private static final int DESCRIPTOR_BYTES_PER_FIELD = 150;
 
   private final TableDefinition table;
@@ -97,7 +99,11 @@ private static final int DESCRIPTOR_BYTES = 400;
     this.maxPartitionCount =
         Math.max(
             MIN_TASK_PARTITION_LIMIT,
-            Math.min(MAX_STATEMENT_PARTITION_COUNT / context.task().getTaskCount(), context.task().getMemoryPool().getLimitBytes() / PARTITION_BYTES_PER_FIELD / (fields.size() + 1)));
+            Math.min(
+                MAX_STATEMENT_PARTITION_COUNT / context.task().getTaskCount(),
+                context.task().getMemoryPool().getLimitBytes()
+                    / PARTITION_BYTES_PER_FIELD
+                    / (fields.size() + 1)));
     this.memory = new WriterMemory(context.task().getMemoryPool());
   }
 

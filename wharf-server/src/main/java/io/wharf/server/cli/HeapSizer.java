@@ -97,7 +97,9 @@ final class HeapSizer {
             runtime.totalMemory() / 100 * SOFT_LIMIT_PERCENT,
             liveBytes + Math.max(MIN_HEADROOM_BYTES, liveBytes / 2));
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .setVMOption("SoftMaxHeapSize", Long.toString(Math.min(limitBytes, runtime.maxMemory() / 100 * SOFT_LIMIT_PERCENT)));
+        .setVMOption(
+            "SoftMaxHeapSize",
+            Long.toString(Math.min(limitBytes, runtime.maxMemory() / 100 * SOFT_LIMIT_PERCENT)));
   }
 
   /** Returns what the last collection of each generation left. */

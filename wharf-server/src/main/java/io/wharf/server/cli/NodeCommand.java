@@ -1,8 +1,8 @@
 package io.wharf.server.cli;
-import io.wharf.memory.HeapGuard;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.worker.NodeConfiguration;
 import java.io.IOException;
@@ -111,6 +111,6 @@ abstract class NodeCommand implements Callable<Integer> {
       HeapSizer.start();
     }
     HeapGuard.start();
-CompilerWarmUp.run(configuration, Duration.ofSeconds(options.warmUpSeconds));
+    CompilerWarmUp.run(configuration, Duration.ofSeconds(options.warmUpSeconds));
   }
 }

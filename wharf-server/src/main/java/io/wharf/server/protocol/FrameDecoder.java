@@ -145,10 +145,17 @@ final class FrameDecoder extends ByteToMessageDecoder {
     return true;
   }
 
-  /** The superclass would request another read, since no message goes down the pipeline, even if the queue is full. */
-@Override public void channelReadComplete(ChannelHandlerContext context) { discardSomeReadBytes(); context.fireChannelReadComplete(); }
+  /**
+   * The superclass would request another read, since no message goes down the pipeline, even if the
+   * queue is full.
+   */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    context.fireChannelReadComplete();
+  }
 
-@Override
+  @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
     queue.close(new WharfException(SqlState.CONNECTION_FAILURE, "the client disconnected"));

@@ -1,35 +1,69 @@
 package io.wharf.server.protocol;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import io.wharf.error.SqlState;
 import java.util.concurrent.TimeUnit;
-import io.wharf.error.WharfException;
 
 /**
- * Bounds the syntax trees and plans of long statements, whose size follows that of their text. Short statements never wait. Thread-safe.
+ * Bounds the syntax trees and plans of long statements, whose size follows that of their text.
+ * Short statements never wait. Thread-safe.
  */
 final class PlanMemory {
-/** Shared by all sessions of the process. */
-static final PlanMemory INSTANCE = new PlanMemory(Runtime.getRuntime().maxMemory() / 4, Duration.ofSeconds(30));
+  /** Shared by all sessions of the process. */
+  static final PlanMemory INSTANCE =
+      new PlanMemory(Runtime.getRuntime().maxMemory() / 4, Duration.ofSeconds(30));
 
-private static final int MIN_COUNTED_TEXT_LENGTH = 64 << 10;
-private static final int HEAP_BYTES_PER_CHARACTER = 100;
+  private static final int MIN_COUNTED_TEXT_LENGTH = 64 << 10;
+  private static final int HEAP_BYTES_PER_CHARACTER = 100;
 
-/** A statement that runs alone may be this many times longer than those that run together. */
-private static final int SINGLE_STATEMENT_FACTOR = 4;
+  /** A statement that runs alone may be this many times longer than those that run together. */
+  private static final int SINGLE_STATEMENT_FACTOR = 4;
 
-private final int sharedTextLength; private final Semaphore characters; private final Duration timeout;
+  private final int sharedTextLength;
+  private final Semaphore characters;
+  private final Duration timeout;
 
-PlanMemory(long limitBytes, Duration timeout) { this.sharedTextLength = Math.clamp(limitBytes / HEAP_BYTES_PER_CHARACTER, 1, Integer.MAX_VALUE); this.characters = new Semaphore(sharedTextLength, true); this.timeout = timeout; }
+  PlanMemory(long limitBytes, Duration timeout) {
+    this.sharedTextLength = Math.clamp(limitBytes / HEAP_BYTES_PER_CHARACTER, 1, Integer.MAX_VALUE);
+    this.characters = new Semaphore(sharedTextLength, true);
+    this.timeout = timeout;
+  }
 
-/** Runs {@code action} once a statement of {@code textLength} characters fits, or throws 53200. */
-void runStatement(int textLength, Runnable action) {
-if (textLength < MIN_COUNTED_TEXT_LENGTH) { action.run(); return; }
-long maxTextLength = (long) SINGLE_STATEMENT_FACTOR * sharedTextLength;
-if (textLength > maxTextLength) { throw WharfException.format(SqlState.OUT_OF_MEMORY, "out of memory: the statement has %d characters, and the coordinator's heap allows %d: divide it, or load its rows with COPY", textLength, maxTextLength); }
-int permitCount = Math.min(textLength, sharedTextLength);
-try { if (!characters.tryAcquire(permitCount, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-throw WharfException.format(SqlState.OUT_OF_MEMORY, "out of memory: a statement of %d characters waited %d s for other long statements to end", textLength, timeout.toSeconds()); }
-} catch (InterruptedException e) { Thread.currentThread().interrupt(); throw WharfException.from(e); }
-try { action.run(); } finally { characters.release(permitCount); } }
+  /**
+   * Runs {@code action} once a statement of {@code textLength} characters fits, or throws 53200.
+   */
+  void runStatement(int textLength, Runnable action) {
+    if (textLength < MIN_COUNTED_TEXT_LENGTH) {
+      action.run();
+      return;
+    }
+    long maxTextLength = (long) SINGLE_STATEMENT_FACTOR * sharedTextLength;
+    if (textLength > maxTextLength) {
+      throw WharfException.format(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the statement has %d characters, and the coordinator's heap allows %d: divide it, or load its rows with COPY",
+          textLength,
+          maxTextLength);
+    }
+    int permitCount = Math.min(textLength, sharedTextLength);
+    try {
+      if (!characters.tryAcquire(permitCount, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw WharfException.format(
+            SqlState.OUT_OF_MEMORY,
+            "out of memory: a statement of %d characters waited %d s for other long statements to end",
+            textLength,
+            timeout.toSeconds());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw WharfException.from(e);
+    }
+    try {
+      action.run();
+    } finally {
+      characters.release(permitCount);
+    }
+  }
 }

@@ -106,8 +106,10 @@ final class QueryProcessor implements AutoCloseable {
 
   private void dispatch(FrontendMessage message) {
     switch (message.getType()) {
-      case 'Q' -> PlanMemory.INSTANCE.runStatement(message.getBody().length, () -> runSimpleQuery(message));
-      case 'P' -> PlanMemory.INSTANCE.runStatement(message.getBody().length, () -> parseStatement(message));
+      case 'Q' ->
+          PlanMemory.INSTANCE.runStatement(message.getBody().length, () -> runSimpleQuery(message));
+      case 'P' ->
+          PlanMemory.INSTANCE.runStatement(message.getBody().length, () -> parseStatement(message));
       case 'B' -> bindPortal(message);
       case 'D' -> describeTarget(message);
       case 'E' -> executePortal(message);
@@ -248,7 +250,12 @@ final class QueryProcessor implements AutoCloseable {
     message.requireEnd();
     TransactionStatus previousStatus = session.getTransactionStatus();
     try {
-      Prepared prepared = portal.getStatement().prepared(); PlanMemory.INSTANCE.runStatement(prepared == null ? 0 : prepared.text().length(), () -> portal.execute(session, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, getCodec(), writer));
+      Prepared prepared = portal.getStatement().prepared();
+      PlanMemory.INSTANCE.runStatement(
+          prepared == null ? 0 : prepared.text().length(),
+          () ->
+              portal.execute(
+                  session, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, getCodec(), writer));
     } catch (RuntimeException | StackOverflowError e) {
       portal.close();
       throw e;

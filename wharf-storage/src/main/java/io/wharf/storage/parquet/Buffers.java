@@ -1,6 +1,6 @@
 package io.wharf.storage.parquet;
-import io.wharf.memory.HeapGuard;
 
+import io.wharf.memory.HeapGuard;
 import io.wharf.storage.RangeReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,7 +83,9 @@ final class Buffers {
   }
 
   static int computeCapacity(int currentLength, int requiredLength) {
-    int capacity = Math.max(requiredLength, (int) Math.min(2L * currentLength, MAX_BYTES)); HeapGuard.requireSpace(capacity); return capacity;
+    int capacity = Math.max(requiredLength, (int) Math.min(2L * currentLength, MAX_BYTES));
+    HeapGuard.requireSpace(capacity);
+    return capacity;
   }
 
   /**

@@ -1,11 +1,11 @@
 package io.wharf.storage.parquet;
-import io.wharf.vector.Batch;
 
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.RangeReader;
+import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.FlatBytesColumn;
 import java.util.Objects;
@@ -26,7 +26,8 @@ public final class ColumnReader {
   private final DataPage page = new DataPage(dictionary);
   private final RowAssembler assembler = new RowAssembler();
   private int[] pageRows = {};
-  private int loadedPage = NO_PAGE; private boolean hasLargeBuffers;
+  private int loadedPage = NO_PAGE;
+  private boolean hasLargeBuffers;
 
   /** Both are null before the first call of {@link #open}. */
   private @Nullable RangeReader input;
@@ -39,7 +40,9 @@ public final class ColumnReader {
   /** Starts to read {@code chunk}. It performs no I/O. */
   public void open(RangeReader input, ColumnChunk chunk) {
     this.input = input;
-    this.chunk = chunk; hasLargeBuffers |= chunk.getStringBytes() / chunk.getRowCount() > Batch.MAX_STRING_BYTES / Batch.MAX_ROWS;
+    this.chunk = chunk;
+    hasLargeBuffers |=
+        chunk.getStringBytes() / chunk.getRowCount() > Batch.MAX_STRING_BYTES / Batch.MAX_ROWS;
     locations = null;
   }
 
@@ -72,9 +75,11 @@ public final class ColumnReader {
   }
 
   /** Returns whether it has opened a chunk of wide values, and so should not be kept for reuse. */
-public boolean hasLargeBuffers() { return hasLargeBuffers; }
+  public boolean hasLargeBuffers() {
+    return hasLargeBuffers;
+  }
 
-private ColumnVector decodeRange(ColumnChunk current, int startRow, int rowCount) {
+  private ColumnVector decodeRange(ColumnChunk current, int startRow, int rowCount) {
     PageLocations pages = locatePages(current);
     int endRow = startRow + rowCount;
     int firstPage = pages.findPage(startRow);

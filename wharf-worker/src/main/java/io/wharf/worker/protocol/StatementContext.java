@@ -26,7 +26,8 @@ public record StatementContext(
     boolean useResultCache,
     boolean profilesOperators,
     boolean modifiesRows,
-    @Nullable MemoryQuota quota, long tempFileLimitBytes) {
+    @Nullable MemoryQuota quota,
+    long tempFileLimitBytes) {
   public StatementContext withLimits(@Nullable MemoryQuota newQuota, long newTempFileLimitBytes) {
     return new StatementContext(
         statementId,
@@ -36,7 +37,9 @@ public record StatementContext(
         priority,
         useResultCache,
         profilesOperators,
-        modifiesRows, newQuota, newTempFileLimitBytes);
+        modifiesRows,
+        newQuota,
+        newTempFileLimitBytes);
   }
 
   /** Returns this context for EXPLAIN ANALYZE, which measures the operators. */
@@ -49,7 +52,9 @@ public record StatementContext(
         priority,
         useResultCache,
         true,
-        modifiesRows, quota, tempFileLimitBytes);
+        modifiesRows,
+        quota,
+        tempFileLimitBytes);
   }
 
   public StatementContext withModification() {
@@ -61,6 +66,8 @@ public record StatementContext(
         priority,
         useResultCache,
         profilesOperators,
-        true, quota, tempFileLimitBytes);
+        true,
+        quota,
+        tempFileLimitBytes);
   }
 }

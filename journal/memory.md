@@ -1,0 +1,30 @@
+# Bounding a node's memory
+
+## Problem
+
+Batches, Parquet pages and compaction counted rows, and operators reserved memory after they had grown. Strings of 1 MB, `repeat`, a windowed
+`string_agg`, 20,000 pairs in IN and 50 concurrent joins each exhausted heaps of 2 GiB.
+
+## Decision
+
+There are three layers. Producers divide batches at 1 MiB of strings, so what an operator takes before it reserves is small. Pools make operators spill,
+and tasks with large inputs queue. `HeapGuard` covers the rest from the measured heap: it shrinks the column cache, and then fails the largest tasks.
+
+## Considered, not built
+
+- **Catching `OutOfMemoryError`.** It strikes any thread, including the committer's.
+- **Shrinking the cache by what tasks reserve.** A nightly MERGE would evict the dashboards' columns although the heap has room.
+- **Ending a rewrite's output when memory is short.** The policy would merge those outputs again, forever. The output goes to a spill file, which is mapped for the PUT.
+- **Pausing tasks once they have used much CPU time.** By then they hold their memory.
+
+## What the first version got wrong
+
+These are single runs on a loaded machine, with 2 coordinators and 2 workers of 1 GiB and 2 threads. No node exited in any of them.
+
+| Case | Result | Cause and change |
+|---|---|---|
+| 50 joins of 1M and 10M rows | 30 failed in the guard | Each task decoded 8 MB of join keys outside the pool. `BulkTaskQueue` |
+| 60 aggregations of 1M groups | Not finished after 150 s | Probably each spilled every few batches. `BulkTaskQueue` |
+| COPY of 2,500 rows of 1 MB | Failed in the guard | Netty's `ByteToMessageDecoder` requests a read whenever it has passed no message on, so `autoRead` had never stopped a client |
+| `max(length(body))` on small files | 53200 for a buffer of 535 MB | The scan coalesced short batches by rows |
+| INSERT into 1M partitions | No error within 150 s | Memory ran out before the partition limit, so it wrote tiny files. The limit now follows the pool |

@@ -103,15 +103,16 @@ public final class StatementLifecycle {
     AdmissionQueue.Ticket ticket =
         admission.createTicket(session.user().getRole(), isQuery(first.statement()), cancellation);
     try {
-      Results results;
-      try {
-        results = body.apply(admission.acquireSlot(ticket, isExempt) ? binding.get() : first);
-      } catch (WharfException e) {
-        if (!ticket.clearPreemption()) {
-          throw e;
+      Results results = null;
+      for (boolean isRestart = false; results == null; isRestart = true) {
+        try {
+          boolean hasWaited = admission.acquireSlot(ticket, isExempt);
+          results = body.apply(hasWaited || isRestart ? binding.get() : first);
+        } catch (WharfException e) {
+          if (!ticket.clearPreemption()) {
+            throw e;
+          }
         }
-        admission.acquireSlot(ticket, isExempt);
-        results = body.apply(binding.get());
       }
       ticket.beginResult(results.getRetainedBytes());
       return results

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,11 @@ import org.jspecify.annotations.Nullable;
  * that user's to the oldest. No user takes the last ones: see {@link #SHARE_FACTOR}.
  *
  * <p>A query that gets no general slot may run in a short slot while it waits for one. No estimate
- * decides what is short: once the query has run for {@link #SHORT_RUN_TIME}, another may preempt
- * it, and it then needs a general slot. Short slots go to the newest query, so that a backlog of
- * heavy queries does not delay a short one.
+ * decides what is short: once the query has run for {@link #SHORT_RUN_TIME}, a new one may preempt
+ * it. Short slots go to the query with the fewest preemptions, and then to the newest, so a backlog
+ * of heavy queries does not delay a short one. A preempted query tries again, since it may only
+ * have been slowed by load. It preempts only a query that has run four times as long for each of
+ * its own preemptions, which bounds the repeated work.
  */
 public final class AdmissionQueue {
   static final Duration SHORT_RUN_TIME = Duration.ofSeconds(1);
@@ -51,7 +54,10 @@ public final class AdmissionQueue {
     final SequencedSet<Ticket> waitingTickets = new LinkedHashSet<>();
 
     /** The queued tickets that may take a short slot. */
-    final SequencedSet<Ticket> shortCandidates = new LinkedHashSet<>();
+    final SequencedSet<Ticket> shortCandidates =
+        new TreeSet<>(
+            Comparator.<Ticket>comparingInt(ticket -> ticket.preemptionCount)
+                .thenComparingLong(ticket -> -ticket.arrivalNumber));
 
     int generalCount;
     int shortCount;
@@ -88,7 +94,7 @@ public final class AdmissionQueue {
   private long idleBytes;
 
   @GuardedBy("this")
-  private long nextArrivalNumber;
+  private long arrivalCount;
 
   public AdmissionQueue(AdmissionLimits limits, LongSupplier clockNanos) {
     this.limits = limits;
@@ -113,7 +119,7 @@ public final class AdmissionQueue {
     }
     for (Ticket next = findShortCandidate();
         next != null
-            && (shortTickets.size() < limits.getShortSlotCount() || preemptOverdueTicket());
+            && (shortTickets.size() < limits.getShortSlotCount() || preemptOverdueTicket(next));
         next = findShortCandidate()) {
       changeState(next, State.IN_SHORT_SLOT);
     }
@@ -137,25 +143,28 @@ public final class AdmissionQueue {
   private synchronized @Nullable Ticket findShortCandidate() {
     return queuesByUser.values().stream()
         .filter(user -> !user.shortCandidates.isEmpty() && user.isBelowLimit())
-        .min(Comparator.comparingInt(UserQueue::getRunningCount))
-        .map(user -> user.shortCandidates.getLast())
+        .map(user -> user.shortCandidates.getFirst())
+        .min(
+            Comparator.<Ticket>comparingInt(ticket -> ticket.preemptionCount)
+                .thenComparingInt(ticket -> ticket.user.getRunningCount()))
         .orElse(null);
   }
 
   /** A query that has sent rows cannot run again, so it pauses like an idle cursor. */
-  private synchronized boolean preemptOverdueTicket() {
+  private synchronized boolean preemptOverdueTicket(Ticket candidate) {
+    double minRunNanos = SHORT_RUN_TIME.toNanos() * Math.pow(4, candidate.preemptionCount);
     for (Ticket ticket : List.copyOf(shortTickets)) {
-      if (clockNanos.getAsLong() - ticket.admissionNanos < SHORT_RUN_TIME.toNanos()) {
+      if (clockNanos.getAsLong() - ticket.admissionNanos < minRunNanos) {
         break;
       }
       if (ticket.retainedBytes == 0) {
-        ticket.mayUseShortSlot = false;
+        ticket.preemptionCount++;
         ticket.cancellation.setPreempted(true);
         changeState(ticket, State.QUEUED);
         return true;
       }
       if (fitsIdleMemory(ticket)) {
-        ticket.mayUseShortSlot = false;
+        ticket.preemptionCount++;
         changeState(ticket, State.IDLE);
         return true;
       }
@@ -175,7 +184,7 @@ public final class AdmissionQueue {
     ticket.state = next;
     addUsage(ticket, 1);
     setMembership(shortTickets, ticket, next == State.IN_SHORT_SLOT);
-    setMembership(user.shortCandidates, ticket, next == State.QUEUED && ticket.mayUseShortSlot);
+    setMembership(user.shortCandidates, ticket, next == State.QUEUED && ticket.isQuery);
     setMembership(user.waitingTickets, ticket, next == State.QUEUED || next == State.IN_SHORT_SLOT);
     if (ticket.hasSlot()) {
       ticket.admissionNanos = clockNanos.getAsLong();
@@ -217,7 +226,8 @@ public final class AdmissionQueue {
     private final Cancellation cancellation;
     private volatile State state = State.IDLE;
     private CompletableFuture<Boolean> admitted = new CompletableFuture<>();
-    private boolean mayUseShortSlot;
+    private final boolean isQuery;
+    private int preemptionCount;
     private long arrivalNumber;
     private long admissionNanos;
 
@@ -227,7 +237,7 @@ public final class AdmissionQueue {
     private Ticket(String userName, UserQueue user, boolean isQuery, Cancellation cancellation) {
       this.userName = userName;
       this.user = user;
-      this.mayUseShortSlot = isQuery;
+      this.isQuery = isQuery;
       this.cancellation = cancellation;
     }
 
@@ -244,7 +254,7 @@ public final class AdmissionQueue {
     void requestSlot() {
       synchronized (AdmissionQueue.this) {
         if (state == State.IDLE) {
-          arrivalNumber = nextArrivalNumber++;
+          arrivalNumber = ++arrivalCount;
           changeState(this, State.QUEUED);
         }
         assignSlots();

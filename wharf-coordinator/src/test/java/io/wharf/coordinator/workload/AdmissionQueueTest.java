@@ -88,7 +88,9 @@ class AdmissionQueueTest {
   @Test
   void newestQueryPreemptsHeavyQueryOfTheSameUser() {
     createQueue(4);
-    List<Ticket> writes = List.of(enter(ANALYST), enter(ANALYST), enter(ANALYST));
+    for (int index = 0; index < 3; index++) {
+      enter(ANALYST);
+    }
     Ticket heavy = enterQuery();
     Ticket backlog = enterQuery();
     Ticket quick = enterQuery();
@@ -104,10 +106,14 @@ class AdmissionQueueTest {
     assertThat(heavy.clearPreemption()).isTrue();
 
     quick.close();
-    backlog.close();
+    assertThat(List.of(heavy, backlog)).map(Ticket::hasSlot).containsExactly(false, true);
+
+    clockNanos.addAndGet(3 * AdmissionQueue.SHORT_RUN_TIME.toNanos());
+    heavy.requestSlot();
     assertThat(heavy.hasSlot()).isFalse();
-    writes.getFirst().close();
-    assertThat(heavy.hasSlot()).isTrue();
+    clockNanos.addAndGet(AdmissionQueue.SHORT_RUN_TIME.toNanos());
+    heavy.requestSlot();
+    assertThat(List.of(heavy, backlog)).map(Ticket::hasSlot).containsExactly(true, false);
   }
 
   @Test

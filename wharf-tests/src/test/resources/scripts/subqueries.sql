@@ -184,3 +184,29 @@ SELECT (SELECT count(*) FROM t, k i WHERE t.kind = k.kind AND i.total = content:
 SELECT (SELECT v FROM (SELECT kind, sum(content::integer) AS v FROM t GROUP BY kind) x WHERE x.kind = k.kind) FROM k; -- rows: 10
 SELECT (SELECT count(*) FROM (SELECT kind, content::integer AS v FROM t) x WHERE x.kind = k.kind AND v > 5) FROM k; -- rows: 1
 SELECT (SELECT sum(v) FROM (SELECT kind, content::integer AS v FROM t UNION ALL SELECT kind, 10 / n FROM t) x WHERE x.kind = k.kind) FROM k; -- rows: 12
+
+-- A cost that doubles with each subquery would never end.
+-- case: long chains of guarded subqueries are planned and scheduled
+CREATE TABLE t AS SELECT 1 AS n;
+SELECT
+  (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT
+  (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT
+  (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT 1
+  / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t)
+  / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t)
+  / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t) / n FROM t); -- rows: 1
+SELECT CASE n
+  WHEN 0 THEN (SELECT 0 / n FROM t) WHEN 1 THEN (SELECT 1 / n FROM t) WHEN 2 THEN (SELECT 2 / n FROM t)
+  WHEN 3 THEN (SELECT 3 / n FROM t) WHEN 4 THEN (SELECT 4 / n FROM t) WHEN 5 THEN (SELECT 5 / n FROM t)
+  WHEN 6 THEN (SELECT 6 / n FROM t) WHEN 7 THEN (SELECT 7 / n FROM t) WHEN 8 THEN (SELECT 8 / n FROM t)
+  WHEN 9 THEN (SELECT 9 / n FROM t) WHEN 10 THEN (SELECT 10 / n FROM t) WHEN 11 THEN (SELECT 11 / n FROM t)
+  WHEN 12 THEN (SELECT 12 / n FROM t) WHEN 13 THEN (SELECT 13 / n FROM t) WHEN 14 THEN (SELECT 14 / n FROM t)
+  WHEN 15 THEN (SELECT 15 / n FROM t) WHEN 16 THEN (SELECT 16 / n FROM t) WHEN 17 THEN (SELECT 17 / n FROM t)
+  WHEN 18 THEN (SELECT 18 / n FROM t) WHEN 19 THEN (SELECT 19 / n FROM t) WHEN 20 THEN (SELECT 20 / n FROM t)
+  WHEN 21 THEN (SELECT 21 / n FROM t) WHEN 22 THEN (SELECT 22 / n FROM t) WHEN 23 THEN (SELECT 23 / n FROM t)
+  WHEN 24 THEN (SELECT 24 / n FROM t) WHEN 25 THEN (SELECT 25 / n FROM t) WHEN 26 THEN (SELECT 26 / n FROM t)
+  WHEN 27 THEN (SELECT 27 / n FROM t) WHEN 28 THEN (SELECT 28 / n FROM t) WHEN 29 THEN (SELECT 29 / n FROM t)
+  WHEN 30 THEN (SELECT 30 / n FROM t) WHEN 31 THEN (SELECT 31 / n FROM t) WHEN 32 THEN (SELECT 32 / n FROM t)
+  WHEN 33 THEN (SELECT 33 / n FROM t) WHEN 34 THEN (SELECT 34 / n FROM t) WHEN 35 THEN (SELECT 35 / n FROM t)
+  WHEN 36 THEN (SELECT 36 / n FROM t) WHEN 37 THEN (SELECT 37 / n FROM t) WHEN 38 THEN (SELECT 38 / n FROM t)
+END FROM t; -- rows: 1

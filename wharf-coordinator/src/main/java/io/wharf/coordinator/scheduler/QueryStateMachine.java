@@ -12,6 +12,7 @@ import io.wharf.worker.protocol.RunTask;
 import io.wharf.worker.protocol.TaskOutput;
 import io.wharf.worker.protocol.TaskReply;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,9 +62,10 @@ final class QueryStateMachine {
 
   /** Starts the tasks that can run, and returns whether all final stages are complete. */
   boolean advance() {
+    Set<Stage> visited = new HashSet<>();
     boolean complete = true;
     for (Stage stage : stages) {
-      complete &= !stage.consumers.isEmpty() || advanceStage(stage);
+      complete &= !stage.consumers.isEmpty() || advanceStage(stage, visited);
     }
     return complete;
   }
@@ -107,13 +109,17 @@ final class QueryStateMachine {
    * Starts what {@code stage} waits for, and returns whether it is complete. Lost output that no
    * stage needs stays lost.
    */
-  private boolean advanceStage(Stage stage) {
+  private boolean advanceStage(Stage stage, Set<Stage> visited) {
     if (stage.isComplete()) {
       return true;
     }
+    // A chain of shared plans has exponentially many paths to its first stage.
+    if (!visited.add(stage)) {
+      return false;
+    }
     boolean ready = true;
     for (Stage producer : stage.producers) {
-      ready &= advanceStage(producer);
+      ready &= advanceStage(producer, visited);
     }
     // The rerun of one producer may have reset another.
     if (!ready || !stage.hasCompleteInput()) {
@@ -139,6 +145,10 @@ final class QueryStateMachine {
   }
 
   private void resetStage(Stage stage) {
+    // The consumers of a stage without tasks have none either.
+    if (stage.tasks.isEmpty()) {
+      return;
+    }
     releaseTasks(stage.tasks);
     stage.tasks.clear();
     stage.forgetKeySets();

@@ -57,6 +57,13 @@ final class SubqueryGates {
   }
 
   private static PlanNode joinSources(PlanNode original, PlanNode gate) {
+    // The gate of an enclosing subquery is implied by this one.
+    if (original instanceof Barrier(Join join)
+        && join.kind() == JoinKind.SEMI
+        && join.right() instanceof CteReference reference
+        && reference.outputs().isEmpty()) {
+      return joinSources(join.left(), gate);
+    }
     if (original instanceof Values(var rows, var outputs) && Plans.mayFail(original)) {
       return new Expand(joinSources(Plans.ONE_ROW, gate), rows, outputs);
     }

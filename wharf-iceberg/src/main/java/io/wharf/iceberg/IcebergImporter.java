@@ -198,6 +198,7 @@ public final class IcebergImporter implements TableImporter {
     return new SourceFile(
         locateFile(task.file(), FileFormat.PARQUET),
         constants,
+        Set.copyOf(constants.keySet()),
         new SourceFile.IcebergEntry(
             task.file().location(),
             table.partitioning().stream()

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param fieldIds for each top-level column of the file, the field that it holds, or {@link
  *     NameMapping#NO_FIELD}
  * @param constants by field id, the non-null value of each partition column that the file lacks
+ * @param widenedColumnIndexes the decimal columns of up to 18 digits whose field has more
  */
-public record Adoption(List<Integer> fieldIds, Map<Integer, Value> constants) {
+public record Adoption(
+    List<Integer> fieldIds, Map<Integer, Value> constants, List<Integer> widenedColumnIndexes) {
   private static final Interner<Adoption> INSTANCES = Interner.newWeakInterner();
 
   /** Returns the column of a file, adopted or not, that holds a field; null if there is none. */

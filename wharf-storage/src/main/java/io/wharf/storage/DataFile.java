@@ -69,7 +69,8 @@ public record DataFile(
 
   /** Reads the footer of {@code content}, and checks that it has this file's row count. */
   public ParquetFooter readFooter(RangeReader content) {
-    ParquetFooter footer = ParquetFooter.read(content);
+    ParquetFooter footer =
+        ParquetFooter.read(content, adoption == null ? List.of() : adoption.widenedColumnIndexes());
     if (footer.getRowCount() != rowCount) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,

@@ -102,6 +102,30 @@ public final class ExternalFiles implements AutoCloseable {
     return files;
   }
 
+  /** Returns {@code pattern} from the '/' before its first wildcard, or "" if it has none. */
+  static String getWildcardPart(String pattern) {
+    int literalLength = findLiteralLength(pattern);
+    return literalLength == pattern.length()
+        ? ""
+        : "/" + pattern.substring(pattern.lastIndexOf('/', literalLength) + 1);
+  }
+
+  /**
+   * Returns the part of {@code location}, which {@code pattern} matches or contains, below the
+   * components that the pattern spells without wildcards. It is empty or starts with '/'.
+   */
+  public static String getMatchedPart(String pattern, String location) {
+    String wildcardPart = getWildcardPart(pattern);
+    String base =
+        wildcardPart.isEmpty()
+            ? pattern
+            : pattern.substring(0, pattern.length() - wildcardPart.length() + 1);
+    if (!S3_LOCATION.matcher(pattern).matches()) {
+      base = Path.of(removeFileScheme(base)).toAbsolutePath().normalize().toString();
+    }
+    return location.substring(base.endsWith("/") ? base.length() - 1 : base.length());
+  }
+
   static String removeFileScheme(String location) {
     return location.startsWith(FILE_SCHEME) ? location.substring(FILE_SCHEME.length()) : location;
   }
@@ -119,7 +143,7 @@ public final class ExternalFiles implements AutoCloseable {
   public RangeReader open(ExternalFile file) {
     Matcher s3 = S3_LOCATION.matcher(file.location());
     return s3.matches()
-        ? RangeReader.of(openBucket(s3.group(1)), s3.group(2), file.size())
+        ? new S3File(file, openBucket(s3.group(1)), s3.group(2))
         : new LocalFile(file);
   }
 
@@ -154,6 +178,23 @@ public final class ExternalFiles implements AutoCloseable {
     @Override
     public void read(long offset, int length, byte[] target) throws IOException {
       LocalFiles.readRange(Path.of(file.location()), offset, length, target);
+    }
+  }
+
+  private record S3File(ExternalFile file, ObjectStore bucket, String key) implements RangeReader {
+    @Override
+    public String getName() {
+      return file.location();
+    }
+
+    @Override
+    public long getSize() {
+      return file.size();
+    }
+
+    @Override
+    public void read(long offset, int length, byte[] target) throws IOException {
+      bucket.readRange(key, offset, length, target);
     }
   }
 }

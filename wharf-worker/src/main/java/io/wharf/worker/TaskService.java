@@ -202,8 +202,14 @@ public final class TaskService implements AutoCloseable {
     rpc.register(
         AdoptFiles.class,
         request ->
-            new FileAdopter(request.table(), externalFiles)
-                .adoptFiles(request.sources(), store, request.startSequence()));
+            runMaintenance(
+                request.statement(),
+                request.attemptNumber(),
+                context ->
+                    new FileAdopter(
+                            request.table(), externalFiles, context.executor(), context.task())
+                        .adoptFiles(
+                            request.sources(), store, request.statement().startSequence())));
     rpc.register(
         WarmFiles.class,
         request -> {

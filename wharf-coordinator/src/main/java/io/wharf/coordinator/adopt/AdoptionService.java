@@ -10,6 +10,7 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.AdoptionResult;
 import io.wharf.exec.adopt.SourceFile;
 import io.wharf.exec.pipeline.Priority;
+import io.wharf.schema.Field;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.expression.EvaluationContext;
@@ -17,11 +18,13 @@ import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.storage.HiveLayout;
 import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.worker.protocol.AdoptFiles;
+import io.wharf.worker.protocol.StatementContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneOffset;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -36,10 +40,6 @@ import java.util.stream.Stream;
 public final class AdoptionService {
   private static final int MAX_FILES_PER_REQUEST = 512;
   private static final int REQUESTS_PER_WORKER = 4;
-
-  /** Where Hadoop, Spark and Hive keep the output of uncommitted jobs. */
-  private static final List<String> STAGING_DIRECTORY_PREFIXES =
-      List.of("/_temporary/", "/.spark-staging-", "/.hive-staging");
 
   /**
    * The changes of one statement, which adds {@code rowCount} live rows in {@code fileCount} files.
@@ -68,12 +68,16 @@ public final class AdoptionService {
       TableState table, String pattern, long startSequence, Cancellation cancellation) {
     List<SourceFile> sources = new ArrayList<>();
     try {
-      for (ExternalFile file :
-          externalFiles.expand(pattern.endsWith("/") ? pattern + "**/*.parquet" : pattern)) {
-        if (!table.hasAdopted(file.location()) && !isStagingFile(pattern, file.location())) {
+      for (ExternalFile file : HiveLayout.listDataFiles(externalFiles, pattern)) {
+        if (!table.hasAdopted(file.location())) {
+          List<Field> fields = table.getDefinition().fields();
+          String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
           sources.add(
               new SourceFile(
-                  file, DirectoryValues.parseValues(table.getDefinition(), file.location()), null));
+                  file,
+                  HiveLayout.parseValues(fields, file.location()),
+                  Set.copyOf(HiveLayout.parseValues(fields, matchedPart).keySet()),
+                  null));
         }
       }
     } catch (IOException e) {
@@ -92,12 +96,6 @@ public final class AdoptionService {
         source.files(),
         startSequence,
         cancellation);
-  }
-
-  /** A pattern that names a staging directory adopts its files deliberately. */
-  private static boolean isStagingFile(String pattern, String location) {
-    return STAGING_DIRECTORY_PREFIXES.stream()
-        .anyMatch(prefix -> location.contains(prefix) && !pattern.contains(prefix));
   }
 
   private AdoptionPlan planAdoption(
@@ -157,14 +155,16 @@ public final class AdoptionService {
                 parallelism,
                 batch -> {
                   cancellation.throwIfRequested();
-                  return scheduler.callOwner(
-                      DataFile.createId(),
+                  StatementContext context =
                       scheduler.createContext(
                           new EvaluationContext(ZoneOffset.UTC, 0),
                           startSequence,
                           Priority.BACKGROUND,
-                          false),
-                      new AdoptFiles(startSequence, table, batch),
+                          false);
+                  return scheduler.callOwner(
+                      DataFile.createId(),
+                      context,
+                      new AdoptFiles(context, 0, table, batch),
                       cancellation);
                 }))
         .toList();

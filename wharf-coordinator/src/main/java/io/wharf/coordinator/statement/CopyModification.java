@@ -10,6 +10,7 @@ import io.wharf.schema.Field;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.HiveLayout;
 import io.wharf.worker.LocalInputs;
 import io.wharf.worker.protocol.FileImport;
 import java.io.IOException;
@@ -82,7 +83,12 @@ final class CopyModification implements ModificationKind {
     }
     try {
       FileImport files =
-          new FileImport(externalFiles.expand(copy.location()), copy.fields(), copy.options());
+          new FileImport(
+              options.format() == CopyOptions.Format.PARQUET
+                  ? HiveLayout.listDataFiles(externalFiles, copy.location())
+                  : externalFiles.expand(copy.location()),
+              copy.fields(),
+              copy.options());
       return new PlanInputs(tableInputs.fileLister(), LocalInputs.NONE, files);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -47,16 +47,18 @@ final class ColumnMatcher {
 
   private int findMappedField(String name, Set<Integer> constantFieldIds) {
     int fieldId = knownNames.getOrDefault(name, NameMapping.NO_FIELD);
+    return isOverridden(fieldId, constantFieldIds) ? NameMapping.NO_FIELD : fieldId;
+  }
+
+  private boolean isOverridden(int fieldId, Set<Integer> constantFieldIds) {
     return constantFieldIds.contains(fieldId)
-            && table
-                .partitioning()
-                .contains(new PartitionField(fieldId, PartitionField.Transform.IDENTITY))
-        ? NameMapping.NO_FIELD
-        : fieldId;
+        && table
+            .partitioning()
+            .contains(new PartitionField(fieldId, PartitionField.Transform.IDENTITY));
   }
 
   /** Matches by name, and refuses a file that Iceberg readers of the table would read otherwise. */
-  List<Integer> matchByName(ParquetFooter footer) {
+  List<Integer> matchByName(ParquetFooter footer, Set<Integer> constantFieldIds) {
     boolean hasIds = hasFieldIds(footer);
     List<Integer> fieldIds = new ArrayList<>();
     for (ParquetColumn column : footer.getColumns()) {
@@ -79,6 +81,12 @@ final class ColumnMatcher {
         addedNames.put(column.getName(), fieldId);
       }
       fieldIds.add(fieldId);
+    }
+    for (int index = 0; index < fieldIds.size(); index++) {
+      if (footer.getColumns().get(index).hasNullType()
+          || (!hasIds && isOverridden(fieldIds.get(index), constantFieldIds))) {
+        fieldIds.set(index, NameMapping.NO_FIELD);
+      }
     }
     return fieldIds;
   }

@@ -1,6 +1,7 @@
 package io.wharf.exec.adopt;
 
 import io.wharf.error.WharfException;
+import io.wharf.exec.task.TaskContext;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
@@ -17,12 +18,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.stream.Gatherers;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Describes one batch of other writers' files as data files of a table. */
 public final class FileAdopter {
   private static final int CONCURRENT_FILE_COUNT = 16;
+
+  /** A file of at most this size is fetched with one request. */
+  private static final int MAX_LOADED_FILE_BYTES = 512 << 10;
 
   private record AdoptedFile(DataFile file, RoaringBitmap deletedPositions) {}
 
@@ -31,7 +36,12 @@ public final class FileAdopter {
   private final ColumnMatcher matcher;
   private final DeleteResolver deleteResolver;
 
-  public FileAdopter(TableDefinition table, ExternalFiles externalFiles) {
+  private final ContentVerifier verifier;
+
+  /** {@code executor} runs the decoding of the files. */
+  public FileAdopter(
+      TableDefinition table, ExternalFiles externalFiles, Executor executor, TaskContext task) {
+    this.verifier = new ContentVerifier(executor, task);
     this.table = table;
     this.externalFiles = externalFiles;
     this.matcher = new ColumnMatcher(table);
@@ -82,7 +92,7 @@ public final class FileAdopter {
 
   private Optional<AdoptedFile> adoptFile(SourceFile source) {
     try {
-      RangeReader input = externalFiles.open(source.file());
+      RangeReader input = openFile(source.file());
       ParquetFooter footer = ParquetFooter.read(input);
       if (footer.getRowCount() == 0) {
         return Optional.empty();
@@ -90,11 +100,13 @@ public final class FileAdopter {
       SourceFile.IcebergEntry entry = source.entry();
       List<Integer> fieldIds =
           entry == null
-              ? matcher.matchByName(footer)
-              : matcher.matchByFieldId(footer, source.constants().keySet());
+              ? matcher.matchByName(footer, source.partitionFieldIds())
+              : matcher.matchByFieldId(footer, source.partitionFieldIds());
+      FooterChecker checker = new FooterChecker(table, source, footer, fieldIds);
+      verifier.verifyColumns(input, footer, checker.listAdoptedColumns());
       return Optional.of(
           new AdoptedFile(
-              new FooterChecker(table, source, footer, fieldIds).createDataFile(),
+              checker.createDataFile(),
               entry == null
                   ? new RoaringBitmap()
                   : deleteResolver.findDeletedPositions(
@@ -106,5 +118,15 @@ public final class FileAdopter {
           "cannot adopt file \"%s\": %s".formatted(source.file().location(), failure.getMessage()),
           e);
     }
+  }
+
+  private RangeReader openFile(ExternalFiles.ExternalFile file) throws IOException {
+    RangeReader input = externalFiles.open(file);
+    if (file.size() > MAX_LOADED_FILE_BYTES) {
+      return input;
+    }
+    byte[] content = new byte[(int) file.size()];
+    input.read(0, content.length, content);
+    return RangeReader.of(input.getName(), content);
   }
 }

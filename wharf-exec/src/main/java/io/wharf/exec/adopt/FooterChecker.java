@@ -18,6 +18,7 @@ import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ final class FooterChecker {
   private final ParquetFooter footer;
   private final List<Integer> fieldIds;
   private final Map<Integer, Value> constants = new HashMap<>();
+  private final List<Integer> widenedColumnIndexes = new ArrayList<>();
 
   /** {@code fieldIds} has the field of each of the file's columns. */
   FooterChecker(
@@ -40,6 +42,27 @@ final class FooterChecker {
     this.source = source;
     this.footer = footer;
     this.fieldIds = fieldIds;
+  }
+
+  /** Returns the file's columns that the table reads, or fails if one has an incompatible type. */
+  List<ParquetColumn> listAdoptedColumns() {
+    List<ParquetColumn> columns = new ArrayList<>();
+    for (Field field : table.fields()) {
+      int columnIndex = fieldIds.indexOf(field.id());
+      if (columnIndex >= 0) {
+        ParquetColumn column = footer.getColumns().get(columnIndex);
+        if (!column.isReadableAs(field.type()) && !column.needsWidening(field.type())) {
+          throw WharfException.format(
+              SqlState.DATATYPE_MISMATCH,
+              "column \"%s\" is stored as %s, which cannot be read in place as %s: change the table's type, or use COPY",
+              field.name(),
+              column.getType(),
+              field.type());
+        }
+        columns.add(column);
+      }
+    }
+    return columns;
   }
 
   /** Describes the file, which has at least one row. */
@@ -84,7 +107,7 @@ final class FooterChecker {
                         field.type(), requireNonNull(statistics.get(field.id()))))
             .toList(),
         List.of(),
-        new Adoption(fieldIds, Map.copyOf(constants)));
+        new Adoption(fieldIds, Map.copyOf(constants), List.copyOf(widenedColumnIndexes)));
   }
 
   private ColumnStatistics checkField(Field field) {
@@ -95,15 +118,21 @@ final class FooterChecker {
           ColumnStatistics.ofConstant(field.id(), resolveConstant(field), footer.getRowCount());
     } else {
       ParquetColumn column = footer.getColumns().get(columnIndex);
-      if (!column.isReadableAs(field.type())) {
-        throw WharfException.format(
-            SqlState.DATATYPE_MISMATCH,
-            "column \"%s\" is stored as %s, which cannot be read in place as %s: change the table's type, or use COPY",
-            field.name(),
-            column.getType(),
-            field.type());
-      }
       statistics = footer.computeStatistics(column, field.id());
+      if (column.needsWidening(field.type())) {
+        widenedColumnIndexes.add(columnIndex);
+        statistics =
+            new ColumnStatistics(
+                field.id(),
+                widenBound(statistics.minimum()),
+                widenBound(statistics.maximum()),
+                statistics.nullCount(),
+                0,
+                null);
+      }
+      if (source.entry() == null && source.partitionFieldIds().contains(field.id())) {
+        requireDirectoryValue(field, statistics);
+      }
     }
     if (!field.nullable() && statistics.nullCount() != 0) {
       throw WharfException.format(
@@ -115,6 +144,27 @@ final class FooterChecker {
               : "has " + statistics.nullCount() + " NULLs");
     }
     return statistics;
+  }
+
+  private static Value widenBound(Value bound) {
+    return bound instanceof Value.LongValue(long value)
+        ? new Value.Int128Value(value >> 63, value)
+        : bound;
+  }
+
+  /** Spark reads the directory's value of a column that the file also has, so both must agree. */
+  private void requireDirectoryValue(Field field, ColumnStatistics statistics) {
+    ColumnStatistics expected =
+        ColumnStatistics.ofConstant(
+            field.id(), requireNonNull(source.constants().get(field.id())), footer.getRowCount());
+    if (statistics.nullCount() != expected.nullCount()
+        || !statistics.minimum().equals(expected.minimum())
+        || !statistics.maximum().equals(expected.maximum())) {
+      throw WharfException.format(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "its footer does not prove that column \"%s\" has the value in its directory's name: partition the table by that column to use the directory's value, or name that directory to use the file's",
+          field.name());
+    }
   }
 
   /** Iceberg has a constant for each file only in a partition column. */

@@ -4,16 +4,21 @@ import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.type.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file to adopt.
  *
  * @param constants by field id, the values of columns that the file may lack
+ * @param partitionFieldIds the fields whose constant takes precedence over a column of the file
  * @param entry null unless the file belongs to an Iceberg table
  */
 public record SourceFile(
-    ExternalFile file, Map<Integer, Value> constants, @Nullable IcebergEntry entry) {
+    ExternalFile file,
+    Map<Integer, Value> constants,
+    Set<Integer> partitionFieldIds,
+    @Nullable IcebergEntry entry) {
   /**
    * What an Iceberg table records about the file.
    *

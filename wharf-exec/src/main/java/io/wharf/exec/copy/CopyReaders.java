@@ -1,7 +1,5 @@
 package io.wharf.exec.copy;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.exec.scan.ParquetImportSource;
 import io.wharf.exec.task.TaskContext;
@@ -10,9 +8,7 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.RangeReader;
 import io.wharf.vector.BatchSource;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +24,6 @@ public final class CopyReaders {
   private static final int MAX_MORSELS_PER_INPUT = 8;
 
   private static final long BYTES_PER_MORSEL = 4 << 20;
-  private static final int MAX_PARQUET_STREAM_BYTES = 256 << 20;
 
   private CopyReaders() {}
 
@@ -64,9 +59,10 @@ public final class CopyReaders {
       List<RejectedRow> rejectedRows,
       TaskContext context) {
     if (options.format() == CopyOptions.Format.PARQUET) {
-      byte[] content = MorselScheduler.callBlocking(() -> readParquetStream(input, context));
-      return new ParquetImportSource(
-          List.of(RangeReader.of(STREAM_NAME, content)), fields, context);
+      RangeReader content =
+          MorselScheduler.callBlocking(
+              () -> ParquetStreams.bufferStream(STREAM_NAME, input, context));
+      return new ParquetImportSource(List.of(content), fields, context);
     }
     return new RecordSource(
         Collections.nCopies(
@@ -75,24 +71,6 @@ public final class CopyReaders {
         options,
         rejectedRows,
         context);
-  }
-
-  /** Parquet's footer is last, so the whole stream is needed first. */
-  private static byte[] readParquetStream(InputStream input, TaskContext context) {
-    int limit =
-        (int) Math.min(MAX_PARQUET_STREAM_BYTES, context.getMemoryPool().getLimitBytes() / 2);
-    try {
-      byte[] content = input.readNBytes(limit);
-      if (input.read() >= 0) {
-        throw WharfException.format(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "Parquet from STDIN exceeds the limit of %d bytes: load it from a path or an S3 URI",
-            limit);
-      }
-      return content;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static List<String> listNames(List<Field> fields) {

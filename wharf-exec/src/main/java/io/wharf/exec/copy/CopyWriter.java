@@ -71,7 +71,7 @@ public final class CopyWriter {
       }
       fields.add(new Field(fields.size() + 1, column.name(), column.type(), true, null));
     }
-    ParquetWriter writer = new ParquetWriter(fields);
+    ParquetWriter writer = ParquetWriter.createForExport(fields);
     WritableByteChannel channel = Channels.newChannel(output);
     Consumer<ByteBuffer> partWriter =
         part -> {

@@ -1,27 +1,14 @@
 package io.wharf.exec.scan;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
-import io.wharf.exec.expression.Evaluator;
-import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.exec.task.TaskContext;
 import io.wharf.schema.Field;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
 import io.wharf.storage.RangeReader;
-import io.wharf.storage.parquet.ColumnReader;
-import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
-import io.wharf.text.Utf8;
-import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +59,10 @@ public final class ParquetImportSource implements BatchSource {
 
   @Override
   public Reader openReader() {
-    List<ColumnImport> columns = fields.stream().map(ColumnImport::new).toList();
+    List<ColumnImport> columns =
+        fields.stream()
+            .map(field -> new ColumnImport(field, context.getEvaluationContext()))
+            .toList();
     return (morselIndex, sink) -> readMorsel(morsels.get(morselIndex), columns, sink);
   }
 
@@ -100,94 +90,5 @@ public final class ParquetImportSource implements BatchSource {
       }
     }
     return true;
-  }
-
-  /** Reads one field from file after file, with one set of buffers. */
-  private final class ColumnImport {
-    private final Field field;
-    private final ColumnReader reader = new ColumnReader();
-
-    ColumnImport(Field field) {
-      this.field = field;
-    }
-
-    Source resolveSource(RangeReader file, ParquetFooter footer) {
-      ParquetColumn column = footer.findColumn(field.name());
-      if (column == null) {
-        throw WharfException.format(
-            SqlState.BAD_COPY_FILE_FORMAT,
-            "file \"%s\" has no column \"%s\"; its columns are %s",
-            file.getName(),
-            field.name(),
-            footer.getColumns().stream().map(ParquetColumn::getName).toList());
-      }
-      try {
-        Variable stored = new Variable(0, field.name(), chooseSourceType(column));
-        Expression cast = Coercions.coerce(stored, field.type(), CastContext.ASSIGNMENT);
-        return new Source(
-            file,
-            column,
-            ExpressionCompiler.compile(cast, List.of(stored), context.getEvaluationContext()));
-      } catch (WharfException e) {
-        throw addLocation(e, file);
-      }
-    }
-
-    /** Returns the type to cast from. The field's type decides where the file does not. */
-    private Type chooseSourceType(ParquetColumn column) {
-      if (isUnannotatedText(column)) {
-        return Type.TEXT;
-      }
-      // INT96 is in UTC then, as in an adopted file, whatever the session's time zone.
-      return field.type().equals(Type.TIMESTAMPTZ) && column.isReadableAs(Type.TIMESTAMPTZ)
-          ? Type.TIMESTAMPTZ
-          : column.getType();
-    }
-
-    /** Impala omits the annotation of strings. A cast from bytea would load their hex digits. */
-    private boolean isUnannotatedText(ParquetColumn column) {
-      return field.type().isString() && column.getType().equals(Type.BYTEA);
-    }
-
-    private WharfException addLocation(WharfException error, RangeReader file) {
-      return new WharfException(
-          error.getSqlState(),
-          "column \"%s\" of file \"%s\": %s"
-              .formatted(field.name(), file.getName(), error.getMessage()),
-          error);
-    }
-
-    /** The field's column in one file. */
-    private final class Source {
-      private final RangeReader file;
-      private final ParquetColumn column;
-      private final Evaluator cast;
-
-      Source(RangeReader file, ParquetColumn column, Evaluator cast) {
-        this.file = file;
-        this.column = column;
-        this.cast = cast;
-      }
-
-      void open(RowGroup group) {
-        reader.open(file, group.getChunk(column));
-      }
-
-      ColumnVector read(int startRow, int rowCount) {
-        try {
-          ColumnVector stored = reader.readRange(startRow, rowCount);
-          if (isUnannotatedText(column) && stored instanceof BytesColumn strings) {
-            for (int row = 0; row < rowCount; row++) {
-              if (!stored.isNull(row)) {
-                Utf8.validate(strings.data(), strings.getStart(row), strings.getEnd(row));
-              }
-            }
-          }
-          return cast.evaluate(new Batch(rowCount, stored));
-        } catch (WharfException e) {
-          throw addLocation(e, file);
-        }
-      }
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.error.WharfException;
 import io.wharf.text.Utf8;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.DistinctSketch;
@@ -41,7 +42,7 @@ final class Bounds {
       return value instanceof Value.DoubleValue(double number) && Double.isNaN(number)
           ? Value.NULL
           : value;
-    } catch (ArithmeticException _) {
+    } catch (ArithmeticException | WharfException _) {
       return Value.NULL;
     }
   }

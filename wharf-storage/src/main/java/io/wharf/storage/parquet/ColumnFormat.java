@@ -73,6 +73,17 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
     };
   }
 
+  /** Like {@link #of}, but an interval has Parquet's INTERVAL type, which other engines read. */
+  static ColumnFormat ofExport(Type type) {
+    return type.kind() == TypeKind.INTERVAL
+        ? new ColumnFormat(
+            StoredType.FIXED_LEN_BYTE_ARRAY,
+            LEGACY_INTERVAL_BYTES,
+            Conversion.FROM_LEGACY_INTERVAL,
+            type)
+        : of(type);
+  }
+
   private static ColumnFormat ofBigEndian(int byteWidth, Type type) {
     return new ColumnFormat(
         StoredType.FIXED_LEN_BYTE_ARRAY, byteWidth, Conversion.FROM_BIG_ENDIAN, type);
@@ -115,6 +126,10 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
                       new TimestampType(type.kind() == TypeKind.TIMESTAMPTZ, microseconds)))
               .setConverted_type(ConvertedType.TIMESTAMP_MICROS);
       case UUID -> element.setLogicalType(LogicalType.UUID(new UUIDType()));
+      case INTERVAL ->
+          conversion == Conversion.FROM_LEGACY_INTERVAL
+              ? element.setConverted_type(ConvertedType.INTERVAL)
+              : element;
       default -> element;
     };
   }
@@ -140,6 +155,15 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
                   : Type.BYTEA);
       case FIXED_LEN_BYTE_ARRAY -> findFixed(element, logical, writtenByWharf);
     };
+  }
+
+  /** Raises the precision of a decimal column to the maximum. Other columns are left unchanged. */
+  static void widenDecimal(SchemaElement element) {
+    LogicalType logical = getLogicalType(element);
+    if (logical.isSetDECIMAL()) {
+      element.setLogicalType(
+          LogicalTypes.DECIMAL(logical.getDECIMAL().getScale(), Type.MAX_DECIMAL_PRECISION));
+    }
   }
 
   private static @Nullable ColumnFormat findDecimal(

@@ -79,6 +79,17 @@ public final class ColumnReader {
     return hasLargeBuffers;
   }
 
+  /** Returns the first row after the page that contains {@code row}. */
+  int findPageEnd(int row) {
+    ColumnChunk current = requireNonNull(chunk);
+    try {
+      PageLocations pages = locatePages(current);
+      return pages.firstRows()[pages.findPage(row) + 1];
+    } catch (RuntimeException e) {
+      throw describeFailure(current, e);
+    }
+  }
+
   private ColumnVector decodeRange(ColumnChunk current, int startRow, int rowCount) {
     PageLocations pages = locatePages(current);
     int endRow = startRow + rowCount;

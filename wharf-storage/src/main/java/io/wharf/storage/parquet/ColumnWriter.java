@@ -79,9 +79,9 @@ final class ColumnWriter {
     }
   }
 
-  ColumnWriter(Field field, PageEncoder encoder) {
+  ColumnWriter(Field field, ColumnFormat format, PageEncoder encoder) {
     this.field = field;
-    this.format = ColumnFormat.of(field.type());
+    this.format = format;
     this.encoder = encoder;
     this.values =
         switch (field.type().getPhysicalType()) {

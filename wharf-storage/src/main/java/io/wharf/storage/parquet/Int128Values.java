@@ -2,6 +2,7 @@ package io.wharf.storage.parquet;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.type.Intervals;
 import io.wharf.type.Ordering;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
@@ -30,6 +31,9 @@ final class Int128Values implements PageValues {
 
   @Override
   public Summary encode(PageEncoder encoder, ByteOutput output) {
+    if (format.conversion() == ColumnFormat.Conversion.FROM_LEGACY_INTERVAL) {
+      return encodeParquetIntervals(output);
+    }
     int width = format.byteWidth();
     int unusedBits = Byte.SIZE * (2 * Long.BYTES - width);
     int position = output.extend((long) valueCount * width);
@@ -53,6 +57,28 @@ final class Int128Values implements PageValues {
     return format.hasOrderedBounds()
         ? new Summary(Encoding.PLAIN, getValue(minimumIndex), getValue(maximumIndex), 0)
         : Summary.EMPTY;
+  }
+
+  /** Parquet's INTERVAL is three unsigned 32-bit counts: months, days and milliseconds. */
+  private Summary encodeParquetIntervals(ByteOutput output) {
+    for (int i = 0; i < valueCount; i++) {
+      int months = Intervals.getMonths(highs[i]);
+      int days = Intervals.getDays(highs[i]);
+      long milliseconds = lows[i] / 1000;
+      if (months < 0 || days < 0 || milliseconds >>> Integer.SIZE != 0 || lows[i] % 1000 != 0) {
+        throw WharfException.format(
+            SqlState.DATETIME_FIELD_OVERFLOW,
+            "an interval of %d months, %d days and %d microseconds does not fit Parquet's INTERVAL, whose months, days and milliseconds are unsigned 32-bit integers: cast the column to text",
+            months,
+            days,
+            lows[i]);
+      }
+      output.writeInt(months);
+      output.writeInt(days);
+      output.writeInt((int) milliseconds);
+    }
+    valueCount = 0;
+    return Summary.EMPTY;
   }
 
   private int compare(int left, int right) {

@@ -13,6 +13,7 @@ import io.wharf.type.Value;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class ParquetColumn {
   private final int fieldId;
   private final int index;
   private final boolean nullable;
+  private final boolean hasNullType;
   private final boolean hasOrderedBounds;
 
   /** Null if the column cannot be read. */
@@ -40,6 +42,8 @@ public final class ParquetColumn {
     this.fieldId = element.isSetField_id() ? element.getField_id() : NO_FIELD_ID;
     this.index = index;
     this.nullable = element.getRepetition_type() != FieldRepetitionType.REQUIRED;
+    LogicalType logical = element.getLogicalType();
+    this.hasNullType = logical != null && logical.isSetUNKNOWN();
     boolean primitive =
         element.isSetType()
             && element.getNum_children() == 0
@@ -54,6 +58,11 @@ public final class ParquetColumn {
 
   public int getFieldId() {
     return fieldId;
+  }
+
+  /** Returns whether the column has Parquet's null type, whose every value is NULL. */
+  public boolean hasNullType() {
+    return hasNullType;
   }
 
   public boolean isSupported() {
@@ -89,6 +98,16 @@ public final class ParquetColumn {
     };
   }
 
+  /** Returns whether the column is a decimal that {@code target} holds once it has 128 bits. */
+  public boolean needsWidening(Type target) {
+    Type stored = getType();
+    return stored.kind() == TypeKind.DECIMAL
+        && target.kind() == TypeKind.DECIMAL
+        && stored.scale() == target.scale()
+        && stored.getPhysicalType() == PhysicalType.LONG
+        && target.getPhysicalType() != PhysicalType.LONG;
+  }
+
   public boolean isNullable() {
     return nullable;
   }
@@ -100,6 +119,7 @@ public final class ParquetColumn {
         && fieldId == column.fieldId
         && index == column.index
         && nullable == column.nullable
+        && hasNullType == column.hasNullType
         && hasOrderedBounds == column.hasOrderedBounds
         && Objects.equals(format, column.format);
   }

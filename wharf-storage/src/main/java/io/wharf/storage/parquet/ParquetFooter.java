@@ -12,6 +12,7 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
@@ -38,13 +39,20 @@ public final class ParquetFooter {
   private final List<RowGroup> rowGroups;
   private final long rowCount;
 
-  private ParquetFooter(FileMetaData metadata, long fileSize, boolean writtenByWharf) {
+  private ParquetFooter(
+      FileMetaData metadata,
+      long fileSize,
+      boolean writtenByWharf,
+      List<Integer> widenedColumnIndexes) {
     List<SchemaElement> schema = requireNonNull(metadata.getSchema());
     int[] leafIndexes = new int[schema.size() + 1];
     List<ParquetColumn> topLevelColumns = new ArrayList<>();
     for (int start = 1; start < schema.size(); ) {
       int index = topLevelColumns.size();
       int leafIndex = leafIndexes[index];
+      if (widenedColumnIndexes.contains(index)) {
+        ColumnFormat.widenDecimal(schema.get(start));
+      }
       topLevelColumns.add(
           createColumn(metadata, schema.get(start), index, leafIndex, writtenByWharf));
       for (long pendingCount = 1; pendingCount > 0; pendingCount--) {
@@ -102,14 +110,27 @@ public final class ParquetFooter {
 
   /** Reads the footer, usually with one range read. It does not retain {@code input}. */
   public static ParquetFooter read(RangeReader input) {
+    return read(input, List.of());
+  }
+
+  /** Reads a footer whose decimal columns at {@code widenedColumnIndexes} decode to 128 bits. */
+  public static ParquetFooter read(RangeReader input, List<Integer> widenedColumnIndexes) {
+    return readMetadata(
+        input,
+        (metadata, writtenByWharf) ->
+            new ParquetFooter(metadata, input.getSize(), writtenByWharf, widenedColumnIndexes));
+  }
+
+  /** Passes the file's metadata, and whether Wharf wrote it, to {@code decoder}. */
+  static <T> T readMetadata(RangeReader input, BiFunction<FileMetaData, Boolean, T> decoder) {
     try {
-      return parse(input);
+      return parse(input, decoder);
     } catch (MalformedDataException e) {
       throw e.toCorruptionError("Parquet file \"" + input.getName() + "\"");
     }
   }
 
-  private static ParquetFooter parse(RangeReader input) {
+  private static <T> T parse(RangeReader input, BiFunction<FileMetaData, Boolean, T> decoder) {
     long size = input.getSize();
     int tailLength = (int) Math.min(size, FIRST_READ_BYTES);
     byte[] tail = Buffers.readRange(input, size - tailLength, tailLength, new byte[0]);
@@ -140,7 +161,7 @@ public final class ParquetFooter {
     FileMetaData metadata =
         new ByteInput(tail, start, end)
             .readThrift("the footer", bytes -> Util.readFileMetaData(bytes, footerLength));
-    return new ParquetFooter(metadata, size, writtenByWharf);
+    return decoder.apply(metadata, writtenByWharf);
   }
 
   public long getRowCount() {

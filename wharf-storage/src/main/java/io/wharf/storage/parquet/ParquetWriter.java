@@ -6,12 +6,14 @@ import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.storage.parquet.ColumnWriter.WrittenChunk;
 import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSplitter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
@@ -68,12 +70,21 @@ public final class ParquetWriter {
 
   /** Creates a writer for batches that have one column for each of {@code fields}. */
   public ParquetWriter(List<Field> fields) {
+    this(fields, ColumnFormat::of);
+  }
+
+  private ParquetWriter(List<Field> fields, Function<Type, ColumnFormat> formatSelector) {
     for (Field field : fields) {
-      columns.add(new ColumnWriter(field, encoder));
+      columns.add(new ColumnWriter(field, formatSelector.apply(field.type()), encoder));
     }
     ByteOutput magic = encoder.startPage();
     magic.writeInt(ParquetFooter.MAGIC);
     file.append(magic.toArray());
+  }
+
+  /** Creates a writer for a file that other engines read, and that belongs to no table. */
+  public static ParquetWriter createForExport(List<Field> fields) {
+    return new ParquetWriter(fields, ColumnFormat::ofExport);
   }
 
   /** Appends any number of rows. A NULL in a field that is not nullable fails with 23502. */

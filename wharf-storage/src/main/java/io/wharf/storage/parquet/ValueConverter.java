@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.type.Intervals;
 import io.wharf.type.PhysicalType;
 import io.wharf.vector.ColumnVector;
@@ -46,6 +48,11 @@ final class ValueConverter {
       }
       case FROM_NANOSECONDS -> {
         for (int i = 0; i < count; i++) {
+          // DuckDB stores infinity and -infinity as these values.
+          if (Math.abs(values[i]) == Long.MAX_VALUE) {
+            throw new WharfException(
+                SqlState.DATETIME_FIELD_OVERFLOW, "infinite timestamps are not supported");
+          }
           values[i] = Math.floorDiv(values[i], UNIT_RATIO);
         }
       }

@@ -73,6 +73,7 @@ final class ParquetAssertions {
       List<Value> groupValues =
           expected.subList((int) group.getFirstRow(), (int) group.getFirstRow() + rowCount);
       ColumnChunk chunk = group.getChunk(column);
+      new ChunkVerifier(input, () -> {}).verifyChunk(chunk);
       reader.open(input, chunk);
       for (int attempt = 0; attempt < 3; attempt++) {
         int[] rows =

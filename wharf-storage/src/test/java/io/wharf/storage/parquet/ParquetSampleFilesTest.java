@@ -1,19 +1,22 @@
 package io.wharf.storage.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.wharf.storage.RangeReader;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
-/** Reads the files of apache/parquet-testing, which many different writers produced. */
+/**
+ * Reads the files that bin/test writes with pyarrow, Polars and fastparquet, and those of
+ * apache/parquet-testing if a copy is beside the repository.
+ */
 class ParquetSampleFilesTest {
   private static final Path SAMPLE_DIRECTORY =
       Path.of(System.getProperty("wharf.root"), "..", "shared", "parquet-testing");
@@ -28,15 +31,25 @@ class ParquetSampleFilesTest {
 
   @TestFactory
   List<DynamicTest> everyFlatColumnEqualsTheReference() throws IOException {
-    assumeTrue(Files.isDirectory(SAMPLE_DIRECTORY), SAMPLE_DIRECTORY + " is absent");
-    try (Stream<Path> paths = Files.list(SAMPLE_DIRECTORY)) {
-      return paths
-          .filter(path -> path.toString().endsWith(".parquet"))
-          .sorted()
-          .map(
-              path ->
-                  DynamicTest.dynamicTest(path.getFileName().toString(), () -> assertFile(path)))
-          .toList();
+    String tools =
+        System.getenv().getOrDefault("WHARF_TOOLS", System.getProperty("wharf.root") + "/.tools");
+    List<Path> files =
+        new ArrayList<>(listFiles(Path.of(tools, "parquet-samples"), Integer.MAX_VALUE));
+    if (Files.isDirectory(SAMPLE_DIRECTORY)) {
+      files.addAll(listFiles(SAMPLE_DIRECTORY, 1));
+    }
+    return files.stream()
+        .map(path -> DynamicTest.dynamicTest(path.getFileName().toString(), () -> assertFile(path)))
+        .toList();
+  }
+
+  private static List<Path> listFiles(Path directory, int maxDepth) throws IOException {
+    assertThat(directory).as("the sample files, which bin/test writes").isDirectory();
+    try (Stream<Path> paths = Files.walk(directory, maxDepth)) {
+      List<Path> files =
+          paths.filter(path -> path.toString().endsWith(".parquet")).sorted().toList();
+      assertThat(files).as("Parquet files in %s", directory).isNotEmpty();
+      return files;
     }
   }
 

@@ -37,7 +37,10 @@ public final class FileCodec {
     Adoption adoption = file.adoption();
     if (adoption != null) {
       Stored.Adoption.Builder storedAdoption =
-          stored.getAdoptionBuilder().addAllFieldIds(adoption.fieldIds());
+          stored
+              .getAdoptionBuilder()
+              .addAllFieldIds(adoption.fieldIds())
+              .addAllWidenedColumnIndexes(adoption.widenedColumnIndexes());
       new TreeMap<>(adoption.constants())
           .forEach(
               (fieldId, value) ->
@@ -80,7 +83,11 @@ public final class FileCodec {
     stored
         .getConstantsMap()
         .forEach((fieldId, value) -> constants.put(fieldId, ValueCodec.decodeValue(value)));
-    return new Adoption(List.copyOf(stored.getFieldIdsList()), Map.copyOf(constants)).intern();
+    return new Adoption(
+            List.copyOf(stored.getFieldIdsList()),
+            Map.copyOf(constants),
+            List.copyOf(stored.getWidenedColumnIndexesList()))
+        .intern();
   }
 
   public static Stored.Positions encodePositions(long fileId, DeletedSet positions) {

@@ -7,5 +7,6 @@ import io.wharf.schema.TableDefinition;
 import java.util.List;
 
 /** Describes other writers' files as data files of {@code table}. */
-public record AdoptFiles(long startSequence, TableDefinition table, List<SourceFile> sources)
+public record AdoptFiles(
+    StatementContext statement, int attemptNumber, TableDefinition table, List<SourceFile> sources)
     implements Request<AdoptionResult> {}

@@ -1,0 +1,164 @@
+package io.wharf.exec.scan;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.expression.Evaluator;
+import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.schema.Field;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.storage.HiveLayout;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.ArrowDurations;
+import io.wharf.storage.parquet.ColumnReader;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.storage.parquet.RowGroup;
+import io.wharf.text.Utf8;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one field of COPY FROM from successive Parquet files, with one set of buffers. */
+final class ColumnImport {
+  private final Field field;
+  private final EvaluationContext context;
+  private final ColumnReader reader = new ColumnReader();
+
+  ColumnImport(Field field, EvaluationContext context) {
+    this.field = field;
+    this.context = context;
+  }
+
+  Source resolveSource(RangeReader file, ParquetFooter footer) {
+    ParquetColumn column = footer.findColumn(field.name());
+    if (column == null) {
+      return createConstantSource(file, getDirectoryValue(file, footer));
+    }
+    if (column.hasNullType()) {
+      return createConstantSource(file, Value.NULL);
+    }
+    try {
+      return new Source(file, column, createConverter(file, column));
+    } catch (WharfException e) {
+      throw addLocation(e, file);
+    }
+  }
+
+  private Value getDirectoryValue(RangeReader file, ParquetFooter footer) {
+    Value value = HiveLayout.parseValues(List.of(field), file.getName()).get(field.id());
+    if (value == null) {
+      throw WharfException.format(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "file \"%s\" has no column \"%s\"; its columns are %s",
+          file.getName(),
+          field.name(),
+          footer.getColumns().stream().map(ParquetColumn::getName).toList());
+    }
+    return value;
+  }
+
+  private Source createConstantSource(RangeReader file, Value value) {
+    return new Source(
+        file,
+        null,
+        ExpressionCompiler.compile(new Expression.Constant(field.type(), value), List.of(), context)
+            ::evaluate);
+  }
+
+  /** The field's type decides what the values mean where the file does not. */
+  private Function<Batch, ColumnVector> createConverter(RangeReader file, ParquetColumn column) {
+    // Impala omits the annotation of strings. A cast from bytea would load their hex digits.
+    if (field.type().isString() && column.getType().equals(Type.BYTEA)) {
+      Evaluator cast = compileCast(Type.TEXT);
+      return batch -> cast.evaluate(validateText(batch));
+    }
+    if (field.type().equals(Type.INTERVAL) && column.getType().equals(Type.BIGINT)) {
+      TimeUnit unit = ArrowDurations.findUnit(file, column);
+      if (unit != null) {
+        return batch ->
+            ArrowDurations.convertToIntervals(
+                (LongColumn) batch.getColumn(0), batch.rowCount(), unit);
+      }
+    }
+    // INT96 is in UTC then, as in an adopted file, whatever the session's time zone.
+    boolean isInstant =
+        field.type().equals(Type.TIMESTAMPTZ) && column.isReadableAs(Type.TIMESTAMPTZ);
+    return compileCast(isInstant ? Type.TIMESTAMPTZ : column.getType())::evaluate;
+  }
+
+  /**
+   * A string is parsed as the field's type, as in CSV. An explicit cast to a string would truncate.
+   */
+  private Evaluator compileCast(Type sourceType) {
+    Variable stored = new Variable(0, field.name(), sourceType);
+    CastContext castContext =
+        sourceType.isString() && !field.type().isString()
+            ? CastContext.EXPLICIT
+            : CastContext.ASSIGNMENT;
+    return ExpressionCompiler.compile(
+        Coercions.coerce(stored, field.type(), castContext), List.of(stored), context);
+  }
+
+  private static Batch validateText(Batch batch) {
+    BytesColumn strings = (BytesColumn) batch.getColumn(0);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (!strings.isNull(row)) {
+        Utf8.validate(strings.data(), strings.getStart(row), strings.getEnd(row));
+      }
+    }
+    return batch;
+  }
+
+  private WharfException addLocation(WharfException error, RangeReader file) {
+    return new WharfException(
+        error.getSqlState(),
+        "column \"%s\" of file \"%s\": %s"
+            .formatted(field.name(), file.getName(), error.getMessage()),
+        error);
+  }
+
+  /** The field's values in one file. */
+  final class Source {
+    private final RangeReader file;
+
+    /** Null if the field has a constant value. */
+    private final @Nullable ParquetColumn column;
+
+    private final Function<Batch, ColumnVector> converter;
+
+    private Source(
+        RangeReader file, @Nullable ParquetColumn column, Function<Batch, ColumnVector> converter) {
+      this.file = file;
+      this.column = column;
+      this.converter = converter;
+    }
+
+    void open(RowGroup group) {
+      if (column != null) {
+        reader.open(file, group.getChunk(column));
+      }
+    }
+
+    ColumnVector read(int startRow, int rowCount) {
+      try {
+        return converter.apply(
+            column == null
+                ? new Batch(rowCount)
+                : new Batch(rowCount, reader.readRange(startRow, rowCount)));
+      } catch (WharfException e) {
+        throw addLocation(e, file);
+      }
+    }
+  }
+}

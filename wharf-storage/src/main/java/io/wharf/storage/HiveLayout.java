@@ -1,0 +1,90 @@
+package io.wharf.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.text.TextCodec;
+import io.wharf.type.Value;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The conventions of Hive and Spark for a directory of Parquet files: hidden names, and column
+ * values in directory names of the form {@code column=value}.
+ */
+public final class HiveLayout {
+  private static final Pattern ASSIGNMENT = Pattern.compile("/([^/=]+)=([^/]*)(?=/)");
+  private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
+
+  /** Metadata, the output of uncommitted jobs, incomplete copies and directory placeholders. */
+  private static final List<Pattern> HIDDEN_NAMES =
+      Stream.of("/\\.", "/_[^/=]*(/|$)", "\\._COPYING_$", "_\\$folder\\$$")
+          .map(Pattern::compile)
+          .toList();
+
+  private HiveLayout() {}
+
+  /**
+   * Returns the files that match {@code pattern}, or all files below it if it ends with '/'. A
+   * wildcard matches a hidden name only if the pattern spells a hidden name of the same kind.
+   */
+  public static List<ExternalFile> listDataFiles(ExternalFiles externalFiles, String pattern)
+      throws IOException {
+    String glob = ExternalFiles.getWildcardPart(pattern);
+    List<Pattern> exclusions =
+        HIDDEN_NAMES.stream().filter(hidden -> !hidden.matcher(glob).find()).toList();
+    List<ExternalFile> files =
+        externalFiles.expand(pattern.endsWith("/") ? pattern + "**" : pattern).stream()
+            .filter(
+                file -> {
+                  String path = ExternalFiles.getMatchedPart(pattern, file.location());
+                  return exclusions.stream().noneMatch(hidden -> hidden.matcher(path).find());
+                })
+            .toList();
+    if (files.isEmpty()) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_FILE,
+          "only hidden files match \"%s\": names that start with '.' or '_' are skipped",
+          pattern);
+    }
+    return files;
+  }
+
+  /** Returns, by field id, the values in the directory names of {@code path}. */
+  public static Map<Integer, Value> parseValues(List<Field> fields, String path) {
+    Map<Integer, Value> values = new HashMap<>();
+    for (Matcher assignment = ASSIGNMENT.matcher(path); assignment.find(); ) {
+      for (Field field : fields) {
+        if (field.name().equalsIgnoreCase(assignment.group(1))) {
+          values.put(field.id(), parseValue(field, assignment.group(2), path));
+        }
+      }
+    }
+    return values;
+  }
+
+  private static Value parseValue(Field field, String text, String path) {
+    try {
+      return text.equals(NULL_TEXT)
+          ? Value.NULL
+          : new TextCodec(ZoneOffset.UTC)
+              .parse(field.type(), URLDecoder.decode(text.replace("+", "%2B"), UTF_8));
+    } catch (IllegalArgumentException | WharfException e) {
+      throw new WharfException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the directory of file \"%s\" has an invalid value for column \"%s\": %s"
+              .formatted(path, field.name(), e.getMessage()),
+          e);
+    }
+  }
+}

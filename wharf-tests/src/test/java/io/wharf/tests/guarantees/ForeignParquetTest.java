@@ -1,0 +1,288 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.LogicalTypes;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+/** ADD FILES and COPY with the files and directories of other writers. */
+class ForeignParquetTest {
+  /**
+   * The schema that pyarrow stores for the columns s and ns, which are durations in those units.
+   */
+  private static final String ARROW_SCHEMA =
+      "/////6AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAABAAAAABAAAANj///8AAAESEAAAABQAAAAEAAAAAAAAAAIAAABucwAAyv///wAAAwAQABQACAAGAAcADAAAABAAEAAAAAAAARIQAAAAGAAAAAQAAAAAAAAAAQAAAHMABgAIAAYABgAAAAAAAAAAAAAA";
+
+  private static final long QUERY_MEMORY_BYTES = 64 << 20;
+
+  private static InProcessCluster cluster;
+  private static SqlClient client;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) throws IOException {
+    cluster = new InProcessCluster(clusterDirectory, QUERY_MEMORY_BYTES);
+    client = cluster.connect(0);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void dropTable() {
+    client.execute("DROP TABLE IF EXISTS t");
+  }
+
+  @Test
+  void skipsHiddenFilesAndReadsEveryExtension() throws Exception {
+    for (String name :
+        List.of(
+            "a.parquet",
+            "000000_0",
+            "b.parq",
+            "_k=1/c",
+            ".a.parquet",
+            "_backup/a.parquet",
+            "_tmp.-ext-10000/a.parquet",
+            ".Trash/x/a.parquet",
+            "d.parquet._COPYING_")) {
+      writeFile(".lake/" + name, "SELECT 1 AS id");
+    }
+    Files.createFile(directory.resolve(".lake/_SUCCESS"));
+    client.execute("CREATE TABLE t (id integer)", formatAddFiles(".lake/"));
+
+    assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(4);
+    assertThat(client.execute(formatCopy(".lake/"))).isEqualTo(4);
+    assertThat(client.execute(formatCopy(".lake/**/*.parquet"))).isEqualTo(1);
+    assertThat(client.execute(formatCopy(".lake/_back*/*"))).isEqualTo(1);
+    assertThat(client.execute(formatCopy(".lake/.a.parquet"))).isEqualTo(1);
+    Files.writeString(directory.resolve(".lake/e.orc"), "another format");
+    assertThat(client.tryExecute(formatAddFiles(".lake/"))).isEqualTo("XX001");
+  }
+
+  @Test
+  void partitionDirectoryOverridesColumnOfFile() throws Exception {
+    writeFile("region=eu/a.parquet", "SELECT 1 AS id, 'us' AS region");
+    client.execute("CREATE TABLE t (id integer, region text)");
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("42P16");
+
+    client.execute(
+        "DROP TABLE t",
+        "CREATE TABLE t (id integer, region text) WITH (partitioning = 'region')",
+        formatAddFiles(""));
+    assertThat(client.query("SELECT * FROM t WHERE region = 'eu'")).isEqualTo("1 eu");
+    client.execute("OPTIMIZE t");
+    assertThat(client.query("SELECT * FROM t")).isEqualTo("1 eu");
+  }
+
+  @Test
+  void copyParsesStringsAndDirectoryNames() throws Exception {
+    String key = "00000000-0000-0000-0000-000000000007";
+    writeFile("region=a/a.parquet", "SELECT '2026-01-02' AS shipped, '" + key + "' AS id");
+    client.execute("CREATE TABLE t (shipped date, id uuid, region text)", formatCopy("*/*"));
+    assertThat(client.query("SELECT * FROM t")).isEqualTo("2026-01-02 " + key + " a");
+
+    writeFile("region=b/a.parquet", "SELECT 'soon' AS shipped, '" + key + "' AS id");
+    assertThat(client.tryExecute(formatCopy("*/*"))).isEqualTo("22007");
+  }
+
+  @Test
+  void nullTypeLoadsIntoAnyColumn() throws Exception {
+    editFooter(
+        writeFile("a.parquet", "SELECT 1 AS id, NULL::integer AS shipped"),
+        footer ->
+            footer
+                .getSchema()
+                .getLast()
+                .setConverted_type(null)
+                .setLogicalType(LogicalTypes.UNKNOWN));
+    client.execute(
+        "CREATE TABLE t (id integer, shipped date)", formatAddFiles(""), formatCopy("*"));
+
+    assertThat(client.query("SELECT count(id), count(shipped) FROM t")).isEqualTo("2 0");
+  }
+
+  @Test
+  void copyConvertsArrowDurations() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT -90::bigint AS s, 1500000::bigint AS ns");
+    client.execute("CREATE TABLE t (s interval, ns interval)");
+    assertThat(client.tryExecute(formatCopy("*"))).isEqualTo("42804");
+
+    editFooter(
+        file,
+        footer ->
+            footer.addToKey_value_metadata(new KeyValue("ARROW:schema").setValue(ARROW_SCHEMA)));
+    client.execute(formatCopy("*"));
+    assertThat(client.query("SELECT s::text, ns::text FROM t"))
+        .isEqualTo("-00:01:30 00:00:00.0015");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "infinity, date, date, 22003",
+    "infinity, timestamp, timestamp, 22008",
+    "infinity, timestamp_ns, timestamp, 22008",
+    "-infinity, timestamp_ns, timestamp, 22008"
+  })
+  void refusesInfinity(String value, String storedType, String type, String sqlState)
+      throws Exception {
+    writeFile("a.parquet", "SELECT 1 AS id, '%s'::%s AS v".formatted(value, storedType));
+    client.execute("CREATE TABLE t (id integer, v " + type + ")");
+
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo(sqlState);
+    assertThat(client.tryExecute(formatCopy("*"))).isEqualTo(sqlState);
+    client.execute("ALTER TABLE t DROP COLUMN v", formatAddFiles(""));
+    assertThat(client.query("SELECT * FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void refusesToAdoptWrongStatistics() throws Exception {
+    client.execute("CREATE TABLE t (id bigint)");
+    List<Consumer<Statistics>> defects =
+        List.of(
+            statistics -> statistics.setMax_value(statistics.getMin_value()),
+            statistics -> statistics.setMin_value(statistics.getMax_value()),
+            statistics -> statistics.setNull_count(0));
+    for (Consumer<Statistics> defect : defects) {
+      editFooter(
+          writeFile("a.parquet", "SELECT nullif(i, 5) AS id FROM range(200000) r(i)"),
+          footer ->
+              defect.accept(
+                  footer
+                      .getRow_groups()
+                      .getFirst()
+                      .getColumns()
+                      .getFirst()
+                      .getMeta_data()
+                      .getStatistics()));
+      assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("XX001");
+    }
+
+    client.execute(formatCopy("*"));
+    assertThat(client.query("SELECT count(*), count(id) FROM t")).isEqualTo("200000 199999");
+  }
+
+  @Test
+  void adoptsNarrowDecimalsIntoWideColumns() throws Exception {
+    String query =
+        "SELECT (i - 1.25)::decimal(9,2) AS a, i::decimal(18,2) AS b FROM range(%d) r(i)";
+    writeFile("small.parquet", query.formatted(2));
+    writeFile("large.parquet", query.formatted(1000));
+    client.execute("CREATE TABLE t (a numeric(38,2), b numeric(20,2))", formatAddFiles(""));
+    String totals = "SELECT sum(a), max(b), count(*) FROM t WHERE a < 0";
+
+    assertThat(cluster.connect(1).query(totals)).isEqualTo("-3.00 1.00 4");
+    client.execute("OPTIMIZE t");
+    assertThat(client.query(totals)).isEqualTo("-3.00 1.00 4");
+  }
+
+  @Test
+  void exportsParquetIntervalsWithoutLoss() throws Exception {
+    Path file = directory.resolve("a.parquet");
+    exportValue("interval '1 month 2 days 3.004 seconds'", file);
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      assertThat(duckDb.query("SELECT typeof(v), v::text FROM '" + file + "'"))
+          .isEqualTo("INTERVAL 1 month 2 days 00:00:03.004");
+    }
+    Path other = directory.resolve("b.parquet");
+    for (String value : List.of("-1 day", "-1 second", "1 microsecond", "1200 hours")) {
+      assertThatThrownBy(() -> exportValue("interval '" + value + "'", other))
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("22008"));
+    }
+
+    exportValue("interval '-1 day'::text", other);
+    client.execute("CREATE TABLE t (v interval)", formatCopy("*"));
+    assertThat(client.queryRows("SELECT v::text FROM t"))
+        .containsExactlyInAnyOrder("-1 days", "1 mon 2 days 00:00:03.004");
+  }
+
+  @Test
+  void copiesStreamThatExceedsHalfOfQueryMemory() throws Exception {
+    Path file =
+        writeFile(
+            "a.parquet", "SELECT i AS id, sha256(i::text) AS ignored FROM range(700000) r(i)");
+    assertThat(Files.size(file)).isGreaterThan(QUERY_MEMORY_BYTES / 2);
+    client.execute("CREATE TABLE t (id bigint)");
+    try (InputStream input = Files.newInputStream(file)) {
+      client
+          .getConnection()
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY t FROM STDIN (FORMAT parquet)", input);
+    }
+
+    assertThat(client.query("SELECT count(*), sum(id) FROM t")).isEqualTo("700000 244999650000");
+  }
+
+  private String formatAddFiles(String pattern) {
+    return "ALTER TABLE t ADD FILES '" + directory + "/" + pattern + "'";
+  }
+
+  private String formatCopy(String pattern) {
+    return "COPY t FROM '" + directory + "/" + pattern + "' (FORMAT parquet)";
+  }
+
+  private Path writeFile(String name, String query) throws IOException {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (" + query + ") TO '" + file + "' (FORMAT parquet)");
+    }
+    return file;
+  }
+
+  private static void editFooter(Path file, Consumer<FileMetaData> editor) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    int footerEnd = content.length - 8;
+    ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+    int footerStart = footerEnd - buffer.getInt(footerEnd);
+    FileMetaData footer =
+        Util.readFileMetaData(
+            new ByteArrayInputStream(content, footerStart, footerEnd - footerStart));
+    editor.accept(footer);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(content, 0, footerStart);
+    Util.writeFileMetaData(footer, output);
+    buffer.putInt(footerEnd, output.size() - footerStart);
+    output.write(content, footerEnd, 8);
+    Files.write(file, output.toByteArray());
+  }
+
+  private static void exportValue(String expression, Path file) throws IOException, SQLException {
+    try (OutputStream output = Files.newOutputStream(file)) {
+      client
+          .getConnection()
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut("COPY (SELECT " + expression + " AS v) TO STDOUT (FORMAT parquet)", output);
+    }
+  }
+}

@@ -28,3 +28,7 @@ These are single runs on a loaded machine, with 2 coordinators and 2 workers of 
 | COPY of 2,500 rows of 1 MB | Failed in the guard | Netty's `ByteToMessageDecoder` requests a read whenever it has passed no message on, so `autoRead` had never stopped a client |
 | `max(length(body))` on small files | 53200 for a buffer of 535 MB | The scan coalesced short batches by rows |
 | INSERT into 1M partitions | No error within 150 s | Memory ran out before the partition limit, so it wrote tiny files. The limit now follows the pool |
+
+The next version forced a collection whenever the heap was 90% full, garbage included. With 70% live that was 14 major collections a second, and long
+tasks were mostly paused. It now also requires that the JVM's last collection left 80%. `upper` of a 180 MB value still killed workers, because Java
+Strings bypassed the guard. And a short scan starved beside 100 heavy joins, probably because `TaskAdmission` admitted only 16 tasks in each lease of 2 s, which is now 200 ms.

@@ -1,4 +1,5 @@
 package io.wharf.memory;
+import java.util.stream.LongStream;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -99,7 +100,7 @@ public final class HeapGuard {
           bytes,
           MAX_ALLOCATION_BYTES);
     }
-    if (!isRunning || getUsedBytes() + bytes <= COLLECTION_USED_BYTES) {
+    if (!isRunning || getUsedBytes() + bytes <= COLLECTION_USED_BYTES || (bytes < MIN_REFUSED_BYTES && !isNearlyFull())) {
       return;
     }
     long count = COLLECTION_COUNT.get();
@@ -122,7 +123,7 @@ public final class HeapGuard {
       long restoreNanos = System.nanoTime();
       while (isRunning) {
         LockSupport.parkNanos(POLL_NANOS);
-        if ((REQUESTED_BYTES.get() > 0 || getUsedBytes() > COLLECTION_USED_BYTES)
+        if ((REQUESTED_BYTES.get() > 0 || isNearlyFull())
             && collectAndReclaim()) {
           restoreNanos = System.nanoTime();
         } else if (System.nanoTime() - restoreNanos > RESTORE_INTERVAL_NANOS) {
@@ -168,14 +169,17 @@ public final class HeapGuard {
    * An explicit collection moves all live data to the old generation, which is then the largest
    * pool.
    */
-  private static long measureLiveBytes() {
+  private static long measureLiveBytes() { return listBytesAfterCollection().max().orElseThrow(); }
+
+/** Garbage alone also fills the heap, so the JVM's last collection must have left much of it. */
+private static boolean isNearlyFull() { return getUsedBytes() > COLLECTION_USED_BYTES && listBytesAfterCollection().sum() > FAILURE_LIVE_BYTES; }
+
+private static LongStream listBytesAfterCollection() {
     return ManagementFactory.getMemoryPoolMXBeans().stream()
         .filter(pool -> pool.getType() == MemoryType.HEAP)
         .map(MemoryPoolMXBean::getCollectionUsage)
         .filter(Objects::nonNull)
-        .mapToLong(MemoryUsage::getUsed)
-        .max()
-        .orElseThrow();
+        .mapToLong(MemoryUsage::getUsed);
   }
 
   private static long getUsedBytes() {

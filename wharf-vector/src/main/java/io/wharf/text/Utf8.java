@@ -1,4 +1,5 @@
 package io.wharf.text;
+import io.wharf.memory.HeapGuard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,7 +9,10 @@ import java.util.HexFormat;
 
 /** Operations on UTF-8 byte ranges. All but {@link #validate} assume valid input. */
 public final class Utf8 {
-  private Utf8() {}
+  /** A String of 2 bytes for each character, and the copies that functions on it make. */
+private static final int STRING_BYTES_PER_BYTE = 8;
+
+private Utf8() {}
 
   /** Throws 22021 unless {@code data[start, end)} is well-formed UTF-8 without a zero byte. */
   public static void validate(byte[] data, int start, int end) {
@@ -80,7 +84,7 @@ public final class Utf8 {
     return Math.min(index, end);
   }
 
-  public static String decode(byte[] data, int start, int end) {
+  public static String decode(byte[] data, int start, int end) { HeapGuard.requireSpace((long) STRING_BYTES_PER_BYTE * (end - start));
     return new String(data, start, end - start, UTF_8);
   }
 }

@@ -32,7 +32,7 @@ final class TaskAdmission {
   static TaskAdmission create(int threadCount) {
     long taskCount = Runtime.getRuntime().maxMemory() / threadCount / HEAP_BYTES_PER_TASK_THREAD;
     return new TaskAdmission(
-        Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE), Duration.ofSeconds(2));
+        Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE), Duration.ofMillis(200));
   }
 
   <T> T run(Supplier<T> task) {

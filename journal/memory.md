@@ -32,3 +32,6 @@ These are single runs on a loaded machine, with 2 coordinators and 2 workers of 
 The next version forced a collection whenever the heap was 90% full, garbage included. With 70% live that was 14 major collections a second, and long
 tasks were mostly paused. It now also requires that the JVM's last collection left 80%. `upper` of a 180 MB value still killed workers, because Java
 Strings bypassed the guard. And a short scan starved beside 100 heavy joins, probably because `TaskAdmission` admitted only 16 tasks in each lease of 2 s, which is now 200 ms.
+
+A hard bound on long tasks (128, beyond which a task kept its admission permit) was built and removed. Thirty heavy sessions beside `mixed` put 142 tasks on one worker, and
+every dashboard query then waited for a permit. The coordinators' admission and the guard bound long tasks instead.

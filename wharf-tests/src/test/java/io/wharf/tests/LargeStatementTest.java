@@ -93,7 +93,9 @@ final class LargeStatementTest {
             queryLong(
                 "SELECT sum(id) FROM big WHERE id <= 3000 AND octet_length(repeat(s, 8192 + d)) = 262144"))
         .isEqualTo(10 * 300 * 301 / 2);
-    assertSqlState("SELECT max(octet_length(repeat(s, 20000000))) FROM big WHERE id = 1", "53200"); assertSqlState("SELECT max(length(upper(repeat('é' || id, 22000000)))) FROM big WHERE id < 3", "53200");
+    assertSqlState("SELECT max(octet_length(repeat(s, 20000000))) FROM big WHERE id = 1", "53200");
+    assertSqlState(
+        "SELECT max(length(upper(repeat('é' || id, 22000000)))) FROM big WHERE id < 3", "53200");
   }
 
   @Test

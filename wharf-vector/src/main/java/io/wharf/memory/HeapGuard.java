@@ -1,5 +1,4 @@
 package io.wharf.memory;
-import java.util.stream.LongStream;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 
 /**
  * The budget of the whole process, which also covers what no {@link MemoryPool} accounts for. When
@@ -100,7 +100,9 @@ public final class HeapGuard {
           bytes,
           MAX_ALLOCATION_BYTES);
     }
-    if (!isRunning || getUsedBytes() + bytes <= COLLECTION_USED_BYTES || (bytes < MIN_REFUSED_BYTES && !isNearlyFull())) {
+    if (!isRunning
+        || getUsedBytes() + bytes <= COLLECTION_USED_BYTES
+        || (bytes < MIN_REFUSED_BYTES && !isNearlyFull())) {
       return;
     }
     long count = COLLECTION_COUNT.get();
@@ -123,8 +125,7 @@ public final class HeapGuard {
       long restoreNanos = System.nanoTime();
       while (isRunning) {
         LockSupport.parkNanos(POLL_NANOS);
-        if ((REQUESTED_BYTES.get() > 0 || isNearlyFull())
-            && collectAndReclaim()) {
+        if ((REQUESTED_BYTES.get() > 0 || isNearlyFull()) && collectAndReclaim()) {
           restoreNanos = System.nanoTime();
         } else if (System.nanoTime() - restoreNanos > RESTORE_INTERVAL_NANOS) {
           NODES.forEach(node -> node.growCaches(2 * PERCENT));
@@ -169,12 +170,17 @@ public final class HeapGuard {
    * An explicit collection moves all live data to the old generation, which is then the largest
    * pool.
    */
-  private static long measureLiveBytes() { return listBytesAfterCollection().max().orElseThrow(); }
+  private static long measureLiveBytes() {
+    return listBytesAfterCollection().max().orElseThrow();
+  }
 
-/** Garbage alone also fills the heap, so the JVM's last collection must have left much of it. */
-private static boolean isNearlyFull() { return getUsedBytes() > COLLECTION_USED_BYTES && listBytesAfterCollection().sum() > FAILURE_LIVE_BYTES; }
+  /** Garbage alone also fills the heap, so the JVM's last collection must have left much of it. */
+  private static boolean isNearlyFull() {
+    return getUsedBytes() > COLLECTION_USED_BYTES
+        && listBytesAfterCollection().sum() > FAILURE_LIVE_BYTES;
+  }
 
-private static LongStream listBytesAfterCollection() {
+  private static LongStream listBytesAfterCollection() {
     return ManagementFactory.getMemoryPoolMXBeans().stream()
         .filter(pool -> pool.getType() == MemoryType.HEAP)
         .map(MemoryPoolMXBean::getCollectionUsage)

@@ -1,18 +1,18 @@
 package io.wharf.text;
-import io.wharf.memory.HeapGuard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import java.util.HexFormat;
 
 /** Operations on UTF-8 byte ranges. All but {@link #validate} assume valid input. */
 public final class Utf8 {
   /** A String of 2 bytes for each character, and the copies that functions on it make. */
-private static final int STRING_BYTES_PER_BYTE = 8;
+  private static final int STRING_BYTES_PER_BYTE = 8;
 
-private Utf8() {}
+  private Utf8() {}
 
   /** Throws 22021 unless {@code data[start, end)} is well-formed UTF-8 without a zero byte. */
   public static void validate(byte[] data, int start, int end) {
@@ -84,7 +84,8 @@ private Utf8() {}
     return Math.min(index, end);
   }
 
-  public static String decode(byte[] data, int start, int end) { HeapGuard.requireSpace((long) STRING_BYTES_PER_BYTE * (end - start));
+  public static String decode(byte[] data, int start, int end) {
+    HeapGuard.requireSpace((long) STRING_BYTES_PER_BYTE * (end - start));
     return new String(data, start, end - start, UTF_8);
   }
 }

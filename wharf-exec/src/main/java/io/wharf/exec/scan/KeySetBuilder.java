@@ -140,8 +140,9 @@ public final class KeySetBuilder implements AutoCloseable {
     public void finish() {
       sortDistinct();
       keys = Arrays.copyOf(keys, keyCount);
-// The union takes as much again.
-reservation.resize(Math.min(reservation.getBytes(), 2L * Long.BYTES * keyCount)); }
+      // The union takes as much again.
+      reservation.resize(Math.min(reservation.getBytes(), 2L * Long.BYTES * keyCount));
+    }
 
     /** Removes duplicates before growing, so that memory follows the number of distinct keys. */
     private void reserveKeys(int count) {
@@ -158,7 +159,10 @@ reservation.resize(Math.min(reservation.getBytes(), 2L * Long.BYTES * keyCount))
       }
       long capacity =
           Math.min(4L * (keyCount + count), runConsumer == null ? Long.MAX_VALUE : RUN_KEY_COUNT);
-      if (capacity > keys.length && !reservation.tryResize(capacity * Long.BYTES)) { capacity = Math.min(capacity, 3L * (keyCount + count) / 2); } if (capacity > keys.length) {
+      if (capacity > keys.length && !reservation.tryResize(capacity * Long.BYTES)) {
+        capacity = Math.min(capacity, 3L * (keyCount + count) / 2);
+      }
+      if (capacity > keys.length) {
         reservation.resize(capacity * Long.BYTES);
         keys = Arrays.copyOf(keys, Math.toIntExact(capacity));
       }

@@ -1,11 +1,22 @@
 package io.wharf.schema;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A view, which is bound again from {@code queryText} at each use.
+ * A view, which is bound again from {@code queryText} at each use. It finds relations by name, and
+ * sees in each only the columns that existed at its creation.
  *
  * @param columnNames the names that replace those of the query's first columns
+ * @param sources one for each FROM entry of {@code queryText} that reads a relation; null for a
+ *     built-in view, and for a stored one that has yet to be migrated
  */
 public record ViewDefinition(
-    String schemaName, String name, List<String> columnNames, String queryText) {}
+    String schemaName,
+    String name,
+    List<String> columnNames,
+    String queryText,
+    @Nullable List<Source> sources) {
+  /** The columns that the FROM entry at the 0-based {@code offset} of the query's text had. */
+  public record Source(int offset, List<String> columnNames) {}
+}

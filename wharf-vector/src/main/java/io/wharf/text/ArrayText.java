@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -75,5 +76,21 @@ public final class ArrayText {
     return type.kind() == TypeKind.DECIMAL
         ? Decimals.inferType(TextCodec.parseNumeric(element))
         : type;
+  }
+
+  /** Returns {@code arrayType} with a scale that holds each element of a numeric {@code array}. */
+  public static Type inferType(Type arrayType, Value array) {
+    if (arrayType.kind() != TypeKind.DECIMAL_ARRAY || array.isNull()) {
+      return arrayType;
+    }
+    int scale = 0;
+    for (String element : parse(array.toString())) {
+      if (element != null) {
+        scale = Math.max(scale, inferElementType(arrayType, element).scale());
+      }
+    }
+    return Type.decimal(Type.MAX_DECIMAL_PRECISION, scale)
+        .withVariant(Type.Variant.UNCONSTRAINED)
+        .getArrayType();
   }
 }

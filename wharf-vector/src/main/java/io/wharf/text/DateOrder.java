@@ -1,9 +1,21 @@
 package io.wharf.text;
 
+import java.util.regex.Pattern;
+
 /** How to read a date whose day and month are both numbers and precede the year. */
 public enum DateOrder {
   /** Accepts 31/01/2026 and 01/31/2026, and refuses 01/02/2026. */
   UNSPECIFIED,
   MDY,
-  DMY
+  DMY;
+
+  private static final Pattern SHORT_FIRST_FIELD =
+      Pattern.compile("(?:^|[{,])\\D*+\\d{1,2}[-/.,\\s]");
+
+  /**
+   * Returns whether the order may decide the value of {@code text}, a date or an array of dates.
+   */
+  public static boolean affects(String text) {
+    return SHORT_FIRST_FIELD.matcher(text).find();
+  }
 }

@@ -9,7 +9,8 @@ final class NumberFormatter {
   private final StringBuilder digits = new StringBuilder();
   private final Int128 magnitude = new Int128();
 
-  void formatDecimal(long high, long low, int scale, TextBuffer output) {
+  void formatDecimal(long high, long low, Type type, TextBuffer output) {
+    int scale = type.scale();
     if (high < 0) {
       output.appendByte('-');
     }
@@ -20,7 +21,11 @@ final class NumberFormatter {
       int pointIndex = output.getLength() - scale;
       System.arraycopy(data, pointIndex, data, pointIndex + 1, scale);
       data[pointIndex] = '.';
-      output.setLength(output.getLength() + 1);
+      int end = output.getLength() + 1;
+      while (type.isUnconstrained() && data[end - 1] == '0') {
+        end--;
+      }
+      output.setLength(end == pointIndex + 1 ? pointIndex : end);
     }
   }
 

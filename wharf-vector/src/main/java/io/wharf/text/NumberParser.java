@@ -63,7 +63,9 @@ final class NumberParser {
   }
 
   void parseDecimal(Type type, byte[] data, int start, int end, Int128 result) {
-    if (tryScanPlain(data, start, end) && type.scale() <= 20) {
+    if (tryScanPlain(data, start, end)
+        && type.scale() <= 20
+        && !(type.isUnconstrained() && fractionDigits > type.scale())) {
       result
           .set(getSignedValue())
           .rescale(type.scale() - Math.max(fractionDigits, 0))

@@ -128,6 +128,9 @@ public final class TextCodec {
             SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type %s", type);
       }
     }
+    while (type.isBlankPadded() && fittingEnd > start && data[fittingEnd - 1] == ' ') {
+      fittingEnd--;
+    }
     return fittingEnd;
   }
 
@@ -144,6 +147,10 @@ public final class TextCodec {
           ByteaText.encodeHex(bytes.data(), bytes.getStart(row), bytes.getEnd(row), output);
         } else {
           output.append(bytes.data(), bytes.getStart(row), bytes.getEnd(row));
+          if (type.isBlankPadded()) {
+            int length = Utf8.countCharacters(bytes.data(), bytes.getStart(row), bytes.getEnd(row));
+            output.append(" ".repeat(Math.max(type.precision() - length, 0)));
+          }
         }
       }
     }
@@ -161,7 +168,7 @@ public final class TextCodec {
   private void formatLong(Type type, long value, TextBuffer output) {
     switch (type.kind()) {
       case BOOLEAN -> output.appendByte(value == 0 ? 'f' : 't');
-      case DECIMAL -> numberFormatter.formatDecimal(value >> 63, value, type.scale(), output);
+      case DECIMAL -> numberFormatter.formatDecimal(value >> 63, value, type, output);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           DateTimeWriter.writeDateTime(type.kind(), value, zone, output);
       case TIME -> DateTimeWriter.writeTime(value, output);
@@ -173,7 +180,7 @@ public final class TextCodec {
     switch (type.kind()) {
       case INTERVAL -> DateTimeWriter.writeInterval(high, low, output);
       case UUID -> output.append(new UUID(high, low).toString());
-      default -> numberFormatter.formatDecimal(high, low, type.scale(), output);
+      default -> numberFormatter.formatDecimal(high, low, type, output);
     }
   }
 

@@ -17,15 +17,18 @@ public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("[a-z]*([+-]?)(\\d{1,2})(?::(\\d\\d))?");
   private static final String ABBREVIATIONS =
-      "z=Z utc=Z ut=Z gmt=Z wet=Z west=+01 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=+03 sast=+02 sgt=+08 hkt=+08 jst=+09 kst=+09"
+      "z=Z utc=Z ut=Z gmt=Z wet=Z west=+01 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=Europe/Moscow sast=+02 sgt=Asia/Singapore hkt=+08 jst=+09 kst=+09"
           + " awst=+08 acst=+09:30 aest=+10 aedt=+11 nzst=+12 nzdt=+13 ast=-04 adt=-03 brt=-03 est=-05 edt=-04 cst=-06 cdt=-05 mst=-07 mdt=-06"
-          + " pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10";
+          + " pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10"
+          + " met=+01 mest=+02 mez=+01 mesz=+02 ist=+02 idt=+03 wat=+01 eat=+03 pkt=+05 npt=+05:45 ict=+07 myt=+08 pht=+08"
+          + " acdt=+10:30 nst=-03:30 ndt=-02:30 brst=-02 cot=-05";
   private static final Map<String, String> IDS_BY_NAME = new HashMap<>();
+  private static final Map<String, String> IDS_BY_ABBREVIATION = new HashMap<>();
 
   static {
     ZoneId.getAvailableZoneIds().forEach(id -> IDS_BY_NAME.put(id.toLowerCase(Locale.ROOT), id));
     for (String entry : ABBREVIATIONS.split(" ", -1)) {
-      IDS_BY_NAME.put(
+      IDS_BY_ABBREVIATION.put(
           entry.substring(0, entry.indexOf('=')), entry.substring(entry.indexOf('=') + 1));
     }
   }
@@ -38,7 +41,7 @@ public final class TimeZones {
    */
   public static @Nullable ZoneId find(String name) {
     String lowerCase = name.toLowerCase(Locale.ROOT);
-    String id = IDS_BY_NAME.get(lowerCase);
+    String id = IDS_BY_ABBREVIATION.getOrDefault(lowerCase, IDS_BY_NAME.get(lowerCase));
     if (id != null) {
       return ZoneId.of(id);
     }
@@ -60,6 +63,15 @@ public final class TimeZones {
           SqlState.INVALID_PARAMETER_VALUE, "time zone \"%s\" not recognized", name);
     }
     return zone;
+  }
+
+  /**
+   * Resolves a session's zone. Unlike in {@link #parse}, a name such as CET is the IANA zone, which
+   * has daylight saving time, and not the abbreviation.
+   */
+  public static ZoneId parseSessionZone(String name) {
+    String id = IDS_BY_NAME.get(name.toLowerCase(Locale.ROOT));
+    return id == null ? parse(name) : ZoneId.of(id).normalized();
   }
 
   static ZoneOffset createOffset(int secondsEast) {

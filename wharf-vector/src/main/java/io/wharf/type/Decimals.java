@@ -8,10 +8,17 @@ import java.util.stream.LongStream;
 /** Conversions and type rules of exact decimals. {@link Int128} has the arithmetic. */
 public final class Decimals {
   /**
-   * The type of a {@code numeric} whose scale is not known statically, such as a cast from a float
-   * or from text.
+   * The type of a {@code numeric} whose scale is not known statically, such as a cast from a float.
    */
-  public static final Type DEFAULT_TYPE = Type.decimal(Type.MAX_DECIMAL_PRECISION, 16);
+  public static final Type DEFAULT_TYPE =
+      Type.decimal(Type.MAX_DECIMAL_PRECISION, 16).withVariant(Type.Variant.INEXACT);
+
+  /** The type of a plain {@code numeric} that is read from text at run time. */
+  public static final Type PARSED_TYPE = DEFAULT_TYPE.withVariant(Type.Variant.UNCONSTRAINED);
+
+  /** The type of a column that is declared as plain {@code numeric}. */
+  public static final Type COLUMN_TYPE =
+      Type.decimal(Type.MAX_DECIMAL_PRECISION, 9).withVariant(Type.Variant.UNCONSTRAINED);
 
   private static final int MINIMUM_QUOTIENT_SCALE = 6;
   private static final long[] POWERS_OF_TEN =
@@ -60,16 +67,17 @@ public final class Decimals {
   public static Type createType(int integerDigits, int scale) {
     int cappedScale = Math.min(scale, Type.MAX_DECIMAL_PRECISION);
     return Type.decimal(
-        Math.clamp(Math.max(integerDigits, 0) + cappedScale, 1, Type.MAX_DECIMAL_PRECISION),
-        cappedScale);
+            Math.clamp(Math.max(integerDigits, 0) + cappedScale, 1, Type.MAX_DECIMAL_PRECISION),
+            cappedScale)
+        .withVariant(Type.Variant.DERIVED);
   }
 
   /** Returns the decimal type that holds every value of the integer or decimal {@code type}. */
   public static Type toDecimalType(Type type) {
     return switch (type.kind()) {
-      case SMALLINT -> Type.decimal(5, 0);
-      case INTEGER -> Type.decimal(10, 0);
-      case BIGINT -> Type.decimal(19, 0);
+      case SMALLINT -> createType(5, 0);
+      case INTEGER -> createType(10, 0);
+      case BIGINT -> createType(19, 0);
       default -> type;
     };
   }
@@ -93,7 +101,7 @@ public final class Decimals {
               MINIMUM_QUOTIENT_SCALE,
               scale);
     }
-    return createType(integerDigits, scale);
+    return createType(integerDigits, scale).withVariant(Type.Variant.INEXACT);
   }
 
   /** Converts a non-null value of an integer or decimal {@code type}. */
@@ -117,5 +125,41 @@ public final class Decimals {
         "numeric field overflow: a value of type %s must round to an absolute value less than 10^%d",
         type,
         getIntegerDigits(type));
+  }
+
+  /**
+   * Returns the type of a column that stores a query's result of {@code type}. A derived precision
+   * describes only the present values, so the column is a plain {@code numeric}.
+   */
+  public static Type toColumnType(Type type) {
+    if (type.kind() != TypeKind.DECIMAL || type.variant() == Type.Variant.DECLARED) {
+      return type;
+    }
+    // A precision of 38 usually is a capped estimate, which does not need all its integer digits.
+    int spareDigits = Type.MAX_DECIMAL_PRECISION - type.precision();
+    int scale =
+        spareDigits == 0
+            ? COLUMN_TYPE.scale()
+            : Math.min(COLUMN_TYPE.scale(), type.scale() + spareDigits);
+    return Type.decimal(Type.MAX_DECIMAL_PRECISION, Math.max(scale, type.scale()))
+        .withVariant(Type.Variant.UNCONSTRAINED);
+  }
+
+  /** Throws 22003 if {@code type} is a plain {@code numeric} that would round {@code value}. */
+  static void checkScale(BigDecimal value, Type type) {
+    if (type.isUnconstrained()
+        && value.scale() > type.scale()
+        && value.stripTrailingZeros().scale() > type.scale()) {
+      throw WharfException.format(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "value %s has more than the %d fractional digits that this numeric holds: specify numeric(precision, scale), or round the value",
+          value,
+          type.scale());
+    }
+  }
+
+  /** Returns {@code result}, as an inexact type if {@code operand} is one. */
+  public static Type inheritInexactness(Type result, Type operand) {
+    return operand.isInexact() ? result.withVariant(Type.Variant.INEXACT) : result;
   }
 }

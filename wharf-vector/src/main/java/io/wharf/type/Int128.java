@@ -67,6 +67,7 @@ public final class Int128 {
   /** Sets the unscaled value of {@code value} rounded to the decimal {@code type}. */
   @CanIgnoreReturnValue
   public Int128 set(BigDecimal value, Type type) {
+    Decimals.checkScale(value, type);
     // The magnitude is tested first, since rescaling 1e999999999 would take minutes.
     long integerDigits = (long) value.precision() - value.scale();
     if (value.signum() == 0 || integerDigits < -type.scale()) {

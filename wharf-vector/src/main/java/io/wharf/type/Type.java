@@ -10,7 +10,25 @@ import java.util.Objects;
  * @param precision the digit count of a DECIMAL, or the maximum length of a VARCHAR (0 for none)
  * @param scale the fractional digit count of a DECIMAL, fixed for all values of the type
  */
-public record Type(TypeKind kind, int precision, int scale) {
+public record Type(TypeKind kind, int precision, int scale, Variant variant) {
+  /** Distinguishes types that have one representation, but convert values differently. */
+  public enum Variant {
+    /** The precision and scale, if any, were declared. A DECIMAL rounds its input to the scale. */
+    DECLARED,
+    /** A DECIMAL whose precision and scale were derived from a literal or from operands. */
+    DERIVED,
+    /**
+     * A derived DECIMAL that is already rounded, such as a quotient, and may be rounded further.
+     */
+    INEXACT,
+    /**
+     * Plain {@code numeric}. It refuses input that exceeds the scale, and prints no trailing zeros.
+     */
+    UNCONSTRAINED,
+    /** {@code char(n)}: a VARCHAR that is held without trailing spaces, and padded on output. */
+    BLANK_PADDED
+  }
+
   public static final int MAX_DECIMAL_PRECISION = 38;
   public static final int MAX_LONG_DECIMAL_PRECISION = 18;
 
@@ -32,7 +50,7 @@ public record Type(TypeKind kind, int precision, int scale) {
   public static final Type UUID = of(TypeKind.UUID);
 
   public static Type of(TypeKind kind) {
-    return new Type(kind, 0, 0);
+    return new Type(kind, 0, 0, Variant.DECLARED);
   }
 
   public static Type decimal(int precision, int scale) {
@@ -44,11 +62,37 @@ public record Type(TypeKind kind, int precision, int scale) {
           scale,
           MAX_DECIMAL_PRECISION);
     }
-    return new Type(TypeKind.DECIMAL, precision, scale);
+    return new Type(TypeKind.DECIMAL, precision, scale, Variant.DECLARED);
   }
 
   public static Type varchar(int maxLength) {
-    return new Type(TypeKind.VARCHAR, maxLength, 0);
+    return new Type(TypeKind.VARCHAR, maxLength, 0, Variant.DECLARED);
+  }
+
+  /** Returns {@code char(length)}, or {@code bpchar} if {@code length} is 0. */
+  public static Type character(int length) {
+    return varchar(length).withVariant(Variant.BLANK_PADDED);
+  }
+
+  public Type withVariant(Variant newVariant) {
+    return new Type(kind, precision, scale, newVariant);
+  }
+
+  public boolean isInexact() {
+    return variant == Variant.INEXACT;
+  }
+
+  public boolean isUnconstrained() {
+    return variant == Variant.UNCONSTRAINED;
+  }
+
+  public boolean isBlankPadded() {
+    return variant == Variant.BLANK_PADDED;
+  }
+
+  /** Returns whether every string converts to this type unchanged. */
+  public boolean holdsAnyString() {
+    return isString() && precision == 0 && !isBlankPadded();
   }
 
   public PhysicalType getPhysicalType() {
@@ -76,14 +120,18 @@ public record Type(TypeKind kind, int precision, int scale) {
   /** Returns the type of this array's elements. */
   public Type getElementType() {
     TypeKind elementKind = Objects.requireNonNull(kind.getElementKind());
-    return elementKind == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : of(elementKind);
+    return elementKind == TypeKind.DECIMAL && precision == 0
+        ? Decimals.PARSED_TYPE
+        : new Type(elementKind, precision, scale, variant);
   }
 
-  /** Returns the type of an array of this type, which has no modifiers. */
+  /** Returns the type of an array of this type. Only a DECIMAL passes its modifiers on. */
   public Type getArrayType() {
     for (TypeKind candidate : TypeKind.values()) {
       if (candidate.getElementKind() == kind) {
-        return of(candidate);
+        return kind == TypeKind.DECIMAL
+            ? new Type(candidate, precision, scale, variant)
+            : of(candidate);
       }
     }
     throw WharfException.format(
@@ -99,6 +147,7 @@ public record Type(TypeKind kind, int precision, int scale) {
     if (kind == TypeKind.DECIMAL) {
       return "numeric(" + precision + "," + scale + ")";
     }
-    return precision == 0 ? kind.getSqlName() : kind.getSqlName() + "(" + precision + ")";
+    String name = isBlankPadded() ? "character" : kind.getSqlName();
+    return precision == 0 || isArray() ? name : name + "(" + precision + ")";
   }
 }

@@ -99,7 +99,9 @@ public final class Accumulators {
           REGR_SLOPE,
           REGR_INTERCEPT,
           REGR_R2 ->
-          new MomentsAccumulator(function, types.getFirst().scale(), resultType);
+          resultType.equals(Type.DOUBLE)
+              ? new MomentsAccumulator(function)
+              : new ExactVarianceAccumulator(function, types.getFirst().scale(), resultType);
       case STRING_AGG -> new StringAggAccumulator();
       case APPROX_COUNT_DISTINCT -> new SketchAccumulator(types);
       case PERCENTILE_CONT, PERCENTILE_DISC, MODE ->

@@ -1,24 +1,17 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.type.Decimals;
-import io.wharf.type.Int128;
 import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
-import io.wharf.vector.Int128Column;
-import io.wharf.vector.LongColumn;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.Arrays;
 
 /**
- * Variances, covariances and regressions, from means and sums of squared deviations that are merged
- * pairwise. Arguments are (y, x); a function of one argument uses it for both.
+ * Variances, covariances and regressions of floats, from means and sums of squared deviations that
+ * are merged pairwise. Arguments are (y, x); a function of one argument uses it for both.
  */
 final class MomentsAccumulator implements Accumulator {
   private static final int COUNT = 0;
@@ -37,20 +30,12 @@ final class MomentsAccumulator implements Accumulator {
   private static final int ORIGIN_Y = 7;
   private static final int WIDTH = 8;
 
-  /** The digits of a numeric result that are free of rounding errors in practice. */
-  private static final MathContext NUMERIC_PRECISION = new MathContext(14);
-
   private final AggregateFunction function;
-  private final int inputScale;
-  private final Type resultType;
-  private final Int128 decimal = new Int128();
   private final double[] addend = new double[WIDTH];
   private double[] moments = {};
 
-  MomentsAccumulator(AggregateFunction function, int inputScale, Type resultType) {
+  MomentsAccumulator(AggregateFunction function) {
     this.function = function;
-    this.inputScale = inputScale;
-    this.resultType = resultType;
   }
 
   @Override
@@ -61,14 +46,15 @@ final class MomentsAccumulator implements Accumulator {
   @Override
   public void addInput(GroupIds groups, Batch arguments) {
     int[] ids = groups.getIds();
-    ColumnVector yColumn = arguments.getColumn(0);
-    ColumnVector xColumn = arguments.getColumn(arguments.columns().length - 1);
+    double[] yValues = ((DoubleColumn) arguments.getColumn(0)).values();
+    double[] xValues =
+        ((DoubleColumn) arguments.getColumn(arguments.columns().length - 1)).values();
     addend[COUNT] = 1;
     addend[MEAN_X] = 0;
     addend[MEAN_Y] = 0;
     for (int row = 0; row < groups.getRowCount(); row++) {
-      addend[ORIGIN_Y] = readValue(yColumn, row);
-      addend[ORIGIN_X] = readValue(xColumn, row);
+      addend[ORIGIN_Y] = yValues[row];
+      addend[ORIGIN_X] = xValues[row];
       addend[SUM_XX] = Double.isFinite(addend[ORIGIN_X]) ? 0 : Double.NaN;
       addend[SUM_YY] = Double.isFinite(addend[ORIGIN_Y]) ? 0 : Double.NaN;
       addend[SUM_XY] = addend[SUM_XX] + addend[SUM_YY];
@@ -105,26 +91,12 @@ final class MomentsAccumulator implements Accumulator {
       output.appendNull();
       return;
     }
-    double result = computeResult(offset);
-    if (resultType.kind() == TypeKind.DECIMAL) {
-      output.appendValue(Decimals.toValue(resultType, new BigDecimal(result, NUMERIC_PRECISION)));
-    } else {
-      output.appendDouble(result);
-    }
+    output.appendDouble(computeResult(offset));
   }
 
   @Override
   public long getRetainedBytes() {
     return 8L * moments.length;
-  }
-
-  private double readValue(ColumnVector column, int row) {
-    return switch (column) {
-      case DoubleColumn doubles -> doubles.values()[row];
-      case LongColumn longs -> decimal.set(longs.values()[row]).toDouble(inputScale);
-      case Int128Column wide -> decimal.set(wide.high()[row], wide.low()[row]).toDouble(inputScale);
-      case BytesColumn _ -> throw new IllegalArgumentException(function + " received strings");
-    };
   }
 
   private void mergeAddend(int offset) {

@@ -35,6 +35,9 @@ final class ExpressionTraits {
     Type source = cast.operand().type();
     Type target = cast.type();
     if (source.isString() && target.isString()) {
+      if (target.isBlankPadded() && !source.isBlankPadded()) {
+        return false;
+      }
       return target.precision() == 0
           || (source.precision() != 0 && source.precision() <= target.precision());
     }

@@ -48,8 +48,17 @@ final class ArrayFunctions {
     call.returnString(ArrayText.format(elements));
   }
 
+  /** A NULL delimiter separates all characters. */
   static void splitString(Invocation call) {
+    if (call.isNull(0)) {
+      call.returnNull();
+      return;
+    }
     String text = call.getString(0);
+    if (call.isNull(1)) {
+      call.returnString(ArrayText.format(text.codePoints().mapToObj(Character::toString).toList()));
+      return;
+    }
     String delimiter = call.getString(1);
     List<String> elements =
         delimiter.isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(delimiter), -1));
@@ -124,6 +133,9 @@ final class ArrayFunctions {
   private static @Nullable String formatArgument(Invocation call, int index) {
     if (call.isNull(index)) {
       return null;
+    }
+    if (call.getType(index).isString()) {
+      return call.getString(index);
     }
     TextBuffer text = call.startBuffer();
     call.appendText(index);

@@ -87,14 +87,17 @@ final class CastFunctions {
     TextBuffer text = call.startBuffer();
     if (call.getType(0).kind() == TypeKind.BOOLEAN) {
       text.append(Boolean.toString(call.getLong(0) != 0));
+    } else if (call.getType(0).isString()) {
+      call.appendBytes(0);
     } else {
       call.appendText(0);
     }
     Type target = call.getResultType();
-    text.setLength(
+    int end =
         truncates && target.precision() > 0
             ? Utf8.skipCharacters(text.getData(), 0, text.getLength(), target.precision())
-            : TextCodec.fitLength(target, text.getData(), 0, text.getLength()));
+            : text.getLength();
+    text.setLength(TextCodec.fitLength(target, text.getData(), 0, end));
     call.returnBuffer();
   }
 

@@ -27,6 +27,8 @@ final class DateTimeTemplate {
   private static final DateTimeFormatter ZONE_ABBREVIATION =
       DateTimeFormatter.ofPattern("zzz", Locale.US);
   private static final int NAME_WIDTH = 9;
+  private static final List<String> ROMAN_MONTHS =
+      List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
 
   private final Invocation call;
   private final TypeKind kind;
@@ -136,6 +138,14 @@ final class DateTimeTemplate {
               case "AM", "PM" -> afternoon ? "PM" : "AM";
               case "A.M.", "P.M." -> afternoon ? "P.M." : "A.M.";
               case "BC", "AD" -> getDate().getYear() > 0 ? "AD" : "BC";
+              case "B.C.", "A.D." -> getDate().getYear() > 0 ? "A.D." : "B.C.";
+              case "RM" ->
+                  (element.unpadded() ? "%s" : "%-4s")
+                      .formatted(ROMAN_MONTHS.get(getDate().getMonthValue() - 1));
+              case "Y,YYY" -> {
+                int year = toYearOfEra(getDate().getYear());
+                yield String.format(Locale.ROOT, "%d,%03d", year / 1000, year % 1000);
+              }
               case "MONTH" -> padName(getDate().getMonth().name(), element);
               case "MON" -> getDate().getMonth().name().substring(0, 3);
               case "DAY" -> padName(getDate().getDayOfWeek().name(), element);
@@ -152,11 +162,14 @@ final class DateTimeTemplate {
     if (kind != TypeKind.TIMESTAMPTZ) {
       return "";
     }
-    return zone.equals(ZoneOffset.UTC)
-        ? "UTC"
-        : ZONE_ABBREVIATION.format(
-            Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND))
-                .atZone(zone));
+    String name =
+        zone.equals(ZoneOffset.UTC)
+            ? "UTC"
+            : ZONE_ABBREVIATION.format(
+                Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND))
+                    .atZone(zone));
+    // The time zone database writes the offset for a zone without an abbreviation.
+    return name.matches("GMT[+-].*") ? formatOffset().replace(":", "") : name;
   }
 
   private String formatOffset() {

@@ -245,7 +245,7 @@ final class Invocation {
 
   /** Rounds {@code value} to the decimal result type. */
   void returnDecimal(BigDecimal value) {
-    returnExact(accumulator.set(value, resultType));
+    returnExact(accumulator.set(value, resultType.withVariant(Type.Variant.DECLARED)));
   }
 
   /** Returns an interval or a UUID. */

@@ -13,15 +13,15 @@ import java.util.stream.Stream;
  *
  * @param keyword in upper case; empty for a literal
  * @param text as the template spells it
- * @param unpadded whether the prefix FM is present
+ * @param unpadded whether the prefix FM is present, or TM before a name
  * @param ordinalSuffix TH, th or empty
  */
 record TemplateElement(String keyword, String text, boolean unpadded, String ordinalSuffix) {
   private static final String KEYWORDS =
-      "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|BC|AD|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|TZH|TZM|TZ|OF";
+      "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|BC|AD|B\\.C\\.|A\\.D\\.|RM|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|TZH|TZM|TZ|OF";
   private static final Pattern ELEMENT =
       Pattern.compile(
-          "(?<fill>FM|fm)?(?:TM|tm)?(?<keyword>Month|Mon|Day|Dy|"
+          "(?<fill>FM|fm)?(?<translation>TM|tm)?(?<keyword>Month|Mon|Day|Dy|"
               + KEYWORDS
               + "|"
               + KEYWORDS.toLowerCase(Locale.ROOT)
@@ -39,7 +39,8 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
             new TemplateElement(
                 keyword.toUpperCase(Locale.ROOT),
                 keyword,
-                matcher.group("fill") != null,
+                matcher.group("fill") != null
+                    || (matcher.group("translation") != null && keyword.matches("(?i)month|day")),
                 Objects.requireNonNullElse(matcher.group("ordinal"), "")));
       }
       Stream.of("quoted", "escaped", "literal")

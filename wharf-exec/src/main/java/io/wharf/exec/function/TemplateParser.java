@@ -27,6 +27,10 @@ final class TemplateParser {
   private int hour;
   private int minute;
   private long secondMicroseconds;
+
+  /** The microseconds to whose multiple FF1 to FF6 round the result. */
+  private long resolution = 1;
+
   private boolean twelveHourClock;
   private boolean afternoon;
   private boolean beforeCommonEra;
@@ -90,6 +94,9 @@ final class TemplateParser {
     int start = index;
     int number = readDigits(element, maxDigitCount);
     int digitCount = index - start;
+    if (element.keyword().startsWith("FF")) {
+      resolution = Decimals.getPowerOfTen(6 - element.getWidth());
+    }
     switch (element.isFraction() ? "US" : element.keyword()) {
       case "YYYY" -> year = number;
       case "YYY", "YY", "Y" ->
@@ -198,6 +205,10 @@ final class TemplateParser {
                 twelveHourClock ? hour % 12 + (afternoon ? 12 : 0) : hour,
                 minute,
                 secondMicroseconds));
+    if (call.getResultType().kind() != TypeKind.DATE) {
+      timestamp +=
+          Decimals.divideRounded(secondMicroseconds, resolution) * resolution - secondMicroseconds;
+    }
     if (offsetSign != 0 && call.getResultType().kind() == TypeKind.TIMESTAMPTZ) {
       call.returnLong(
           DateTimes.requireTimestamp(

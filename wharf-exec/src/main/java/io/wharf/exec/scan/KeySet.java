@@ -282,7 +282,11 @@ public final class KeySet {
       List<Domain.Range> bounds = new ArrayList<>();
       for (int i = 0; i < columnCount; i++) {
         Type type =
-            new Type(TypeKind.valueOf(input.readString()), input.readUInt32(), input.readUInt32());
+            new Type(
+                TypeKind.valueOf(input.readString()),
+                input.readUInt32(),
+                input.readUInt32(),
+                Type.Variant.DECLARED);
         types.add(type);
         if (keyCount > 0) {
           bounds.add(Domain.Range.between(readValue(input, type), readValue(input, type)));

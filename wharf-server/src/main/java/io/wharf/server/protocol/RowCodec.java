@@ -116,7 +116,8 @@ final class RowCodec {
         builders.computeIfAbsent(type.getPhysicalType(), _ -> new ColumnBuilder(type));
     builder.reset();
     textCodec.parse(type, data, start, start + length, builder);
-    return new Constant(type, builder.getView().getValue(0));
+    Value value = builder.getView().getValue(0);
+    return new Constant(ArrayText.inferType(type, value), value);
   }
 
   /**
@@ -154,7 +155,8 @@ final class RowCodec {
       throw new WharfException(
           SqlState.INVALID_BINARY_REPRESENTATION, "a binary " + type + " is truncated", e);
     }
-    return new Constant(type, Value.of(ArrayText.format(elements)));
+    Value array = Value.of(ArrayText.format(elements));
+    return new Constant(ArrayText.inferType(type, array), array);
   }
 
   private void encodeArray(Type type, Value array, TextBuffer body) {

@@ -8,6 +8,7 @@ import io.wharf.sql.function.Coercions;
 import io.wharf.text.ArrayText;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,7 @@ final class ArrayOperands {
       case Expr.ArrayConstructor constructor ->
           Coercions.coerceToCommonType("ARRAY", scope.bindAll(constructor.elements()));
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.STRING ->
-          ArrayText.parse(literal.text()).stream()
-              .<Expression>map(
-                  element ->
-                      new Expression.Constant(
-                          Type.UNKNOWN, element == null ? Value.NULL : Value.of(element)))
-              .toList();
+          splitLiteral(literal, scope.state());
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.NULL ->
           List.of(Plans.createNull(Type.UNKNOWN));
       case Expr.Cast(Expr operand, TypeName type, _) when type.array() -> {
@@ -43,5 +39,17 @@ final class ArrayOperands {
       }
       default -> null;
     };
+  }
+
+  private static List<Expression> splitLiteral(Expr.Literal literal, BindState state) {
+    List<Expression> elements = new ArrayList<>();
+    for (String element : ArrayText.parse(literal.text())) {
+      Value value = element == null ? Value.NULL : Value.of(element);
+      if (state.findStoredText() instanceof StoredText text) {
+        text.observeLiteral(value, literal, elements.size());
+      }
+      elements.add(new Expression.Constant(Type.UNKNOWN, value));
+    }
+    return elements;
   }
 }

@@ -11,6 +11,7 @@ import io.wharf.sql.function.Coercions;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the binders of one statement share. Not thread-safe. */
 final class BindState {
@@ -28,6 +29,9 @@ final class BindState {
   private int depth;
   private int relationCount;
   private boolean reusable = true;
+
+  /** Null unless the text being bound is about to be stored. */
+  private @Nullable StoredText storedText;
 
   BindState(BindContext context, ParameterTypes parameters) {
     this(context, parameters, context.getAccessPolicy());
@@ -50,6 +54,17 @@ final class BindState {
 
   RelationResolver getRelations() {
     return relations;
+  }
+
+  /** Returns the observer of everything that is bound from now on. */
+  StoredText startStoredText() {
+    storedText = new StoredText(context, relations);
+    return storedText;
+  }
+
+  /** Returns null before {@link #startStoredText}. */
+  @Nullable StoredText findStoredText() {
+    return storedText;
   }
 
   AccessChecker getAccess() {
@@ -85,6 +100,9 @@ final class BindState {
   Expression coerce(Expression expression, Type type, CastContext castContext) {
     Expression coerced = Coercions.coerce(expression, type, castContext);
     parameters.inferFrom(coerced);
+    if (storedText != null) {
+      storedText.observeConversions(coerced);
+    }
     return coerced;
   }
 

@@ -62,7 +62,7 @@ public final class BuiltinCatalog {
         relations.put(
             name,
             new Catalog.View(
-                new ViewDefinition(schemaName, name, view.columnNames(), view.queryText())));
+                new ViewDefinition(schemaName, name, view.columnNames(), view.queryText(), null)));
       } else {
         Definition.CreateTable table = (Definition.CreateTable) statement;
         relations.put(

@@ -139,8 +139,11 @@ final class CallBinder {
   private static Expression bindNullIf(Expression value, Expression other) {
     List<Expression> operands = Coercions.coerceComparisonOperands("=", List.of(value, other));
     Expression promoted = operands.getFirst();
-    Expression result = promoted.type().kind() == value.type().kind() ? value : promoted;
-    if (result.type().kind() == TypeKind.VARCHAR) {
+    Expression result =
+        promoted.type().kind() == value.type().kind() || value.type().equals(Type.REAL)
+            ? value
+            : promoted;
+    if (result.type().kind() == TypeKind.VARCHAR && !result.type().isBlankPadded()) {
       result = Coercions.coerce(result, Type.TEXT, CastContext.IMPLICIT);
     }
     Expression equal =

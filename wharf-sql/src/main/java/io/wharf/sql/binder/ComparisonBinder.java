@@ -9,6 +9,7 @@ import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Not;
 import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.ArrayCalls;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
@@ -77,7 +78,8 @@ final class ComparisonBinder {
 
   Expression bindInList(Expr.InList in) {
     if (!(in.operand() instanceof Expr.Row)) {
-      return testMembership(scope.bind(in.operand()), scope.bindAll(in.elements()));
+      Expression operand = scope.bind(in.operand());
+      return testListMembership(operand, scope.bindAll(in.elements()));
     }
     List<Expression> operand = shareFields(bindFields(in.operand()), in.elements().size());
     return combineDisjuncts(
@@ -160,6 +162,38 @@ final class ComparisonBinder {
       List<Expression> operand, List<Expression> low, List<Expression> high) {
     return new Expression.And(
         List.of(applyOperator(">=", operand, low), applyOperator("<=", operand, high)));
+  }
+
+  /**
+   * As in PostgreSQL, two or more elements without a column take their common type with the
+   * operand. That differs from comparing each by itself only if the common type is real.
+   */
+  private Expression testListMembership(Expression operand, List<Expression> elements) {
+    List<Expression> operands = Lists.concatenate(List.of(operand), elements);
+    if (operands.stream().noneMatch(value -> value.type().equals(Type.REAL))) {
+      return testMembership(operand, elements);
+    }
+    // Reports operands that cannot be compared.
+    List<Expression> _ = Coercions.coerceComparisonOperands("=", operands);
+    Expression shared = sharedOperands.share(operand, elements.size());
+    List<Expression> constants = new ArrayList<>();
+    List<Expression> tests = new ArrayList<>();
+    for (Expression element : elements) {
+      if (Expressions.containsMatch(element, Variable.class::isInstance)) {
+        tests.add(testMembership(shared, List.of(element)));
+      } else {
+        constants.add(element);
+      }
+    }
+    if (constants.size() > 1) {
+      constants =
+          Coercions.coerceToCommonType("IN", Lists.concatenate(List.of(shared), constants))
+              .subList(1, constants.size() + 1);
+    }
+    if (!constants.isEmpty()) {
+      tests.addFirst(testMembership(shared, constants));
+    }
+    return combineDisjuncts(tests);
   }
 
   private static Expression testMembership(Expression operand, List<Expression> elements) {

@@ -14,8 +14,7 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.wharf.type.Decimals;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -134,7 +133,11 @@ final class DefinitionBinder {
               ExpressionBinder.bindConstant(value.expression(), state), field, state);
       state.getParameters().checkUnused();
     }
-    definition.setDefault(field, value == null ? null : value.text());
+    definition.setDefault(
+        field,
+        value == null
+            ? null
+            : StoredDefinitions.resolveDefault(value.text(), field, state.getContext()));
   }
 
   private BoundStatement bindCreateTableAs(Definition.CreateTableAs create) {
@@ -146,7 +149,10 @@ final class DefinitionBinder {
     }
     query
         .columns()
-        .forEach(column -> definition.addColumn(column.name(), column.value().type(), true));
+        .forEach(
+            column ->
+                definition.addColumn(
+                    column.name(), Decimals.toColumnType(column.value().type()), true));
     create.header().options().forEach(definition::setOption);
     TableDefinition table = definition.build();
     if (!create.withData()) {
@@ -180,44 +186,25 @@ final class DefinitionBinder {
     if (TableDefinition.isTemporarySchema(schemaName)) {
       throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "a temporary view is not supported");
     }
-    BoundQuery _ =
+    String name = create.name().name();
+    ViewDefinition written =
+        new ViewDefinition(schemaName, name, create.columnNames(), create.queryText(), null);
+    BoundQuery query =
         relations.bindViewQuery(
             schemaName,
+            new ViewSources(written),
             () -> bindDefiningQuery(create.query(), create.columnNames(), create.name()));
     state.getParameters().checkUnused();
-    String name = create.name().name();
     Catalog.Relation existing = catalog.findRelation(schemaName, name);
     if (!create.orReplace()) {
       checkNameAvailable(schemaName, name);
-    } else if (existing != null && !(existing instanceof Catalog.View)) {
+    } else if (existing instanceof Catalog.View(ViewDefinition replaced)) {
+      StoredDefinitions.checkReplacement(replaced, query.columns(), state.getContext());
+    } else if (existing != null) {
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", name);
     }
     return new BoundStatement.CreateView(
-        new ViewDefinition(schemaName, name, create.columnNames(), qualifyRelationNames(create)),
-        existing != null);
-  }
-
-  /**
-   * Returns the view's query with schema names added, so that no search path changes its meaning.
-   */
-  private String qualifyRelationNames(Definition.CreateView create) {
-    StringBuilder text = new StringBuilder(create.queryText());
-    List<RelationResolver.Reference> references = new ArrayList<>(relations.getReferences());
-    references.sort(Comparator.comparingInt(reference -> -reference.name().position()));
-    for (RelationResolver.Reference reference : references) {
-      if (reference.schemaName().equals(state.getContext().getTemporarySchemaName())) {
-        throw WharfException.format(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "a view cannot use the temporary table \"%s\"",
-            reference.name());
-      }
-      if (reference.name().schemaName() == null) {
-        text.insert(
-            reference.name().position() - create.queryPosition(),
-            "\"" + reference.schemaName().replace("\"", "\"\"") + "\".");
-      }
-    }
-    return text.toString();
+        StoredDefinitions.resolveView(written, state.getContext()), existing != null);
   }
 
   private BoundStatement bindCreateSchema(Definition.CreateSchema create) {
@@ -344,7 +331,8 @@ final class DefinitionBinder {
     checkNameAvailable(view.schemaName(), newName);
     return new BoundStatement.RenameView(
         view,
-        new ViewDefinition(view.schemaName(), newName, view.columnNames(), view.queryText()),
+        new ViewDefinition(
+            view.schemaName(), newName, view.columnNames(), view.queryText(), view.sources()),
         commandTag);
   }
 

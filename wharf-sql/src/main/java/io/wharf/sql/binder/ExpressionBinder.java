@@ -40,6 +40,9 @@ final class ExpressionBinder {
       Expression bound = bindNode(expression, scope);
       state.addDepth(-1);
       state.getParameters().inferFrom(bound);
+      if (state.findStoredText() instanceof StoredText text) {
+        text.observeBinding(expression, bound);
+      }
       return bound;
     } catch (WharfException e) {
       throw e.withPosition(expression.position());

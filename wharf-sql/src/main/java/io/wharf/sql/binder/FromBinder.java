@@ -78,7 +78,14 @@ final class FromBinder {
     }
     if (call.name().equals(HistoryBinder.CHANGES_FUNCTION_NAME)) {
       BoundQuery changes =
-          state.getRelations().bindWithoutRecording(() -> HistoryBinder.bindChanges(call, state));
+          state
+              .getRelations()
+              .selectVisibleColumns(
+                  call.position(),
+                  call.name(),
+                  state
+                      .getRelations()
+                      .bindWithoutRecording(() -> HistoryBinder.bindChanges(call, state)));
       return new Source(
           changes.plan(), Namespace.of(null, call.name(), changes.columns(), function.alias()));
     }

@@ -39,6 +39,7 @@ final class LiteralConversions {
           case Value.BytesValue(byte[] bytes) ->
               source.isString()
                   && target.isString()
+                  && !target.isBlankPadded()
                   && (target.precision() == 0 || bytes.length <= target.precision());
           default -> false;
         };

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
+import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +54,28 @@ record NamedValue(String name, Expression value) {
           throw WharfException.format(
               SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", name);
         }
-        match = column.value;
+        match = column.requireValue();
       }
     }
     return match;
+  }
+
+  /** Returns the placeholder of a column that a view's source no longer has. */
+  static NamedValue createMissing(String name, String relationName) {
+    return new NamedValue(
+        name,
+        new Expression.Fail(
+            SqlState.UNDEFINED_COLUMN,
+            "column \"%s\" of relation \"%s\" no longer exists".formatted(name, relationName),
+            Type.UNKNOWN));
+  }
+
+  /** Returns the value, or throws 42703 if the column is {@linkplain #createMissing missing}. */
+  Expression requireValue() {
+    if (value instanceof Expression.Fail missing
+        && missing.sqlState() == SqlState.UNDEFINED_COLUMN) {
+      throw new WharfException(missing.sqlState(), missing.message());
+    }
+    return value;
   }
 }

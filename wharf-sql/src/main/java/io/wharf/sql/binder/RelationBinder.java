@@ -67,7 +67,10 @@ final class RelationBinder {
           case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
               exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
         };
-    return createSource(relation, match.schemaName(), reference);
+    return createSource(
+        state.getRelations().selectVisibleColumns(name.position(), name.name(), relation),
+        match.schemaName(),
+        reference);
   }
 
   /** Returns a scan that outputs all fields of {@code table}, and then {@code systemFields}. */
@@ -141,7 +144,8 @@ final class RelationBinder {
               QueryBinder.bind(Parser.parseQuery(view.queryText()), Scope.createRoot(state))
                   .project(state);
       BoundQuery query =
-          relations.bindWithoutRecording(() -> relations.bindViewQuery(view.schemaName(), binder));
+          relations.bindWithoutRecording(
+              () -> relations.bindViewQuery(view.schemaName(), new ViewSources(view), binder));
       return new BoundQuery(
           query.plan(), NamedValue.rename(query.columns(), view.columnNames(), view.name()));
     } catch (WharfException e) {

@@ -31,6 +31,9 @@ final class RelationResolver {
   /** Null outside the query of a view. */
   private @Nullable String viewSchemaName;
 
+  /** Null outside the text of a view, such as in the body of a function that it calls. */
+  private @Nullable ViewSources viewSources;
+
   RelationResolver(BindContext context) {
     this.context = context;
   }
@@ -76,19 +79,40 @@ final class RelationResolver {
 
   /** Binds the body of a view or a function, whose names are not in the statement's text. */
   <T> T bindWithoutRecording(Supplier<T> binder) {
+    ViewSources outerSources = viewSources;
+    viewSources = null;
     viewDepth++;
     T bound = binder.get();
+    viewSources = outerSources;
     viewDepth--;
     return bound;
   }
 
   /** Binds the query of a view of {@code schemaName}. */
-  <T> T bindViewQuery(String schemaName, Supplier<T> binder) {
+  <T> T bindViewQuery(String schemaName, ViewSources sources, Supplier<T> binder) {
+    ViewSources outerSources = viewSources;
+    viewSources = sources;
     String outerSchemaName = viewSchemaName;
     viewSchemaName = schemaName;
     T bound = binder.get();
+    viewSources = outerSources;
     viewSchemaName = outerSchemaName;
     return bound;
+  }
+
+  /** Returns whether the text being bound is the statement's, and not a view's or a function's. */
+  boolean isInStatementText() {
+    return viewDepth == 0;
+  }
+
+  /**
+   * Returns {@code relation}, the FROM entry at {@code position}, as the text being bound sees it.
+   */
+  BoundQuery selectVisibleColumns(int position, String relationName, BoundQuery relation) {
+    return viewSources == null
+        ? relation
+        : new BoundQuery(
+            relation.plan(), viewSources.selectColumns(position, relationName, relation.columns()));
   }
 
   /**

@@ -51,7 +51,8 @@ final class SelectBinder {
       if (item.expression() instanceof Expr.Star star) {
         for (NamedValue column : expandStar(star, scope)) {
           columns.add(
-              new NamedValue(column.name(), scope.state().getAccess().checkColumn(column.value())));
+              new NamedValue(
+                  column.name(), scope.state().getAccess().checkColumn(column.requireValue())));
         }
       } else {
         Expression value = CatalogCalls.bindDisplayed(item.expression(), scope);

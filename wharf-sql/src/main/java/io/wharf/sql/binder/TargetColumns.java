@@ -12,6 +12,7 @@ import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,7 +52,13 @@ final class TargetColumns {
           field.type().kind().getSqlName(),
           value.type().kind().getSqlName());
     }
-    return LiteralConversions.fold(state.coerce(value, field.type(), CastContext.ASSIGNMENT));
+    // A plain numeric refuses to round supplied digits, but a quotient has no last digit.
+    Expression rounded =
+        field.type().isUnconstrained() && value.type().isInexact()
+            ? state.coerce(
+                value, field.type().withVariant(Type.Variant.DECLARED), CastContext.ASSIGNMENT)
+            : value;
+    return LiteralConversions.fold(state.coerce(rounded, field.type(), CastContext.ASSIGNMENT));
   }
 
   /** Returns the fields of a column list, which stands for all fields if it is empty. */

@@ -6,6 +6,7 @@ import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
+import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.regex.Pattern;
 
 /** Maps type names to types. */
 final class TypeResolver {
-  private static final Type DEFAULT_NUMERIC = Type.decimal(Type.MAX_DECIMAL_PRECISION, 9);
+
   private static final int MAX_VARCHAR_LENGTH = 10_485_760;
   private static final int FRACTIONAL_SECOND_DIGITS = 6;
   private static final Pattern UNSUPPORTED_TYPES =
@@ -36,7 +37,8 @@ final class TypeResolver {
       }
       return switch (type.name()) {
         case "numeric" -> resolveNumeric(type);
-        case "varchar", "bpchar" -> resolveVarchar(type);
+        case "varchar" -> resolveVarchar(type);
+        case "bpchar" -> Type.character(resolveVarchar(type).precision());
         case "time" -> checkModifierCount(type, 1, Type.TIME);
         case "timestamp" -> checkModifierCount(type, 1, Type.TIMESTAMP);
         case "timestamptz" -> checkModifierCount(type, 1, Type.TIMESTAMPTZ);
@@ -59,7 +61,15 @@ final class TypeResolver {
   static Expression castTo(Expression operand, TypeName typeName) {
     Type type = resolveType(typeName);
     if (type.kind() == TypeKind.DECIMAL && typeName.modifiers().isEmpty()) {
-      return Coercions.coerceToNumeric(operand, CastContext.EXPLICIT);
+      Expression number = Coercions.coerceToNumeric(operand, CastContext.EXPLICIT);
+      return number.type().variant() != Type.Variant.DECLARED
+          ? number
+          : Coercions.coerce(
+              number, number.type().withVariant(Type.Variant.DERIVED), CastContext.EXPLICIT);
+    }
+    if (type.isArray() && type.kind() == operand.type().kind()) {
+      // An array of numerics keeps the scale of its elements.
+      return operand;
     }
     if (type.precision() == 0
         && !typeName.modifiers().isEmpty()
@@ -97,7 +107,7 @@ final class TypeResolver {
   private static Type resolveNumeric(TypeName type) {
     List<Integer> modifiers = type.modifiers();
     return modifiers.isEmpty()
-        ? DEFAULT_NUMERIC
+        ? Decimals.COLUMN_TYPE
         : checkModifierCount(
             type,
             2,

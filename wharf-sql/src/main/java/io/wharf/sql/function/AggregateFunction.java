@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -101,7 +102,8 @@ public enum AggregateFunction {
       case SUM -> {
         Type argument = argumentTypes.getFirst();
         if (isExact(argument)) {
-          yield Type.decimal(Type.MAX_DECIMAL_PRECISION, argument.scale());
+          yield Decimals.inheritInexactness(
+              Decimals.createType(Type.MAX_DECIMAL_PRECISION, argument.scale()), argument);
         }
         yield argument.kind() == TypeKind.REAL ? Type.DOUBLE : argument;
       }
@@ -139,7 +141,9 @@ public enum AggregateFunction {
           case SUM ->
               switch (type.kind()) {
                 case SMALLINT, INTEGER -> Type.BIGINT;
-                case BIGINT, DECIMAL -> Type.decimal(Type.MAX_DECIMAL_PRECISION, type.scale());
+                case BIGINT, DECIMAL ->
+                    Decimals.inheritInexactness(
+                        Decimals.createType(Type.MAX_DECIMAL_PRECISION, type.scale()), type);
                 case REAL, DOUBLE, INTERVAL -> type;
                 default -> null;
               };
@@ -203,7 +207,8 @@ public enum AggregateFunction {
             Type.MAX_DECIMAL_PRECISION - (long) power * integerDigits,
             MIN_QUOTIENT_SCALE,
             MAX_QUOTIENT_SCALE);
-    return Type.decimal(Type.MAX_DECIMAL_PRECISION, Math.max(scale, type.scale()));
+    return Decimals.createType(Type.MAX_DECIMAL_PRECISION, Math.max(scale, type.scale()))
+        .withVariant(Type.Variant.INEXACT);
   }
 
   private static boolean isExact(Type type) {

@@ -74,7 +74,10 @@ public final class ArrayCalls {
         ScalarFunction.ARRAY_ELEMENT,
         List.of(
             requireArray(array), Coercions.coerce(subscript, Type.BIGINT, CastContext.ASSIGNMENT)),
-        array.type().getElementType());
+        (array instanceof Constant constant
+                ? ArrayText.inferType(constant.type(), constant.value())
+                : array.type())
+            .getElementType());
   }
 
   /** Resolves {@code ||}, where one operand may be an element. */
@@ -195,5 +198,19 @@ public final class ArrayCalls {
           SqlState.DATATYPE_MISMATCH, "type %s is not an array type", operand.type());
     }
     return operand;
+  }
+
+  /**
+   * Returns {@code text::numeric::text} with the scale that each value is written with. A numeric
+   * expression has one scale, but each element of a numeric array has its own.
+   */
+  static Expression normalizeNumericText(Expression text) {
+    Expression array =
+        Coercions.coerce(
+            construct(List.of(text)), Type.of(TypeKind.DECIMAL_ARRAY), CastContext.EXPLICIT);
+    return new Call(
+        ScalarFunction.ARRAY_ELEMENT,
+        List.of(array, new Constant(Type.BIGINT, Value.of(1))),
+        Type.TEXT);
   }
 }

@@ -7,6 +7,7 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Cast;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expression.Parameter;
+import io.wharf.text.DateOrder;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
@@ -97,6 +98,12 @@ public final class Coercions {
     if (expression instanceof Constant constant && constant.value().isNull()) {
       return new Constant(target, Value.NULL);
     }
+    if (target.isString()
+        && source.equals(Decimals.PARSED_TYPE)
+        && expression instanceof Cast parsed
+        && parsed.operand().type().isString()) {
+      return coerce(ArrayCalls.normalizeNumericText(parsed.operand()), target, context);
+    }
     if (source.kind() != TypeKind.UNKNOWN) {
       return new Cast(expression, target, explicit);
     }
@@ -112,17 +119,23 @@ public final class Coercions {
   }
 
   private static Expression coerceLiteral(Value literal, Type target, boolean explicit) {
-    if (target.isString() && target.precision() == 0) {
+    if (target.holdsAnyString()) {
       return new Constant(target, literal);
     }
     String text = literal.toString();
     boolean dependsOnSession =
         target.kind() == TypeKind.TIMESTAMPTZ
             || target.kind() == TypeKind.TIMESTAMPTZ_ARRAY
-            || (TypeCategory.of(target.kind()) == TypeCategory.DATETIME && isRelativeDate(text));
+            || (isDateTime(target) && (isRelativeDate(text) || DateOrder.affects(text)));
     return dependsOnSession || target.isString()
         ? new Cast(new Constant(Type.TEXT, literal), target, explicit)
         : new Constant(target, new TextCodec(ZoneOffset.UTC).parse(target, text));
+  }
+
+  /** Returns whether {@code type} is a date, a time or a timestamp, or an array of one. */
+  public static boolean isDateTime(Type type) {
+    return TypeCategory.of((type.isArray() ? type.getElementType() : type).kind())
+        == TypeCategory.DATETIME;
   }
 
   /** Returns whether {@code text} is now, today, tomorrow or yesterday. */
@@ -151,7 +164,7 @@ public final class Coercions {
     Type type = expression.type();
     if (expression instanceof Constant(_, Value value) && type.kind() != TypeKind.DECIMAL) {
       if (value.isNull()) {
-        return Type.decimal(1, 0);
+        return Decimals.createType(1, 0);
       }
       if (type.isInteger()) {
         return Decimals.inferType(Decimals.toBigDecimal(type, value));
@@ -159,6 +172,9 @@ public final class Coercions {
       if (type.kind() == TypeKind.UNKNOWN || type.isString()) {
         return Decimals.inferType(TextCodec.parseNumeric(value.toString()));
       }
+    }
+    if (type.isString()) {
+      return Decimals.PARSED_TYPE;
     }
     return type.isInteger() || type.kind() == TypeKind.DECIMAL
         ? Decimals.toDecimalType(type)
@@ -184,12 +200,13 @@ public final class Coercions {
       }
       common = merged;
     }
-    if (common.kind() == TypeKind.DECIMAL) {
-      return getCommonNumericType(expressions);
-    }
+
     for (Expression expression : expressions) {
       if (!expression.type().equals(common)) {
-        common = Type.of(common.kind());
+        if (common.kind() == TypeKind.DECIMAL) {
+          return getCommonNumericType(expressions);
+        }
+        common = common.isBlankPadded() ? Type.character(0) : Type.of(common.kind());
       }
     }
     return common.kind() == TypeKind.UNKNOWN ? Type.TEXT : common;
@@ -225,7 +242,11 @@ public final class Coercions {
       integerDigits = Math.max(integerDigits, Decimals.getIntegerDigits(type));
       scale = Math.max(scale, type.scale());
     }
-    return Decimals.createType(integerDigits, scale);
+    Type common = Decimals.createType(integerDigits, scale);
+    for (Expression expression : expressions) {
+      common = Decimals.inheritInexactness(common, expression.type());
+    }
+    return common;
   }
 
   /**
@@ -255,6 +276,16 @@ public final class Coercions {
               && common.kind() != TypeKind.UNKNOWN
               && type.kind() != TypeKind.UNKNOWN;
       common = mixed && merged.kind() == TypeKind.REAL ? Type.DOUBLE : merged;
+    }
+    // Trailing spaces are insignificant beside char(n), unless an operand is text.
+    if (common.kind() == TypeKind.VARCHAR
+        && operands.stream().anyMatch(operand -> operand.type().isBlankPadded())) {
+      return Lists.mapAll(
+          operands,
+          operand ->
+              operand.type().isBlankPadded()
+                  ? operand
+                  : coerce(operand, Type.character(0), CastContext.IMPLICIT));
     }
     Type target =
         switch (common.kind()) {

@@ -9,11 +9,13 @@ import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Comparison;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 
 /**
@@ -22,6 +24,10 @@ import java.util.function.BiPredicate;
  */
 public final class FunctionCatalog {
   private static final Map<String, List<Signature>> SIGNATURES_BY_NAME = new HashMap<>();
+
+  /** The functions and operators that see the trailing spaces of a {@code char(n)}. */
+  private static final Set<String> PADDING_SENSITIVE_NAMES =
+      Set.of("~~", "~~*", "~", "~*", "octet_length");
 
   static {
     for (ScalarFunction function : ScalarFunction.values()) {
@@ -106,7 +112,11 @@ public final class FunctionCatalog {
     for (int i = 0; i < arguments.size(); i++) {
       coerced.add(
           i < signature.parameters().size()
-              ? coerceArgument(arguments.get(i), signature.parameters().get(i))
+              ? coerceArgument(
+                  i == 0 && PADDING_SENSITIVE_NAMES.contains(name)
+                      ? restorePadding(arguments.get(i))
+                      : arguments.get(i),
+                  signature.parameters().get(i))
               : Coercions.resolveUnknown(arguments.get(i)));
     }
     return new Call(
@@ -115,6 +125,15 @@ public final class FunctionCatalog {
         signature.result() == TypeKind.DECIMAL
             ? NumericResultTypes.getResultType(function, coerced)
             : Type.of(signature.result()));
+  }
+
+  private static Expression restorePadding(Expression argument) {
+    Type type = argument.type();
+    return type.isBlankPadded() && type.precision() > 0
+        ? resolveFunction(
+            "rpad",
+            List.of(argument, new Expression.Constant(Type.INTEGER, Value.of(type.precision()))))
+        : argument;
   }
 
   private static Expression coerceArgument(Expression argument, TypeKind parameter) {

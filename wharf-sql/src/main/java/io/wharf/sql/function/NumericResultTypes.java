@@ -25,28 +25,30 @@ final class NumericResultTypes {
     int leftDigits = getIntegerDigits(left);
     int rightDigits = getIntegerDigits(right);
     int maxScale = Math.max(left.scale(), right.scale());
-    return switch (function) {
-      case ADD, SUBTRACT -> createType(Math.max(leftDigits, rightDigits) + 1, maxScale);
-      case MULTIPLY ->
-          createType(
-              leftDigits + rightDigits,
-              Math.min(
-                  left.scale() + right.scale(),
-                  Math.max(
-                      Math.max(maxScale, MINIMUM_ROUNDED_PRODUCT_SCALE),
-                      Type.MAX_DECIMAL_PRECISION - leftDigits - rightDigits)));
-      case DIVIDE -> Decimals.getQuotientType(left, right);
-      case MODULO -> createType(Math.min(leftDigits, rightDigits), maxScale);
-      case DIV -> createType(leftDigits + right.scale(), 0);
-      case NEGATE, ABS -> left;
-      case SIGN -> createType(1, 0);
-      case ROUND, TRUNC, CEIL, FLOOR ->
-          createType(
-              leftDigits + 1,
-              arguments.size() == 1 ? 0 : getRoundedScale(left, arguments.getLast()));
-      case EXTRACT -> getExtractType(arguments.getFirst(), right);
-      default -> Decimals.DEFAULT_TYPE;
-    };
+    Type result =
+        switch (function) {
+          case ADD, SUBTRACT -> createType(Math.max(leftDigits, rightDigits) + 1, maxScale);
+          case MULTIPLY ->
+              createType(
+                  leftDigits + rightDigits,
+                  Math.min(
+                      left.scale() + right.scale(),
+                      Math.max(
+                          Math.max(maxScale, MINIMUM_ROUNDED_PRODUCT_SCALE),
+                          Type.MAX_DECIMAL_PRECISION - leftDigits - rightDigits)));
+          case DIVIDE -> Decimals.getQuotientType(left, right);
+          case MODULO -> createType(Math.min(leftDigits, rightDigits), maxScale);
+          case DIV -> createType(leftDigits + right.scale(), 0);
+          case NEGATE, ABS -> left;
+          case SIGN -> createType(1, 0);
+          case ROUND, TRUNC, CEIL, FLOOR ->
+              createType(
+                  leftDigits + 1,
+                  arguments.size() == 1 ? 0 : getRoundedScale(left, arguments.getLast()));
+          case EXTRACT -> getExtractType(arguments.getFirst(), right);
+          default -> Decimals.DEFAULT_TYPE;
+        };
+    return Decimals.inheritInexactness(Decimals.inheritInexactness(result, left), right);
   }
 
   private static int getRoundedScale(Type operandType, Expression digitCount) {
@@ -61,13 +63,13 @@ final class NumericResultTypes {
 
   private static Type getExtractType(Expression field, Type sourceType) {
     if (!(field instanceof Constant(_, Value.BytesValue name))) {
-      return Type.decimal(Type.MAX_DECIMAL_PRECISION, 6);
+      return createType(Type.MAX_DECIMAL_PRECISION, 6);
     }
     return switch (TimeUnitName.parse(name.toString())) {
-      case EPOCH -> sourceType.kind() == TypeKind.DATE ? Type.decimal(18, 0) : Type.decimal(24, 6);
-      case SECOND -> Type.decimal(8, 6);
-      case MILLISECOND -> Type.decimal(8, 3);
-      default -> Type.decimal(10, 0);
+      case EPOCH -> sourceType.kind() == TypeKind.DATE ? createType(18, 0) : createType(18, 6);
+      case SECOND -> createType(2, 6);
+      case MILLISECOND -> createType(5, 3);
+      default -> createType(10, 0);
     };
   }
 }

@@ -239,6 +239,7 @@ public enum ScalarFunction {
           ARRAY,
           ARRAY_CAT,
           EQUALS_ANY,
+          STRING_TO_ARRAY,
           FORMAT_ARRAY_ELEMENT ->
           false;
       default -> true;

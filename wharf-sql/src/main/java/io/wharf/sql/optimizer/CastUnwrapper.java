@@ -61,7 +61,7 @@ final class CastUnwrapper {
               || (isExact(source)
                   && getIntegerDigits(source) + source.scale() <= MAX_EXACT_DOUBLE_DIGITS);
       case TIMESTAMP, TIMESTAMPTZ -> source.kind() == TypeKind.DATE;
-      case TEXT, VARCHAR -> source.isString() && target.precision() == 0;
+      case TEXT, VARCHAR -> source.isString() && target.holdsAnyString();
       default -> false;
     };
   }

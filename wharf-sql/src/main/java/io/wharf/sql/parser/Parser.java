@@ -251,4 +251,9 @@ public final class Parser {
     List<String> _ = tokens.parseColumnNames();
     return table;
   }
+
+  /** Returns the length of {@code text} up to the end of its first token. */
+  public static int measureFirstToken(String text) {
+    return new Lexer(text).readToken().end();
+  }
 }

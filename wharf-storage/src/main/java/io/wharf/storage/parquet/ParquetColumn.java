@@ -91,7 +91,7 @@ public final class ParquetColumn {
               && stored.scale() == target.scale()
               && stored.precision() <= target.precision()
               && stored.getPhysicalType() == target.getPhysicalType();
-      case VARCHAR -> stored.isString() && target.precision() == 0;
+      case VARCHAR -> stored.isString() && target.holdsAnyString();
       // INT96 does not say whether it is an instant.
       case TIMESTAMPTZ -> stored.equals(target) || getFormat().storedType() == StoredType.INT96;
       default -> stored.equals(target);

@@ -73,6 +73,17 @@ public final class DefinitionCodec {
         .setName(view.name())
         .addAllColumnNames(view.columnNames())
         .setQueryText(view.queryText())
+        .setSourcesRecorded(view.sources() != null)
+        .addAllSources(
+            view.sources() == null
+                ? List.of()
+                : convertAll(
+                    view.sources(),
+                    source ->
+                        Stored.ViewDefinition.Source.newBuilder()
+                            .setOffset(source.offset())
+                            .addAllColumnNames(source.columnNames())
+                            .build()))
         .build();
   }
 
@@ -81,7 +92,14 @@ public final class DefinitionCodec {
         view.getSchemaName(),
         view.getName(),
         List.copyOf(view.getColumnNamesList()),
-        view.getQueryText());
+        view.getQueryText(),
+        view.getSourcesRecorded()
+            ? convertAll(
+                view.getSourcesList(),
+                source ->
+                    new ViewDefinition.Source(
+                        source.getOffset(), List.copyOf(source.getColumnNamesList())))
+            : null);
   }
 
   public static Stored.Reservation encodeReservation(Reservation reservation) {

@@ -61,11 +61,18 @@ public final class ValueCodec {
         .setKind(type.kind().name())
         .setPrecision(type.precision())
         .setScale(type.scale())
+        .setVariant(type.variant() == Type.Variant.DECLARED ? "" : type.variant().name())
         .build();
   }
 
   static Type decodeType(Stored.Type type) {
-    return new Type(TypeKind.valueOf(type.getKind()), type.getPrecision(), type.getScale());
+    return new Type(
+        TypeKind.valueOf(type.getKind()),
+        type.getPrecision(),
+        type.getScale(),
+        type.getVariant().isEmpty()
+            ? Type.Variant.DECLARED
+            : Type.Variant.valueOf(type.getVariant()));
   }
 
   public static ByteString encodeBitmap(RoaringBitmap bitmap) {

@@ -1,0 +1,104 @@
+package io.wharf.sql.binder;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.parser.Parser;
+import java.util.List;
+
+/** Fixes the meaning of views and defaults when they are created. Both are stored as SQL text. */
+public final class StoredDefinitions {
+  private StoredDefinitions() {}
+
+  /**
+   * Returns {@code view} with the columns that its sources have now, or throws if it does not bind.
+   */
+  public static ViewDefinition recordSources(ViewDefinition view, BindContext context) {
+    ViewSources sources = bindQuery(view, createState(context));
+    return new ViewDefinition(
+        view.schemaName(), view.name(), view.columnNames(), view.queryText(), sources.getSources());
+  }
+
+  /** Returns the form to store of {@code view}, which has the query as it was written. */
+  static ViewDefinition resolveView(ViewDefinition view, BindContext context) {
+    BindState state = createState(context);
+    StoredText text = state.startStoredText();
+    ViewSources _ = bindQuery(view, state);
+    return recordSources(
+        new ViewDefinition(
+            view.schemaName(),
+            view.name(),
+            view.columnNames(),
+            text.rewrite(view.queryText()),
+            null),
+        context);
+  }
+
+  /** Returns the form to store of {@code defaultText}, the default of {@code field}. */
+  static String resolveDefault(String defaultText, Field field, BindContext context) {
+    BindState state = createState(context);
+    StoredText text = state.startStoredText();
+    Expression _ =
+        TargetColumns.convertValue(
+            ExpressionBinder.bindConstant(Parser.parseExpressions(defaultText).getFirst(), state),
+            field,
+            state);
+    return text.rewrite(defaultText);
+  }
+
+  /**
+   * Throws 42P16 unless {@code columns} start with those of {@code existing}, or that view no
+   * longer binds.
+   */
+  static void checkReplacement(
+      ViewDefinition existing, List<NamedValue> columns, BindContext context) {
+    List<ResultColumn> previous;
+    try {
+      previous = Binder.describeView(existing, context);
+    } catch (WharfException _) {
+      // Replacing a broken view is how it is repaired.
+      return;
+    }
+    if (columns.size() < previous.size()) {
+      throw WharfException.format(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot drop columns from view \"%s\"",
+          existing.name());
+    }
+    for (int index = 0; index < previous.size(); index++) {
+      ResultColumn before = previous.get(index);
+      NamedValue after = columns.get(index);
+      if (!before.name().equals(after.name())
+          || before.type().kind() != after.value().type().kind()) {
+        throw WharfException.format(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot change view column \"%s\" of type %s to \"%s\" of type %s",
+            before.name(),
+            before.type(),
+            after.name(),
+            after.value().type());
+      }
+    }
+  }
+
+  private static ViewSources bindQuery(ViewDefinition view, BindState state) {
+    ViewSources sources = new ViewSources(view);
+    BoundQuery _ =
+        state
+            .getRelations()
+            .bindViewQuery(
+                view.schemaName(),
+                sources,
+                () ->
+                    QueryBinder.bind(Parser.parseQuery(view.queryText()), Scope.createRoot(state))
+                        .project(state));
+    return sources;
+  }
+
+  /** Privileges are checked when a statement's own text is bound, and at each use of a view. */
+  private static BindState createState(BindContext context) {
+    return new BindState(context, new ParameterTypes(List.of()), AccessPolicy.UNRESTRICTED);
+  }
+}

@@ -1,0 +1,49 @@
+-- case: CREATE TABLE AS keeps only a declared precision
+CREATE TABLE s (n integer, price numeric(6,2));
+INSERT INTO s VALUES (3, 1);
+CREATE TABLE t AS SELECT 0.0 AS a, NULL::numeric AS b, n::numeric AS c, price::numeric AS d, price + 1 AS e,
+  coalesce(price, 0.5) AS f, sum(price) OVER () AS g, price, 1::numeric(4,1) AS declared FROM s;
+UPDATE t SET a = 0.15, b = 12.49, c = 1.5, d = 0.125, e = 0.125, f = 123456.125, g = 0.125, price = 0.125, declared = 0.15;
+SELECT * FROM t; -- rows: 0.15|12.49|1.5|0.125|0.125|123456.125|0.125|0.13|0.2
+
+-- Wharf-only case: a plain numeric keeps supplied digits or refuses them
+CREATE TABLE t (n numeric);
+INSERT INTO t VALUES (0.123456789), (1.500000000000), (100);
+INSERT INTO t VALUES (0.0000000004); -- error: 22003
+INSERT INTO t VALUES (1), ('0.0000123456789'); -- error: 22003
+INSERT INTO t SELECT n * 0.0000000001 FROM generate_series(1, 3) g(n); -- error: 22003
+UPDATE t SET n = 4e-30; -- error: 22003
+PREPARE add_row AS INSERT INTO t VALUES ($1);
+EXECUTE add_row(0.00000000000000000004); -- error: 22003
+SELECT s::numeric FROM (VALUES ('1'), ('0.12345678901234567')) v(s); -- error: 22003
+SELECT n FROM t ORDER BY n; -- rows: 0.123456789 1.5 100
+
+-- Wharf-only case: a plain numeric rounds an inexact result
+CREATE TABLE t (n numeric);
+INSERT INTO t SELECT avg(n) / 3 + 1 FROM generate_series(1, 3) g(n);
+SELECT n FROM t; -- rows: 1.666666667
+
+-- case: text keeps its scale through numeric
+SELECT s::numeric::text FROM (VALUES (1, '12.50'), (2, ' 07 '), (3, NULL), (4, '1e-20')) v(id, s) ORDER BY id; -- rows: 12.50 7 NULL 0.00000000000000000001
+SELECT s::numeric FROM (VALUES ('12.5'), ('70')) v(s) ORDER BY 1; -- rows: 12.5 70
+SELECT s::numeric::text FROM (VALUES ('1'), ('NULL')) v(s); -- error: 22P02
+
+-- case: an element of a numeric array keeps its digits
+CREATE TABLE t (n numeric(38,18));
+INSERT INTO t VALUES (0.123456789012345678);
+SELECT (array_agg(n))[1] = min(n) FROM t; -- rows: t
+SELECT (ARRAY[n]::numeric[])[1], n IN (SELECT unnest('{1,0.123456789012345678}'::numeric[])) FROM t; -- rows: 0.123456789012345678|t
+
+-- case: an IN list and NULLIF keep the type real
+CREATE TABLE t (rate real, exact numeric(2,1));
+INSERT INTO t VALUES (0.1, 0.1), (0.2, 0.2), (0.3, 0.3);
+SELECT rate IN (0.1), rate IN (0.1, 0.5), rate IN (exact, 0.1), rate = ANY (ARRAY[0.1, 0.5]) FROM t WHERE exact = 0.1; -- rows: f|t|f|f
+DELETE FROM t WHERE rate NOT IN (0.1, 0.2); -- count: 1
+SELECT nullif(0.2::real, 0); -- rows: 0.2
+
+-- case: the variance of exact values is exact
+SELECT stddev(1700000000000000000 + n)::float8, var_samp(1e36 + n)::float8 FROM generate_series(1, 3) g(n); -- rows: 1|1
+SELECT var_pop(9007199254740992 + n)::float8 FROM generate_series(0, 1) g(n); -- rows: 0.25
+SELECT round(var_pop(2000000000 - n * n), 4) FROM generate_series(1, 1000) g(n); -- rows: 89055527611.0500
+SELECT var_samp(n), var_pop(n)::float8, stddev(n) FILTER (WHERE n > 1) FROM generate_series(1, 1) g(n); -- rows: NULL|0|NULL
+SELECT (var_pop(n * 0.5) OVER (ORDER BY n ROWS 1 PRECEDING))::float8 FROM generate_series(1, 3) g(n); -- rows: 0 0.0625 0.0625

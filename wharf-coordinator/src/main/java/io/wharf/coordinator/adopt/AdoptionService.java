@@ -1,5 +1,6 @@
 package io.wharf.coordinator.adopt;
 
+import io.wharf.text.DateOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -157,7 +158,7 @@ public final class AdoptionService {
                   cancellation.throwIfRequested();
                   StatementContext context =
                       scheduler.createContext(
-                          new EvaluationContext(ZoneOffset.UTC, 0),
+                          new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0),
                           startSequence,
                           Priority.BACKGROUND,
                           false);

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.client;
 
+import io.wharf.text.DateOrder;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression;
@@ -76,6 +77,8 @@ public interface ClientSession extends AutoCloseable {
   Map<String, String> getReportedSettings();
 
   ZoneId getTimeZone();
+
+DateOrder getDateOrder();
 
   /** Returns how long the client may be idle inside BEGIN, or zero for no limit. */
   Duration getIdleInTransactionTimeout();

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.maintenance;
 
+import io.wharf.text.DateOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.commit.CommitService;
@@ -58,7 +59,7 @@ public final class Compactor {
 
   private static final int BASE_REWRITE_COUNT = 8;
 
-  private static final EvaluationContext EVALUATION = new EvaluationContext(ZoneOffset.UTC, 0);
+  private static final EvaluationContext EVALUATION = new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0);
 
   private record Partition(long tableId, List<Value> values) {}
 

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.session;
 
+import io.wharf.text.DateOrder;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.statement.SessionContext;
@@ -146,6 +147,8 @@ final class Session implements ClientSession, SessionDirectory.Member {
   public ZoneId getTimeZone() {
     return transactions.getSettings().timeZone;
   }
+
+@Override public DateOrder getDateOrder() { return transactions.getSettings().dateOrder; }
 
   @Override
   public Duration getIdleInTransactionTimeout() {

@@ -39,7 +39,8 @@ public record Setting(
   public static final Setting TIME_ZONE =
       new Setting(
           "TimeZone", "UTC", true, text -> parseTimeZone(text).getId().equals("Z") ? "UTC" : text);
-  public static final Setting SEARCH_PATH =
+  public static final Setting DATE_STYLE = new Setting("DateStyle", "ISO, MDY", true, Setting::normalizeDateStyle);
+public static final Setting SEARCH_PATH =
       new Setting("search_path", "\"$user\", public", false, text -> text);
   public static final Setting ROLE = new Setting("role", "none", false, text -> text);
   public static final Setting STATEMENT_TIMEOUT =
@@ -106,11 +107,7 @@ public record Setting(
               "notice",
               false,
               choose("debug", "log", "notice", "warning", "error")),
-          new Setting(
-              "DateStyle",
-              "ISO, MDY",
-              true,
-              text -> requireMatch(text, "(?i)iso(, *(mdy|dmy|ymd))?", "ISO, MDY")),
+          DATE_STYLE,
           new Setting("extra_float_digits", "1", false, choose("1", "2", "3")),
           new Setting("in_hot_standby", "off", true, null),
           new Setting("integer_datetimes", "on", true, null),
@@ -163,7 +160,7 @@ public record Setting(
   public static ZoneId parseTimeZone(String text) {
     return text.matches("[+-]?(1[0-5]|\\d)")
         ? ZoneOffset.ofHours(Integer.parseInt(text))
-        : TimeZones.parse(text);
+        : TimeZones.parseSessionZone(text);
   }
 
   public static Duration parseDuration(String text) {
@@ -220,7 +217,12 @@ public record Setting(
     return text;
   }
 
-  private static String normalizeBoolean(String text) {
+  private static String normalizeDateStyle(String text) {
+String style = text.toUpperCase(Locale.ROOT);
+if (!style.matches("ISO|(ISO, *)?(MDY|DMY|YMD)")) { throw new IllegalArgumentException("expected ISO, with the order MDY, DMY or YMD"); }
+return "ISO, " + (style.equals("ISO") ? "MDY" : style.substring(style.length() - 3)); }
+
+private static String normalizeBoolean(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "on", "true", "yes", "1" -> "on";
       case "off", "false", "no", "0" -> "off";

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.settings;
 
+import io.wharf.text.DateOrder;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -14,6 +15,10 @@ public final class Settings {
 
   private final Map<String, String> valuesByName;
   public final ZoneId timeZone;
+
+/** MDY is also the default, which no user chose, so it does not decide an ambiguous date. */
+public final DateOrder dateOrder;
+
   public final List<String> searchPath;
   public final Duration statementTimeout;
   public final Duration lockTimeout;
@@ -27,7 +32,8 @@ public final class Settings {
   private Settings(Map<String, String> valuesByName) {
     this.valuesByName = valuesByName;
     this.timeZone = Setting.parseTimeZone(get(Setting.TIME_ZONE));
-    this.searchPath =
+    this.dateOrder = get(Setting.DATE_STYLE).endsWith("DMY") ? DateOrder.DMY : DateOrder.UNSPECIFIED;
+this.searchPath =
         Pattern.compile(",")
             .splitAsStream(get(Setting.SEARCH_PATH))
             .map(name -> name.strip().replace("\"", ""))

@@ -70,7 +70,7 @@ public final class DefinitionRunner {
 
   Results define(StatementScope scope, String commandTag, List<Change> changes) {
     scope.transactions().requireWritable(commandTag);
-    scope.transactions().recordChanges(List.of(), changes);
+    scope.transactions().recordChanges(List.of(), ViewMigration.prependTo(changes, scope));
     return Results.ofWrite(new WriteResult(commandTag, 0));
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.exec.aggregate;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.type.Decimals;
 import io.wharf.type.Int128;

@@ -1,5 +1,7 @@
 package io.wharf.exec.copy;
 
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.text.DateOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -29,12 +31,12 @@ final class RecordConverter {
   RecordConverter(
       List<Field> fields,
       CopyOptions options,
-      ZoneId timeZone,
+      EvaluationContext session,
       Consumer<RejectedRow> rejectHandler) {
     this.rejectHandler = rejectHandler;
     this.fields = fields;
     this.options = options;
-    codec = new TextCodec(timeZone, options.dateOrder());
+    codec = new TextCodec(session.timeZone(), options.dateOrder() == DateOrder.UNSPECIFIED ? session.dateOrder() : options.dateOrder());
     builder = new BatchBuilder(fields.stream().map(Field::type).toList());
     nullMarker = options.nullText().getBytes(UTF_8);
     List<String> columnNames = fields.stream().map(Field::name).toList();

@@ -58,7 +58,7 @@ final class RecordSource implements BatchSource {
     RecordChunk chunk = new RecordChunk();
     RecordConverter converter =
         new RecordConverter(
-            fields, options, context.getEvaluationContext().timeZone(), this::rejectRow);
+            fields, options, context.getEvaluationContext(), this::rejectRow);
     return (morselIndex, sink) -> {
       RecordInput input = morselInputs.get(morselIndex);
       while (true) {

@@ -80,7 +80,7 @@ final class Invocation {
 
   TextCodec getCodec() {
     if (codec == null) {
-      codec = new TextCodec(context.timeZone());
+      codec = new TextCodec(context.timeZone(), context.dateOrder());
     }
     return codec;
   }

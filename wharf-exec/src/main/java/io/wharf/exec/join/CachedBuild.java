@@ -1,5 +1,6 @@
 package io.wharf.exec.join;
 
+import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.PlanKeys;
 import io.wharf.exec.pipeline.Batches;
@@ -11,7 +12,6 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.FileVersion;
 import io.wharf.vector.BatchSink;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,7 +31,7 @@ public final class CachedBuild {
   private static final AtomicLong NEXT_TABLE_ID = new AtomicLong();
 
   private record Key(
-      PlanNode plan, List<PlanNode.JoinKey> keys, List<Variable> columns, ZoneId timeZone)
+      PlanNode plan, List<PlanNode.JoinKey> keys, List<Variable> columns, EvaluationContext.Conventions conventions)
       implements ByteBoundedCache.Key<Entry> {
     @Override
     public Class<Entry> getValueClass() {
@@ -86,10 +86,10 @@ public final class CachedBuild {
       }
       versions.add(new Version(version.file().id(), version.deleted().cardinality()));
     }
-    ZoneId timeZone = runtime.getContext().getEvaluationContext().timeZone();
+    EvaluationContext.Conventions conventions = runtime.getContext().getEvaluationContext().getConventions();
     return new CachedBuild(
         scan.getResultCache(),
-        new Key(node.right(), node.keys(), layout.buildColumns, timeZone),
+        new Key(node.right(), node.keys(), layout.buildColumns, conventions),
         versions);
   }
 

@@ -17,7 +17,6 @@ import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -115,7 +114,7 @@ public final class CachedAggregation implements Producer {
     }
     CachedAggregation aggregation = new CachedAggregation(runtime, node, scan, operators);
     aggregation.findCandidates(
-        removeScanFilter(node, scanNode), joinTableIds, evaluation.timeZone());
+        removeScanFilter(node, scanNode), joinTableIds, evaluation.getConventions());
     return aggregation.candidates.isEmpty() ? null : aggregation;
   }
 
@@ -125,7 +124,7 @@ public final class CachedAggregation implements Producer {
         : PlanNodes.mapChildren(plan, child -> removeScanFilter(child, scan));
   }
 
-  private void findCandidates(PlanNode plan, List<Long> joinTableIds, ZoneId timeZone) {
+  private void findCandidates(PlanNode plan, List<Long> joinTableIds, EvaluationContext.Conventions conventions) {
     Map<List<Expression>, CachedPipeline> pipelines = new HashMap<>();
     for (FileVersion version : scan.getFiles()) {
       if (version.committed()
@@ -137,7 +136,7 @@ public final class CachedAggregation implements Producer {
                 conjuncts ->
                     CachedPipeline.acquire(
                         scan.getResultCache(),
-                        new CachedPipeline.Key(plan, conjuncts, joinTableIds, timeZone)));
+                        new CachedPipeline.Key(plan, conjuncts, joinTableIds, conventions)));
         if (pipeline.usesEntries()) {
           candidates.add(new Candidate(version, pipeline));
           continue;

@@ -1,5 +1,6 @@
 package io.wharf.exec.result;
 
+import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.PlanKeys;
 import io.wharf.sql.expression.Expression;
@@ -7,7 +8,6 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ final class CachedPipeline {
    * @param plan the aggregation and its input, without the filter of the scan
    * @param conjuncts those of the scan's filter that the file's statistics do not prove
    */
-  record Key(PlanNode plan, List<Expression> conjuncts, List<Long> joinTableIds, ZoneId timeZone)
+  record Key(PlanNode plan, List<Expression> conjuncts, List<Long> joinTableIds, EvaluationContext.Conventions conventions)
       implements ByteBoundedCache.Key<CachedPipeline> {
     @Override
     public Class<CachedPipeline> getValueClass() {

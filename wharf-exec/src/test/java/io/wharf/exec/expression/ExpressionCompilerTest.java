@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import io.wharf.text.DateOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,7 +38,7 @@ import org.junit.jupiter.api.Test;
 
 /** Random expressions on batches of every encoding, with arbitrary values under the NULL rows. */
 class ExpressionCompilerTest {
-  private static final EvaluationContext CONTEXT = new EvaluationContext(ZoneOffset.UTC, 0);
+  private static final EvaluationContext CONTEXT = new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0);
   private static final List<Type> TYPES =
       List.of(
           Type.INTEGER,

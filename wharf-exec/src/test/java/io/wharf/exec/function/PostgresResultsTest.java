@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import io.wharf.text.DateOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,7 +81,7 @@ class PostgresResultsTest {
       Expression expression = project.assignments().getFirst().expression();
       Value value =
           ExpressionCompiler.createConstantEvaluator(
-                  new EvaluationContext(ZONE, 1_769_854_830_000_000L))
+                  new EvaluationContext(ZONE, DateOrder.UNSPECIFIED, 1_769_854_830_000_000L))
               .evaluate(expression);
       if (value.isNull()) {
         return "NULL";

@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import io.wharf.text.DateOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,7 +40,7 @@ class RowFunctionsTest {
 
   private final Random random = new Random(1);
   private final ConstantEvaluator evaluator =
-      ExpressionCompiler.createConstantEvaluator(new EvaluationContext(ZONE, 0));
+      ExpressionCompiler.createConstantEvaluator(new EvaluationContext(ZONE, DateOrder.UNSPECIFIED, 0));
   private final TextCodec codec = new TextCodec(ZONE);
 
   @Test

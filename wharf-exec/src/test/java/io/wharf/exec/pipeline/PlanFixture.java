@@ -1,5 +1,6 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.text.DateOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -144,7 +145,7 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
 
   @Override
   public EvaluationContext getEvaluationContext() {
-    return new EvaluationContext(ZoneId.of("Europe/Berlin"), 0);
+    return new EvaluationContext(ZoneId.of("Europe/Berlin"), DateOrder.UNSPECIFIED, 0);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.wharf.exec.task;
 
+import io.wharf.text.DateOrder;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
@@ -17,7 +18,7 @@ public class SingleTaskContext implements TaskContext {
 
   @Override
   public EvaluationContext getEvaluationContext() {
-    return new EvaluationContext(ZoneOffset.UTC, 0);
+    return new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0);
   }
 
   @Override

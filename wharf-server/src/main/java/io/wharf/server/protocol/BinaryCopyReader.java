@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import io.wharf.text.DateOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -39,7 +40,7 @@ final class BinaryCopyReader extends InputStream {
   BinaryCopyReader(InputStream input, List<Type> types) {
     this.input = new DataInputStream(input);
     this.types = types;
-    this.codec = new RowCodec(ZoneOffset.UTC);
+    this.codec = new RowCodec(ZoneOffset.UTC, DateOrder.UNSPECIFIED);
     this.textCodec = new TextCodec(ZoneOffset.UTC);
   }
 

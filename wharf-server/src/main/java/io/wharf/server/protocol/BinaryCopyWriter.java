@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import io.wharf.text.DateOrder;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.text.TextBuffer;
 import io.wharf.vector.Batch;
@@ -13,7 +14,7 @@ import java.util.stream.IntStream;
 final class BinaryCopyWriter implements BatchSink {
   private final List<ResultColumn> columns;
   private final MessageWriter writer;
-  private final RowCodec codec = new RowCodec(ZoneOffset.UTC);
+  private final RowCodec codec = new RowCodec(ZoneOffset.UTC, DateOrder.UNSPECIFIED);
   private boolean hasHeader;
 
   BinaryCopyWriter(List<ResultColumn> columns, MessageWriter writer) {

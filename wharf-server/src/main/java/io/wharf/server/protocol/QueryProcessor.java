@@ -50,7 +50,7 @@ final class QueryProcessor implements AutoCloseable {
     this.writer = writer;
     statements = channel.getStatements();
     portals = channel.getPortals();
-    codec = new RowCodec(session.getTimeZone());
+    codec = new RowCodec(session.getTimeZone(), session.getDateOrder());
   }
 
   /** Handles any message but Terminate. Throws only if the connection cannot continue. */
@@ -332,8 +332,8 @@ final class QueryProcessor implements AutoCloseable {
   }
 
   private RowCodec getCodec() {
-    if (!codec.getTimeZone().equals(session.getTimeZone())) {
-      codec = new RowCodec(session.getTimeZone());
+    if (!codec.hasSettings(session.getTimeZone(), session.getDateOrder())) {
+      codec = new RowCodec(session.getTimeZone(), session.getDateOrder());
     }
     return codec;
   }

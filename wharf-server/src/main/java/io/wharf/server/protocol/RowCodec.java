@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import io.wharf.text.DateOrder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.ResultColumn;
@@ -34,15 +35,14 @@ final class RowCodec {
   private final TextCodec textCodec;
   private final BinaryCodec binaryCodec = new BinaryCodec();
   private final ZoneId timeZone;
+private final DateOrder dateOrder;
 
-  RowCodec(ZoneId timeZone) {
+  RowCodec(ZoneId timeZone, DateOrder dateOrder) { this.dateOrder = dateOrder;
     this.timeZone = timeZone;
-    textCodec = new TextCodec(timeZone);
+    textCodec = new TextCodec(timeZone, dateOrder);
   }
 
-  ZoneId getTimeZone() {
-    return timeZone;
-  }
+  boolean hasSettings(ZoneId otherZone, DateOrder otherOrder) { return timeZone.equals(otherZone) && dateOrder == otherOrder; }
 
   /** Reads the parameter formats and values of a Bind message. */
   List<Constant> readParameters(FrontendMessage message, ParsedStatement statement) {
@@ -209,7 +209,7 @@ final class RowCodec {
       int start = body.getLength();
       if (formats.isBinary(i) && columns.get(i).type().isArray()) {
         encodeArray(columns.get(i).type(), column.getValue(row), body);
-      } else if (formats.isBinary(i)) {
+      } else if (formats.isBinary(i) && !columns.get(i).type().isBlankPadded()) {
         binaryCodec.encode(columns.get(i).type(), column, row, body);
       } else {
         textCodec.format(columns.get(i).type(), column, row, body);

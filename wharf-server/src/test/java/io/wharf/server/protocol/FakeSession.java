@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import io.wharf.text.DateOrder;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.client.ClientChannel;
@@ -241,6 +242,8 @@ final class FakeSession implements ClientSession {
   public ZoneId getTimeZone() {
     return ZoneOffset.UTC;
   }
+
+@Override public DateOrder getDateOrder() { return DateOrder.UNSPECIFIED; }
 
   @Override
   public Duration getIdleInTransactionTimeout() {

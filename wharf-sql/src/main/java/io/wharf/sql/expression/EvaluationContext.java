@@ -1,5 +1,6 @@
 package io.wharf.sql.expression;
 
+import io.wharf.text.DateOrder;
 import java.time.ZoneId;
 
 /**
@@ -7,4 +8,9 @@ import java.time.ZoneId;
  *
  * @param transactionMicroseconds the value of {@code now()}
  */
-public record EvaluationContext(ZoneId timeZone, long transactionMicroseconds) {}
+public record EvaluationContext(ZoneId timeZone, DateOrder dateOrder, long transactionMicroseconds) {
+/** The settings that can change a result, which are therefore a part of every cache key. */
+public record Conventions(ZoneId timeZone, DateOrder dateOrder) {}
+
+public Conventions getConventions() { return new Conventions(timeZone, dateOrder); }
+}

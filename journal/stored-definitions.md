@@ -1,0 +1,19 @@
+# Stored definitions and type variants
+
+A view was SQL text, bound again at each use. So DROP COLUMN shifted its columns, an added column captured a correlated
+name, and a literal was read in the reader's time zone. These options were weighed; only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Store the bound plan | Binds tables by id, which breaks tools that swap tables, and makes the plan a stored format |
+| Expand `*` and qualify each name in the text | Needs a rule for each of NATURAL, USING, alias lists, unnamed subqueries and GROUP BY's preference for input names |
+| Record the columns of each FROM entry, and show the binder only those | Chosen: every rule of name resolution then gives its original result |
+
+A column that is gone must keep its name in scope, or a subquery's name would resolve to the outer table. Literals are
+replaced in the text by their values, which serves defaults too. Migration during log replay was rejected, because nodes that
+start from different checkpoints would disagree.
+
+A plain `numeric` has one scale, so it cannot keep every value. A scale for each value would slow every decimal kernel. A
+type instead records whether its precision was declared, derived or absent. The first rule for which values may be rounded
+looked for a function call in the assigned expression. That misses a quotient that passes through a subquery, so inexactness
+became a variant of the type.

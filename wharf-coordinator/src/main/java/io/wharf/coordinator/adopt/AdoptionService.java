@@ -1,6 +1,5 @@
 package io.wharf.coordinator.adopt;
 
-import io.wharf.text.DateOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -24,6 +23,7 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.table.Change;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.PublicationLease;
+import io.wharf.text.DateOrder;
 import io.wharf.worker.protocol.AdoptFiles;
 import io.wharf.worker.protocol.StatementContext;
 import java.io.IOException;

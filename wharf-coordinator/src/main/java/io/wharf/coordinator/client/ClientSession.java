@@ -1,10 +1,10 @@
 package io.wharf.coordinator.client;
 
-import io.wharf.text.DateOrder;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.text.DateOrder;
 import io.wharf.type.Type;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -78,7 +78,7 @@ public interface ClientSession extends AutoCloseable {
 
   ZoneId getTimeZone();
 
-DateOrder getDateOrder();
+  DateOrder getDateOrder();
 
   /** Returns how long the client may be idle inside BEGIN, or zero for no limit. */
   Duration getIdleInTransactionTimeout();

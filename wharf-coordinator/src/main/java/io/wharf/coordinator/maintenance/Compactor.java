@@ -1,6 +1,5 @@
 package io.wharf.coordinator.maintenance;
 
-import io.wharf.text.DateOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.commit.CommitService;
@@ -21,6 +20,7 @@ import io.wharf.storage.FileVersion;
 import io.wharf.table.Change;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.text.DateOrder;
 import io.wharf.type.Value;
 import io.wharf.worker.protocol.FoldDeletedSets;
 import io.wharf.worker.protocol.RewriteFiles;
@@ -59,7 +59,8 @@ public final class Compactor {
 
   private static final int BASE_REWRITE_COUNT = 8;
 
-  private static final EvaluationContext EVALUATION = new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0);
+  private static final EvaluationContext EVALUATION =
+      new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0);
 
   private record Partition(long tableId, List<Value> values) {}
 

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.session;
 
-import io.wharf.text.DateOrder;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.statement.SessionContext;
@@ -16,6 +15,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.text.DateOrder;
 import io.wharf.type.Type;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -148,7 +148,10 @@ final class Session implements ClientSession, SessionDirectory.Member {
     return transactions.getSettings().timeZone;
   }
 
-@Override public DateOrder getDateOrder() { return transactions.getSettings().dateOrder; }
+  @Override
+  public DateOrder getDateOrder() {
+    return transactions.getSettings().dateOrder;
+  }
 
   @Override
   public Duration getIdleInTransactionTimeout() {

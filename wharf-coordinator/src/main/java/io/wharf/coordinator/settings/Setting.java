@@ -39,8 +39,9 @@ public record Setting(
   public static final Setting TIME_ZONE =
       new Setting(
           "TimeZone", "UTC", true, text -> parseTimeZone(text).getId().equals("Z") ? "UTC" : text);
-  public static final Setting DATE_STYLE = new Setting("DateStyle", "ISO, MDY", true, Setting::normalizeDateStyle);
-public static final Setting SEARCH_PATH =
+  public static final Setting DATE_STYLE =
+      new Setting("DateStyle", "ISO, MDY", true, Setting::normalizeDateStyle);
+  public static final Setting SEARCH_PATH =
       new Setting("search_path", "\"$user\", public", false, text -> text);
   public static final Setting ROLE = new Setting("role", "none", false, text -> text);
   public static final Setting STATEMENT_TIMEOUT =
@@ -218,11 +219,14 @@ public static final Setting SEARCH_PATH =
   }
 
   private static String normalizeDateStyle(String text) {
-String style = text.toUpperCase(Locale.ROOT);
-if (!style.matches("ISO|(ISO, *)?(MDY|DMY|YMD)")) { throw new IllegalArgumentException("expected ISO, with the order MDY, DMY or YMD"); }
-return "ISO, " + (style.equals("ISO") ? "MDY" : style.substring(style.length() - 3)); }
+    String style = text.toUpperCase(Locale.ROOT);
+    if (!style.matches("ISO|(ISO, *)?(MDY|DMY|YMD)")) {
+      throw new IllegalArgumentException("expected ISO, with the order MDY, DMY or YMD");
+    }
+    return "ISO, " + (style.equals("ISO") ? "MDY" : style.substring(style.length() - 3));
+  }
 
-private static String normalizeBoolean(String text) {
+  private static String normalizeBoolean(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "on", "true", "yes", "1" -> "on";
       case "off", "false", "no", "0" -> "off";

@@ -16,8 +16,8 @@ public final class Settings {
   private final Map<String, String> valuesByName;
   public final ZoneId timeZone;
 
-/** MDY is also the default, which no user chose, so it does not decide an ambiguous date. */
-public final DateOrder dateOrder;
+  /** MDY is also the default, which no user chose, so it does not decide an ambiguous date. */
+  public final DateOrder dateOrder;
 
   public final List<String> searchPath;
   public final Duration statementTimeout;
@@ -32,8 +32,9 @@ public final DateOrder dateOrder;
   private Settings(Map<String, String> valuesByName) {
     this.valuesByName = valuesByName;
     this.timeZone = Setting.parseTimeZone(get(Setting.TIME_ZONE));
-    this.dateOrder = get(Setting.DATE_STYLE).endsWith("DMY") ? DateOrder.DMY : DateOrder.UNSPECIFIED;
-this.searchPath =
+    this.dateOrder =
+        get(Setting.DATE_STYLE).endsWith("DMY") ? DateOrder.DMY : DateOrder.UNSPECIFIED;
+    this.searchPath =
         Pattern.compile(",")
             .splitAsStream(get(Setting.SEARCH_PATH))
             .map(name -> name.strip().replace("\"", ""))

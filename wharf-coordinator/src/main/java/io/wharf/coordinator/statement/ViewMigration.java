@@ -1,25 +1,48 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.table.Change;
-import io.wharf.sql.binder.StoredDefinitions;
-import io.wharf.schema.ViewDefinition;
 import io.wharf.error.WharfException;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.binder.StoredDefinitions;
+import io.wharf.table.Change;
 import java.util.ArrayList;
 import java.util.List;
-/** Records the sources of the views that were stored without them. Only DDL can change what such a view means, so the first statement that could do so migrates it, in the same commit. */
+
+/**
+ * Records the sources of the views that were stored without them. Only DDL can change what such a
+ * view means, so the first statement that could do so migrates it, in the same commit.
+ */
 final class ViewMigration {
-private ViewMigration() {}
+  private ViewMigration() {}
 
-/** Returns {@code changes} after the migrations that must precede them. */
-static List<Change> prependTo(List<Change> changes, StatementScope scope) {
-if (changes.stream().noneMatch(ViewMigration::altersRelation)) { return changes; }
-List<Change> result = new ArrayList<>();
-for (ViewDefinition view : scope.catalog().getSnapshot().getViews()) {
-if (view.sources() == null) {
-try { result.add(new Change.ReplaceView(view.name(), StoredDefinitions.recordSources(view, scope.binding()))); }
-catch (WharfException e) { scope.binding().sendNotice("view \"%s.%s\" does not resolve, and should be replaced or dropped: %s".formatted(view.schemaName(), view.name(), e.getMessage())); } } }
-result.addAll(changes);
-return result; }
+  /** Returns {@code changes} after the migrations that must precede them. */
+  static List<Change> prependTo(List<Change> changes, StatementScope scope) {
+    if (changes.stream().noneMatch(ViewMigration::altersRelation)) {
+      return changes;
+    }
+    List<Change> result = new ArrayList<>();
+    for (ViewDefinition view : scope.catalog().getSnapshot().getViews()) {
+      if (view.sources() == null) {
+        try {
+          result.add(
+              new Change.ReplaceView(
+                  view.name(), StoredDefinitions.recordSources(view, scope.binding())));
+        } catch (WharfException e) {
+          scope
+              .binding()
+              .sendNotice(
+                  "view \"%s.%s\" does not resolve, and should be replaced or dropped: %s"
+                      .formatted(view.schemaName(), view.name(), e.getMessage()));
+        }
+      }
+    }
+    result.addAll(changes);
+    return result;
+  }
 
-private static boolean altersRelation(Change change) { return change instanceof Change.AlterTable || change instanceof Change.DropTable || change instanceof Change.ReplaceView || change instanceof Change.DropView; }
+  private static boolean altersRelation(Change change) {
+    return change instanceof Change.AlterTable
+        || change instanceof Change.DropTable
+        || change instanceof Change.ReplaceView
+        || change instanceof Change.DropView;
+  }
 }

@@ -143,7 +143,8 @@ public final class TransactionController {
 
   public EvaluationContext getEvaluationContext() {
     beginImplicit();
-    return new EvaluationContext(getSettings().timeZone, getSettings().dateOrder, startMicroseconds);
+    return new EvaluationContext(
+        getSettings().timeZone, getSettings().dateOrder, startMicroseconds);
   }
 
   public Transaction getTransaction() {

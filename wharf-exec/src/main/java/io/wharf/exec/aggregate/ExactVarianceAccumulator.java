@@ -1,6 +1,5 @@
 package io.wharf.exec.aggregate;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.type.Decimals;
 import io.wharf.type.Int128;
@@ -17,6 +16,7 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Variances and standard deviations of integers and decimals, from the exact count, sum and sum of

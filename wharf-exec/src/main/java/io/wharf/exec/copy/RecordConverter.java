@@ -1,16 +1,15 @@
 package io.wharf.exec.copy;
 
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.text.DateOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.text.DateOrder;
 import io.wharf.text.TextCodec;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,7 +35,12 @@ final class RecordConverter {
     this.rejectHandler = rejectHandler;
     this.fields = fields;
     this.options = options;
-    codec = new TextCodec(session.timeZone(), options.dateOrder() == DateOrder.UNSPECIFIED ? session.dateOrder() : options.dateOrder());
+    codec =
+        new TextCodec(
+            session.timeZone(),
+            options.dateOrder() == DateOrder.UNSPECIFIED
+                ? session.dateOrder()
+                : options.dateOrder());
     builder = new BatchBuilder(fields.stream().map(Field::type).toList());
     nullMarker = options.nullText().getBytes(UTF_8);
     List<String> columnNames = fields.stream().map(Field::name).toList();

@@ -57,8 +57,7 @@ final class RecordSource implements BatchSource {
   public Reader openReader() {
     RecordChunk chunk = new RecordChunk();
     RecordConverter converter =
-        new RecordConverter(
-            fields, options, context.getEvaluationContext(), this::rejectRow);
+        new RecordConverter(fields, options, context.getEvaluationContext(), this::rejectRow);
     return (morselIndex, sink) -> {
       RecordInput input = morselInputs.get(morselIndex);
       while (true) {

@@ -35,6 +35,9 @@ final class CastFunctions {
       return CastFunctions::parseString;
     }
     boolean fromFloat = source.getPhysicalType() == PhysicalType.DOUBLE;
+    if (target.isUnconstrained() && source.scale() > target.scale()) {
+      return call -> call.returnExact(call.getAccumulator().set(call.getBigDecimal(0), target));
+    }
     return switch (target.kind()) {
       case BOOLEAN -> call -> call.returnBoolean(call.getLong(0) != 0);
       case SMALLINT, INTEGER, BIGINT, DECIMAL ->

@@ -1,12 +1,12 @@
 package io.wharf.exec.join;
 
-import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.PlanKeys;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.RowOperators;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.scan.TableScan;
+import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
@@ -31,7 +31,10 @@ public final class CachedBuild {
   private static final AtomicLong NEXT_TABLE_ID = new AtomicLong();
 
   private record Key(
-      PlanNode plan, List<PlanNode.JoinKey> keys, List<Variable> columns, EvaluationContext.Conventions conventions)
+      PlanNode plan,
+      List<PlanNode.JoinKey> keys,
+      List<Variable> columns,
+      EvaluationContext.Conventions conventions)
       implements ByteBoundedCache.Key<Entry> {
     @Override
     public Class<Entry> getValueClass() {
@@ -86,7 +89,8 @@ public final class CachedBuild {
       }
       versions.add(new Version(version.file().id(), version.deleted().cardinality()));
     }
-    EvaluationContext.Conventions conventions = runtime.getContext().getEvaluationContext().getConventions();
+    EvaluationContext.Conventions conventions =
+        runtime.getContext().getEvaluationContext().getConventions();
     return new CachedBuild(
         scan.getResultCache(),
         new Key(node.right(), node.keys(), layout.buildColumns, conventions),

@@ -124,7 +124,8 @@ public final class CachedAggregation implements Producer {
         : PlanNodes.mapChildren(plan, child -> removeScanFilter(child, scan));
   }
 
-  private void findCandidates(PlanNode plan, List<Long> joinTableIds, EvaluationContext.Conventions conventions) {
+  private void findCandidates(
+      PlanNode plan, List<Long> joinTableIds, EvaluationContext.Conventions conventions) {
     Map<List<Expression>, CachedPipeline> pipelines = new HashMap<>();
     for (FileVersion version : scan.getFiles()) {
       if (version.committed()

@@ -1,8 +1,8 @@
 package io.wharf.exec.result;
 
-import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.PlanKeys;
+import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.DataFile;
@@ -26,7 +26,11 @@ final class CachedPipeline {
    * @param plan the aggregation and its input, without the filter of the scan
    * @param conjuncts those of the scan's filter that the file's statistics do not prove
    */
-  record Key(PlanNode plan, List<Expression> conjuncts, List<Long> joinTableIds, EvaluationContext.Conventions conventions)
+  record Key(
+      PlanNode plan,
+      List<Expression> conjuncts,
+      List<Long> joinTableIds,
+      EvaluationContext.Conventions conventions)
       implements ByteBoundedCache.Key<CachedPipeline> {
     @Override
     public Class<CachedPipeline> getValueClass() {

@@ -1,6 +1,5 @@
 package io.wharf.exec.expression;
 
-import io.wharf.text.DateOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.text.DateOrder;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
@@ -38,7 +38,8 @@ import org.junit.jupiter.api.Test;
 
 /** Random expressions on batches of every encoding, with arbitrary values under the NULL rows. */
 class ExpressionCompilerTest {
-  private static final EvaluationContext CONTEXT = new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0);
+  private static final EvaluationContext CONTEXT =
+      new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0);
   private static final List<Type> TYPES =
       List.of(
           Type.INTEGER,

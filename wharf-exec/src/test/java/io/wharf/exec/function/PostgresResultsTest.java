@@ -1,6 +1,5 @@
 package io.wharf.exec.function;
 
-import io.wharf.text.DateOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.text.DateOrder;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Decimals;
 import io.wharf.type.Value;

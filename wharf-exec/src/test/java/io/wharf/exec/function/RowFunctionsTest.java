@@ -1,6 +1,5 @@
 package io.wharf.exec.function;
 
-import io.wharf.text.DateOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Signature;
+import io.wharf.text.DateOrder;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
@@ -40,7 +40,8 @@ class RowFunctionsTest {
 
   private final Random random = new Random(1);
   private final ConstantEvaluator evaluator =
-      ExpressionCompiler.createConstantEvaluator(new EvaluationContext(ZONE, DateOrder.UNSPECIFIED, 0));
+      ExpressionCompiler.createConstantEvaluator(
+          new EvaluationContext(ZONE, DateOrder.UNSPECIFIED, 0));
   private final TextCodec codec = new TextCodec(ZONE);
 
   @Test

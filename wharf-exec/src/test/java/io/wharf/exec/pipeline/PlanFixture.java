@@ -1,6 +1,5 @@
 package io.wharf.exec.pipeline;
 
-import io.wharf.text.DateOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.VariableAllocator;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.text.DateOrder;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;

@@ -1,9 +1,9 @@
 package io.wharf.exec.task;
 
-import io.wharf.text.DateOrder;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.text.DateOrder;
 import io.wharf.vector.BatchSource;
 import java.nio.file.Path;
 import java.time.ZoneOffset;

@@ -1,7 +1,7 @@
 package io.wharf.server.protocol;
 
-import io.wharf.text.DateOrder;
 import io.wharf.sql.binder.ResultColumn;
+import io.wharf.text.DateOrder;
 import io.wharf.text.TextBuffer;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;

@@ -1,11 +1,11 @@
 package io.wharf.server.protocol;
 
-import io.wharf.text.DateOrder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.text.ArrayText;
+import io.wharf.text.DateOrder;
 import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;
@@ -35,14 +35,17 @@ final class RowCodec {
   private final TextCodec textCodec;
   private final BinaryCodec binaryCodec = new BinaryCodec();
   private final ZoneId timeZone;
-private final DateOrder dateOrder;
+  private final DateOrder dateOrder;
 
-  RowCodec(ZoneId timeZone, DateOrder dateOrder) { this.dateOrder = dateOrder;
+  RowCodec(ZoneId timeZone, DateOrder dateOrder) {
+    this.dateOrder = dateOrder;
     this.timeZone = timeZone;
     textCodec = new TextCodec(timeZone, dateOrder);
   }
 
-  boolean hasSettings(ZoneId otherZone, DateOrder otherOrder) { return timeZone.equals(otherZone) && dateOrder == otherOrder; }
+  boolean hasSettings(ZoneId otherZone, DateOrder otherOrder) {
+    return timeZone.equals(otherZone) && dateOrder == otherOrder;
+  }
 
   /** Reads the parameter formats and values of a Bind message. */
   List<Constant> readParameters(FrontendMessage message, ParsedStatement statement) {

@@ -1,6 +1,5 @@
 package io.wharf.server.protocol;
 
-import io.wharf.text.DateOrder;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.client.ClientChannel;
@@ -12,6 +11,7 @@ import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.text.DateOrder;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -243,7 +243,10 @@ final class FakeSession implements ClientSession {
     return ZoneOffset.UTC;
   }
 
-@Override public DateOrder getDateOrder() { return DateOrder.UNSPECIFIED; }
+  @Override
+  public DateOrder getDateOrder() {
+    return DateOrder.UNSPECIFIED;
+  }
 
   @Override
   public Duration getIdleInTransactionTimeout() {

@@ -45,7 +45,8 @@ final class ArrayOperands {
     List<Expression> elements = new ArrayList<>();
     for (String element : ArrayText.parse(literal.text())) {
       Value value = element == null ? Value.NULL : Value.of(element);
-      if (state.findStoredText() instanceof StoredText text) {
+      StoredText text = state.findStoredText();
+if (text != null) {
         text.observeLiteral(value, literal, elements.size());
       }
       elements.add(new Expression.Constant(Type.UNKNOWN, value));

@@ -148,8 +148,10 @@ final class EraseBinder {
    * integer key may exceed its column's range, so that one list of keys serves all tables.
    */
   static Type getKeyType(Field field) {
-    if (field.type().isBlankPadded()) { return Type.character(0); }
-return field.type().isString()
+    if (field.type().isBlankPadded()) {
+      return Type.character(0);
+    }
+    return field.type().isString()
         ? Type.TEXT
         : field.type().isInteger() ? Type.BIGINT : field.type();
   }

@@ -40,7 +40,8 @@ final class ExpressionBinder {
       Expression bound = bindNode(expression, scope);
       state.addDepth(-1);
       state.getParameters().inferFrom(bound);
-      if (state.findStoredText() instanceof StoredText text) {
+      StoredText text = state.findStoredText();
+if (text != null) {
         text.observeBinding(expression, bound);
       }
       return bound;

@@ -8,9 +8,12 @@ import java.time.ZoneId;
  *
  * @param transactionMicroseconds the value of {@code now()}
  */
-public record EvaluationContext(ZoneId timeZone, DateOrder dateOrder, long transactionMicroseconds) {
-/** The settings that can change a result, which are therefore a part of every cache key. */
-public record Conventions(ZoneId timeZone, DateOrder dateOrder) {}
+public record EvaluationContext(
+    ZoneId timeZone, DateOrder dateOrder, long transactionMicroseconds) {
+  /** The settings that can change a result, which are therefore a part of every cache key. */
+  public record Conventions(ZoneId timeZone, DateOrder dateOrder) {}
 
-public Conventions getConventions() { return new Conventions(timeZone, dateOrder); }
+  public Conventions getConventions() {
+    return new Conventions(timeZone, dateOrder);
+  }
 }

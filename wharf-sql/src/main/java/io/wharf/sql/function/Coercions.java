@@ -279,6 +279,7 @@ public final class Coercions {
     }
     // Trailing spaces are insignificant beside char(n), unless an operand is text.
     if (common.kind() == TypeKind.VARCHAR
+        && operands.stream().noneMatch(operand -> operand.type().equals(Type.TEXT))
         && operands.stream().anyMatch(operand -> operand.type().isBlankPadded())) {
       return Lists.mapAll(
           operands,

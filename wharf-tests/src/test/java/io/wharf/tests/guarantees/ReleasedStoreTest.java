@@ -21,14 +21,7 @@ class ReleasedStoreTest {
 
   @Test
   void opensRowsHistoryKeysViewsAndPrivileges(@TempDir Path directory) throws Exception {
-    Path archive = Path.of(getClass().getResource("/released/format-1.tar.gz").toURI());
-    assertThat(
-            new ProcessBuilder("tar", "xzf", archive.toString(), "-C", directory.toString())
-                .start()
-                .waitFor())
-        .isZero();
-    try (ObjectStore store =
-            ObjectStores.open(directory.resolve("store").toUri(), S3Options.DEFAULT);
+    try (ObjectStore store = unpackStore(directory);
         InProcessCluster cluster = new InProcessCluster(directory, store)) {
       SqlClient client = cluster.connect(0);
       assertCurrentState(cluster);
@@ -52,6 +45,31 @@ class ReleasedStoreTest {
 
       assertCurrentState(cluster);
     }
+  }
+
+  @Test
+  void fixesColumnsOfStoredViewsBeforeTheirTablesChange(@TempDir Path directory) throws Exception {
+    try (ObjectStore store = unpackStore(directory);
+        InProcessCluster cluster = new InProcessCluster(directory, store)) {
+      cluster.connect(0).execute("ALTER TABLE sales.parcels ADD COLUMN passport text");
+      cluster.close();
+      cluster.restartNodes();
+      SqlClient client = cluster.connect(1);
+      assertThat(client.tryExecute("SELECT passport FROM sales.all_parcels")).isEqualTo("42703");
+      assertCurrentState(cluster);
+      client.execute("ALTER TABLE sales.parcels DROP COLUMN note");
+      assertThat(client.tryExecute("TABLE sales.all_parcels")).isEqualTo("42703");
+    }
+  }
+
+  private ObjectStore unpackStore(Path directory) throws Exception {
+    Path archive = Path.of(getClass().getResource("/released/format-1.tar.gz").toURI());
+    assertThat(
+            new ProcessBuilder("tar", "xzf", archive.toString(), "-C", directory.toString())
+                .start()
+                .waitFor())
+        .isZero();
+    return ObjectStores.open(directory.resolve("store").toUri(), S3Options.DEFAULT);
   }
 
   private static void assertCurrentState(InProcessCluster cluster) {

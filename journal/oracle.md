@@ -46,3 +46,27 @@ At `standard` scale on 16 idle cores, with a 12 GiB heap:
 | `debris` | 5,762 | 5 to 9 |
 | `writers` | 23,233 | 4 |
 | `capacity` | 78,347 | 22 |
+
+## Verifying the reported order
+
+The search failed on the runs that matter. On 300 workers it rejected 236 of 18,591 answers, all of which a separately solved
+order explained: four DELETEs were acknowledged 19 to 48 s after they became visible. It also checked each read by itself, so
+it accepted two reads that saw two concurrent writes in opposite orders.
+
+| Option | Outcome |
+|---|---|
+| Widen the search to each prefix plus four late writes | It covered that run, but is still bounded, and still checks reads separately |
+| Have the engine report positions, and verify them | Chosen. An order that respects real time and explains every result proves strict serializability, whoever proposed it |
+| Resolve an unknown write as soon as its connection fails | Not built: resolving fences the write, so the fault tests would lose the commits that outlive their connections |
+
+Each statement's times are replaced by its rank in the reported order. No two then overlap, so the views that serve the peers'
+search check one snapshot for each read. Real time takes one pass over the order. The cost is a `SET` before each write, and
+a log entry for a write that changes no row.
+
+At `standard` scale, on 10 cores of a heavily loaded machine, 6,638 answers took 28 s, and none was wrong. The pass over the rows
+is unchanged and still dominates. Its profile is spread over the cubes (29%), generating rows (17%), checksums and hash probes.
+
+A saved record sorts its blocks so that versions of the same rows are adjacent, and uses Zstandard instead of gzip.
+
+The first overloaded run never reached its check. It offered 160 writes/s to a cluster that committed 10 to 25, and the driver
+kept sending its backlog after the run. Writes that are unsent 10 s after the end now count as failed.

@@ -224,13 +224,18 @@ public final class OpenLoopRun {
     tasks.add(
         writers.submit(
             session -> {
-              if (!client.write(session, write)) {
+              if (isPastDrainTimeout() || !client.write(session, write)) {
                 failedWriteCount.increment();
               } else if (arrivalNanos >= startNanos) {
                 samples.recordCommit(
                     name, write, arrivalNanos - startNanos, System.nanoTime() - startNanos);
               }
             }));
+  }
+
+  /** Writes still queued then count as failed, or an overloaded run could drain for hours. */
+  private boolean isPastDrainTimeout() {
+    return System.nanoTime() > getEndNanos() + MAX_BACKLOG_SECONDS * SECOND;
   }
 
   private void submitMerge(long arrivalNanos) {

@@ -56,21 +56,20 @@ final class CompilerWarmUp implements ClientChannel {
   }
 
   /**
-   * Returns after about {@code duration}. A failure only leaves the node slower, so it is logged.
+   * Runs statements for about {@code duration}. A failure only leaves the node slower, so it is
+   * logged.
    */
   static void run(NodeConfiguration node, Duration duration) {
     if (duration.isPositive()) {
       try {
-        LOG.info(
-            "warmed up with {} statements",
-            new CompilerWarmUp(node).runUntil(System.nanoTime() + duration.toNanos()));
+        LOG.info("warmed up with {} statements", new CompilerWarmUp(node).runFor(duration));
       } catch (IOException | RuntimeException e) {
         LOG.warn("the warm-up failed", e);
       }
     }
   }
 
-  private int runUntil(long endNanos) throws IOException {
+  private int runFor(Duration duration) throws IOException {
     deleteDirectory();
     NodeConfiguration configuration = configure(coordinatorAddress);
     int statementCount = 0;
@@ -84,6 +83,7 @@ final class CompilerWarmUp implements ClientChannel {
         Worker _ = Worker.start(configure(findFreeAddress()));
         ClientSession session = coordinator.openSession("wharf", Map.of(), this)) {
       execute(session, readScript("warm-up-setup.sql"));
+      long endNanos = System.nanoTime() + duration.toNanos();
       for (String round = readScript("warm-up-round.sql"); System.nanoTime() < endNanos; ) {
         statementCount +=
             execute(

@@ -13,18 +13,14 @@ import java.util.Set;
  * Names a request by its class and by a hash of all types in it and in its reply. Records are
  * encoded by position, so a build whose records differ must refuse the request, not misread it.
  */
-final class MessageSchema {
+public final class MessageSchema {
   private static final ClassValue<String> LABELS =
       new ClassValue<>() {
         @Override
         protected String computeValue(Class<?> requestClass) {
-          List<String> description = new ArrayList<>();
-          Set<Class<?>> visited = new HashSet<>();
-          describeType(requestClass, description, visited);
-          for (Type request : requestClass.getGenericInterfaces()) {
-            describeType(request, description, visited);
-          }
-          return requestClass.getSimpleName() + "/" + Integer.toHexString(description.hashCode());
+          return requestClass.getSimpleName()
+              + "/"
+              + Integer.toHexString(computeHash(requestClass));
         }
       };
 
@@ -32,6 +28,17 @@ final class MessageSchema {
 
   static String getLabel(Class<?> requestClass) {
     return LABELS.get(requestClass);
+  }
+
+  /** Returns a hash that changes whenever the encoding of {@code messageClass} does. */
+  public static int computeHash(Class<?> messageClass) {
+    List<String> description = new ArrayList<>();
+    Set<Class<?>> visited = new HashSet<>();
+    describeType(messageClass, description, visited);
+    for (Type request : messageClass.getGenericInterfaces()) {
+      describeType(request, description, visited);
+    }
+    return description.hashCode();
   }
 
   private static void describeType(Type type, List<String> description, Set<Class<?>> visited) {

@@ -8,6 +8,7 @@ import io.wharf.coordinator.scheduler.MergedKeySet;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.rpc.MessageCodec;
+import io.wharf.rpc.MessageSchema;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
@@ -32,10 +33,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes read predicates, and has a {@link PredicateScanner} evaluate them. Thread-safe. */
 public final class ReadPredicates implements PredicateEvaluator {
-  /** Increase this when a record that {@link ReadPredicate} contains changes. */
-  private static final int FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
 
-  /** The content of {@link ScanRead#predicate}, after one byte with the format version. */
+  /** Records are encoded by position, so only a build with the same records can decode them. */
+  private static final byte[] HEADER =
+      ByteBuffer.allocate(1 + Integer.BYTES)
+          .put(FORMAT_VERSION)
+          .putInt(MessageSchema.computeHash(ReadPredicate.class))
+          .array();
+
+  /** The content of {@link ScanRead#predicate}, after {@link #HEADER}. */
   record ReadPredicate(
       PlanNode.Scan scan,
       EvaluationContext evaluation,
@@ -99,18 +106,25 @@ public final class ReadPredicates implements PredicateEvaluator {
   @Override
   public boolean matchesAnyRow(ScanRead read, List<FileVersion> files) {
     // Another release's predicate is taken to match every row, which can only add conflicts.
-    if (read.predicate().length == 0 || read.predicate()[0] != FORMAT_VERSION) {
+    ReadPredicate predicate = decodePredicate(read.predicate());
+    if (predicate == null) {
       return files.stream().anyMatch(version -> version.getLiveRowCount() > 0);
     }
-    ReadPredicate predicate =
-        MessageCodec.decode(
-            Arrays.copyOfRange(read.predicate(), 1, read.predicate().length), ReadPredicate.class);
+
     return scanner.matchesAnyRow(predicate, read.schemaVersion(), files);
   }
 
-  private static byte[] encodePredicate(ReadPredicate predicate) {
+  /** Returns null if {@code encoded} is empty, or is from a build whose records differ. */
+  static @Nullable ReadPredicate decodePredicate(byte[] encoded) {
+    return Arrays.mismatch(HEADER, encoded) == HEADER.length
+        ? MessageCodec.decode(
+            Arrays.copyOfRange(encoded, HEADER.length, encoded.length), ReadPredicate.class)
+        : null;
+  }
+
+  static byte[] encodePredicate(ReadPredicate predicate) {
     byte[] message = MessageCodec.encode(predicate);
-    return ByteBuffer.allocate(1 + message.length).put((byte) FORMAT_VERSION).put(message).array();
+    return ByteBuffer.allocate(HEADER.length + message.length).put(HEADER).put(message).array();
   }
 
   private static PlanNode.Scan reduceToPredicate(

@@ -27,6 +27,7 @@ import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
+import io.wharf.table.log.LogSummaries;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -51,6 +52,7 @@ public final class CommitService implements AutoCloseable {
   private static final int MIN_SNAPSHOT_WEIGHT_BYTES = OLD_SNAPSHOT_BYTES / 8;
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
   private static final Duration COLLECTION_INTERVAL = Duration.ofHours(1);
+  private static final Duration COLLECTION_RETRY_DELAY = Duration.ofMinutes(5);
 
   private final CommitLog log;
   private final LogFollower follower;
@@ -60,6 +62,7 @@ public final class CommitService implements AutoCloseable {
   private final CommitRouter router;
   private final LeaseHandover handover;
   private final ReservationKeeper reservations;
+  private final LogSummaries summaries;
   private final GarbageCollector collector;
   private final LoadingCache<Long, Snapshot> oldSnapshots;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
@@ -77,7 +80,8 @@ public final class CommitService implements AutoCloseable {
     log.addListener(waiters::handleEntry);
     router = new CommitRouter(log, rpc, follower, waiters);
     reservations = new ReservationKeeper(log, rpc, follower, router, waiters);
-    collector = new GarbageCollector(log, router::commit);
+    summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
+    collector = new GarbageCollector(log, summaries, router::commit);
     checkpointer = new Checkpointer(log);
     oldSnapshots =
         Caffeine.newBuilder()
@@ -281,7 +285,7 @@ public final class CommitService implements AutoCloseable {
   /** See {@link LogRedactor}. */
   public void redactLog() {
     try {
-      LogRedactor.redact(log);
+      LogRedactor.redact(log, summaries);
     } catch (IOException e) {
       throw WharfException.from(e);
     }
@@ -341,9 +345,18 @@ public final class CommitService implements AutoCloseable {
   }
 
   private void collectIfDue() {
-    if (nextCollection.getRemainingNanos() <= 0 && isCommitter()) {
-      nextCollection = Deadline.after(COLLECTION_INTERVAL);
-      collectGarbage(OptionalLong.empty(), GarbageCollector.DEFAULT_RETENTION, false);
+    if (!isCommitter()) {
+      return;
+    }
+    try {
+      if (nextCollection.getRemainingNanos() <= 0) {
+        nextCollection = Deadline.after(COLLECTION_RETRY_DELAY);
+        collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
+        nextCollection = Deadline.after(COLLECTION_INTERVAL);
+      }
+      summaries.writeIfDue();
+    } catch (IOException e) {
+      throw WharfException.from(e);
     }
   }
 

@@ -8,20 +8,26 @@ import io.wharf.table.Change;
 import io.wharf.table.Environment;
 import io.wharf.table.ErasureBatch;
 import io.wharf.table.Fence;
+import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.StatementSummary;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.StoredMaintenance.CollectionProgress;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogStore;
+import io.wharf.table.log.LogSummaries;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the objects that no retained snapshot and no future commit can name. Any number may run.
@@ -35,10 +41,14 @@ public final class GarbageCollector {
   /** A statement that runs longer than this without a reservation is refused. */
   private static final Duration MAX_STATEMENT_AGE = Duration.ofDays(1);
 
-  private record Candidate(ObjectStore.ObjectInfo object, ObjectNames.ParsedName name) {}
+  /** Only a listing finds orphans, which no entry names. */
+  private static final Duration LISTING_INTERVAL = Duration.ofDays(1);
+
+  private static final String PROGRESS_NAME = "gc/collection";
 
   private final CommitLog log;
   private final LogStore logStore;
+  private final LogSummaries summaries;
   private final Environment environment;
   private final Consumer<CommitRequest> committer;
 
@@ -47,7 +57,9 @@ public final class GarbageCollector {
    *
    * @param committer commits a request and applies it to {@code log}, or throws
    */
-  public GarbageCollector(CommitLog log, Consumer<CommitRequest> committer) {
+  public GarbageCollector(
+      CommitLog log, LogSummaries summaries, Consumer<CommitRequest> committer) {
+    this.summaries = summaries;
     this.log = log;
     this.committer = committer;
     logStore = log.getLogStore();
@@ -56,17 +68,75 @@ public final class GarbageCollector {
 
   /**
    * Expires the snapshots that were replaced more than {@code retention} ago. A retention of zero
-   * also refuses every running statement that has no reservation.
+   * also refuses every running statement that has no reservation. It lists the table objects, and
+   * so also finds orphans.
    *
    * @param tableId empty for the whole warehouse, including dropped tables and the log
    */
   public CollectionReport collect(OptionalLong tableId, Duration retention, boolean dryRun)
       throws IOException {
+    Snapshot before = log.readToTail();
+    Snapshot fenced = raiseFence(before, tableId, retention, dryRun);
+    Candidates candidates = new Candidates(fenced);
+    environment
+        .store()
+        .list(
+            tableId.isPresent()
+                ? ObjectNames.getTablePrefix(tableId.getAsLong())
+                : ObjectNames.DATA_PREFIX)
+        .forEach(candidates::add);
+    List<ObjectStore.ObjectInfo> garbage =
+        new ArrayList<>(
+            candidates.listUnreachable(
+                summaries, log::loadSnapshot, (dryRun ? before : fenced).getSequence(), dryRun));
+    Publications.adjustGarbage(environment, tableId, fenced, garbage);
+    if (!dryRun) {
+      long horizon = fenced.getWarehouseFence().snapshotSequence();
+      expireLog(horizon, tableId.isEmpty());
+      deleteObjects(garbage);
+      environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
+      if (tableId.isEmpty()) {
+        completeCollection(horizon, environment.clockMillis().getAsLong());
+      }
+    }
+    return new CollectionReport(getFence(fenced, tableId), garbage);
+  }
+
+  /**
+   * Like {@link #collect} for the warehouse, but examines only the objects of the history that has
+   * expired since the last collection. It lists the table objects once a day.
+   *
+   * @return the number of objects that it deleted
+   */
+  public int collectExpired(Duration retention) throws IOException {
+    CollectionProgress progress = readProgress();
+    if (progress == null || needsListing(progress)) {
+      return collect(OptionalLong.empty(), retention, false).objects().size();
+    }
+    Snapshot fenced = raiseFence(log.readToTail(), OptionalLong.empty(), retention, false);
+    long horizon = fenced.getWarehouseFence().snapshotSequence();
+    List<ObjectStore.ObjectInfo> garbage = new ArrayList<>();
+    boolean hasExpiredEntries = horizon > progress.getCollectedSequence();
+    if (hasExpiredEntries) {
+      garbage.addAll(findExpiredObjects(progress.getCollectedSequence(), fenced));
+      expireLog(horizon, true);
+    }
+    Publications.adjustGarbage(environment, OptionalLong.empty(), fenced, garbage);
+    deleteObjects(garbage);
+    if (hasExpiredEntries) {
+      completeCollection(horizon, progress.getListingMillis());
+    }
+    return garbage.size();
+  }
+
+  /** Returns a snapshot with the fence of {@code retention}, which a dry run does not log. */
+  private Snapshot raiseFence(
+      Snapshot before, OptionalLong tableId, Duration retention, boolean dryRun)
+      throws IOException {
     if (retention.isNegative()) {
       throw WharfException.format(
           SqlState.INVALID_PARAMETER_VALUE, "retention %s is negative", retention);
     }
-    Snapshot before = log.readToTail();
     Fence target =
         Publications.list(environment, tableId, before).limitFence(chooseFence(before, retention));
     Fence current = getFence(before, tableId);
@@ -84,15 +154,7 @@ public final class GarbageCollector {
         fenced = log.getLatest();
       }
     }
-    List<ObjectStore.ObjectInfo> garbage =
-        new ArrayList<>(findGarbage(tableId, fenced, (dryRun ? before : fenced).getSequence()));
-    Publications.adjustGarbage(environment, tableId, fenced, garbage);
-    if (!dryRun) {
-      expireLog(fenced.getWarehouseFence().snapshotSequence(), tableId.isEmpty());
-      environment.runInParallel(garbage, object -> environment.store().delete(object.name()));
-      environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
-    }
-    return new CollectionReport(getFence(fenced, tableId), garbage);
+    return fenced;
   }
 
   /**
@@ -153,32 +215,68 @@ public final class GarbageCollector {
         oldestRetained);
   }
 
-  private List<ObjectStore.ObjectInfo> findGarbage(
-      OptionalLong tableId, Snapshot fenced, long tailSequence) throws IOException {
-    Map<String, Candidate> candidates = new LinkedHashMap<>();
-    for (ObjectStore.ObjectInfo object :
-        environment
-            .store()
-            .list(
-                tableId.isPresent()
-                    ? ObjectNames.getTablePrefix(tableId.getAsLong())
-                    : ObjectNames.DATA_PREFIX)) {
-      ObjectNames.ParsedName name = ObjectNames.parse(object.name());
-      if (name != null
-          && name.startSequence() < fenced.getFence(name.tableId()).statementSequence()) {
-        candidates.put(object.name(), new Candidate(object, name));
-      }
+  /**
+   * Returns the unreachable objects of the history from {@code collectedSequence} to the
+   * warehouse's fence, with a size of 0, and writes the checkpoint at that fence.
+   */
+  private List<ObjectStore.ObjectInfo> findExpiredObjects(long collectedSequence, Snapshot fenced)
+      throws IOException {
+    long horizon = fenced.getWarehouseFence().snapshotSequence();
+    Set<String> names = new LinkedHashSet<>();
+    RetainedObjects.visitCurrent(logStore.loadSnapshot(collectedSequence), names::add);
+    summaries.visitRange(
+        collectedSequence,
+        horizon,
+        Long.MAX_VALUE,
+        true,
+        summary ->
+            summary.getObjectsList().stream()
+                .filter(object -> object.getSequence() <= horizon)
+                .forEach(object -> names.add(object.getName())));
+    Snapshot oldest = log.loadSnapshot(horizon);
+    if (!logStore.listCheckpoints().contains(horizon)) {
+      logStore.writeCheckpoint(oldest);
     }
-    RetainedObjects.visitCurrent(fenced, candidates::remove);
-    if (!candidates.isEmpty()) {
-      long startSequence =
-          candidates.values().stream()
-              .mapToLong(candidate -> RetainedObjects.getHorizon(fenced, candidate.name()))
-              .min()
-              .orElseThrow();
-      RetainedObjects.visitHistory(log, fenced, startSequence, tailSequence, candidates::remove);
-    }
-    return candidates.values().stream().map(Candidate::object).toList();
+    oldest.getTables().forEach(table -> ObjectReferences.visitTable(table, names::remove));
+    Candidates candidates = new Candidates(fenced);
+    names.forEach(name -> candidates.add(new ObjectStore.ObjectInfo(name, 0)));
+    return candidates.listUnreachable(
+        summaries,
+        sequence -> sequence == horizon ? oldest : log.loadSnapshot(sequence),
+        fenced.getSequence(),
+        false);
+  }
+
+  /** A listing also completes a collection that failed after it had begun to expire entries. */
+  private boolean needsListing(CollectionProgress progress) throws IOException {
+    return Math.abs(environment.clockMillis().getAsLong() - progress.getListingMillis())
+            >= LISTING_INTERVAL.toMillis()
+        || logStore.hasStubsAfter(progress.getCollectedSequence());
+  }
+
+  /** Returns null before the first complete collection of the warehouse. */
+  private @Nullable CollectionProgress readProgress() throws IOException {
+    byte[] bytes = environment.store().get(PROGRESS_NAME);
+    return bytes == null
+        ? null
+        : Envelope.COLLECTION_PROGRESS.unwrap(PROGRESS_NAME, bytes, CollectionProgress.parser());
+  }
+
+  private void deleteObjects(List<ObjectStore.ObjectInfo> garbage) {
+    environment.runInParallel(garbage, object -> environment.store().delete(object.name()));
+  }
+
+  private void completeCollection(long horizon, long listingMillis) throws IOException {
+    logStore.deleteCheckpointsBefore(horizon);
+    summaries.deleteUpTo(horizon);
+    CollectionProgress progress =
+        CollectionProgress.newBuilder()
+            .setCollectedSequence(horizon)
+            .setListingMillis(listingMillis)
+            .build();
+    environment
+        .store()
+        .put(PROGRESS_NAME, List.of(ByteBuffer.wrap(Envelope.COLLECTION_PROGRESS.wrap(progress))));
   }
 
   /** The checkpoint replaces the older entries and their manifests. */

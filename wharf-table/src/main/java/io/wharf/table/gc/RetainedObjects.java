@@ -26,7 +26,8 @@ public final class RetainedObjects {
   }
 
   /**
-   * Visits what each table's oldest retained snapshot holds, and what any later entry names.
+   * Visits what each table's oldest retained snapshot holds, and what any later entry names outside
+   * reservations, whose objects matter only while they are live.
    *
    * @param fenced the snapshot whose fences apply
    * @param startSequence at most the {@link #getHorizon horizon} of every object of interest
@@ -49,6 +50,9 @@ public final class RetainedObjects {
               entry.manifestNames().forEach(new EntryFilter(fenced, sequence, 0, visitor));
               for (CommitRecord commit : entry.commits()) {
                 for (Change change : commit.changes()) {
+                  if (change instanceof Change.Reserve) {
+                    continue;
+                  }
                   long tableId = change instanceof Change.TableChange table ? table.tableId() : 0;
                   ObjectReferences.visitChange(
                       change, new EntryFilter(fenced, sequence, tableId, visitor));
@@ -67,7 +71,7 @@ public final class RetainedObjects {
         .snapshotSequence();
   }
 
-  private static void visitTablesAtFence(
+  static void visitTablesAtFence(
       Snapshot snapshot, Snapshot fenced, ObjectReferences.Visitor visitor) {
     for (TableState table : snapshot.getTables()) {
       if (fenced.getFence(table.getDefinition().id()).snapshotSequence()

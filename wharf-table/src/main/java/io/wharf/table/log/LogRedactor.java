@@ -9,15 +9,18 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.format.StoredMaintenance.LogSummary;
+import io.wharf.table.format.StoredMaintenance.RedactionProgress;
 import io.wharf.table.format.ValueCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
-import java.util.stream.LongStream;
 
 /**
  * Removes column values from the log's history of purged tables, without expiring the history of
@@ -27,18 +30,27 @@ import java.util.stream.LongStream;
  * through redacted objects reaches the same state at that fence, and at every readable version.
  */
 public final class LogRedactor {
+  private static final String PROGRESS_NAME = "gc/redaction";
+  private static final int ENTRIES_PER_PROGRESS_WRITE = 256;
+
+  private final CommitLog log;
+  private final LogSummaries summaries;
   private final LogStore logStore;
   private final Environment environment;
   private final long warehouseHorizon;
+  private final Map<Long, Long> horizonSequences;
 
   /** For each table with a rewritten erasure batch, the snapshot at its fence. */
   private final Map<Long, Snapshot> horizons = new HashMap<>();
 
-  private LogRedactor(CommitLog log, Snapshot fenced) throws IOException {
+  private LogRedactor(CommitLog log, LogSummaries summaries, Snapshot fenced) throws IOException {
+    this.log = log;
+    this.summaries = summaries;
+    horizonSequences = listHorizons(fenced);
     logStore = log.getLogStore();
     environment = log.getEnvironment();
     warehouseHorizon = fenced.getWarehouseFence().snapshotSequence();
-    for (Map.Entry<Long, Long> horizon : listHorizons(fenced).entrySet()) {
+    for (Map.Entry<Long, Long> horizon : horizonSequences.entrySet()) {
       horizons.put(horizon.getKey(), log.loadSnapshot(horizon.getValue()));
     }
   }
@@ -48,45 +60,143 @@ public final class LogRedactor {
    * fence before it writes, so repeating until the fences are stable restores what this run
    * overwrote.
    */
-  public static void redact(CommitLog log) throws IOException {
-    Snapshot fenced;
-    Snapshot latest = log.readToTail();
-    boolean mayHaveReplacedStubs = false;
-    long firstSequence = latest.getWarehouseFence().snapshotSequence();
-    do {
+  public static void redact(CommitLog log, LogSummaries summaries) throws IOException {
+    byte[] bytes = log.getEnvironment().store().get(PROGRESS_NAME);
+    RedactionProgress progress =
+        bytes == null
+            ? RedactionProgress.getDefaultInstance()
+            : Envelope.REDACTION_PROGRESS.unwrap(PROGRESS_NAME, bytes, RedactionProgress.parser());
+    Snapshot fenced = log.readToTail();
+    long firstSequence = fenced.getWarehouseFence().snapshotSequence();
+    while (true) {
+      LogRedactor redactor = new LogRedactor(log, summaries, fenced);
+      redactor.expireEntries(firstSequence);
+      progress = redactor.redactObjects(progress);
+      Snapshot latest = log.readToTail();
+      if (!redactor.horizonSequences.entrySet().containsAll(listHorizons(latest).entrySet())) {
+        // This pass may have overwritten objects that another redactor has recorded as complete.
+        progress = redactor.writeProgress(RedactionProgress.newBuilder());
+      } else if (latest.getWarehouseFence().equals(fenced.getWarehouseFence())) {
+        return;
+      }
       fenced = latest;
-      new LogRedactor(log, fenced).redactObjects(mayHaveReplacedStubs ? firstSequence : -1);
-      latest = log.readToTail();
-      mayHaveReplacedStubs |= latest.getWarehouseFence().snapshotSequence() > firstSequence;
-    } while (!listHorizons(latest).equals(listHorizons(fenced))
-        || !latest.getWarehouseFence().equals(fenced.getWarehouseFence()));
+    }
   }
 
+  /** Leaves out the tables whose history before their fence has expired with the warehouse's. */
   private static Map<Long, Long> listHorizons(Snapshot snapshot) {
     Map<Long, Long> sequences = new TreeMap<>();
-    snapshot
-        .getErasures()
-        .keySet()
-        .forEach(tableId -> sequences.put(tableId, snapshot.getFence(tableId).snapshotSequence()));
+    for (long tableId : snapshot.getErasures().keySet()) {
+      long horizon = snapshot.getFence(tableId).snapshotSequence();
+      if (horizon > snapshot.getWarehouseFence().snapshotSequence()) {
+        sequences.put(tableId, horizon);
+      }
+    }
     return sequences;
   }
 
-  /** {@code firstStub} is the first slot whose stub an earlier pass may have overwritten, or -1. */
-  private void redactObjects(long firstStub) throws IOException {
+  /** An earlier pass may have overwritten the stubs after {@code firstSequence}. */
+  private void expireEntries(long firstSequence) throws IOException {
     if (warehouseHorizon > 0) {
       logStore.ensureCheckpoint(warehouseHorizon);
       logStore.expireEntries(warehouseHorizon);
+      logStore.writeStubs(firstSequence + 1, warehouseHorizon);
+      logStore.deleteCheckpointsBefore(warehouseHorizon);
     }
-    if (firstStub >= 0) {
-      logStore.writeStubs(firstStub, warehouseHorizon);
+  }
+
+  /** Redacts what {@code progress} does not cover, in log order, and returns the new progress. */
+  private RedactionProgress redactObjects(RedactionProgress progress) throws IOException {
+    long redactedSequence =
+        progress.getRunningHorizonsMap().equals(horizonSequences)
+            ? progress.getRedactedSequence()
+            : -1;
+    long lastSequence = -1;
+    Map<Long, Snapshot> previousHorizons = new HashMap<>();
+    for (Map.Entry<Long, Snapshot> horizon : horizons.entrySet()) {
+      long previous = progress.getCompletedHorizonsOrDefault(horizon.getKey(), 0);
+      if (previous == horizon.getValue().getSequence()) {
+        previousHorizons.put(horizon.getKey(), horizon.getValue());
+        continue;
+      }
+      lastSequence = Math.max(lastSequence, horizon.getValue().getSequence());
+      if (previous > warehouseHorizon) {
+        previousHorizons.put(horizon.getKey(), log.loadSnapshot(previous));
+      }
     }
-    long lastSequence = horizons.values().stream().mapToLong(Snapshot::getSequence).max().orElse(0);
-    environment.runInParallel(
-        LongStream.rangeClosed(warehouseHorizon + 1, lastSequence).boxed().toList(),
-        this::redactEntry);
-    for (long sequence : logStore.listCheckpoints().headSet(lastSequence)) {
-      redactCheckpoint(sequence);
+    NavigableSet<Long> entries =
+        selectEntries(Math.max(redactedSequence, warehouseHorizon), lastSequence, previousHorizons);
+    NavigableSet<Long> checkpoints =
+        new TreeSet<>(logStore.listCheckpoints().headSet(lastSequence));
+    checkpoints.headSet(redactedSequence, true).clear();
+    while (!entries.isEmpty() || !checkpoints.isEmpty()) {
+      List<Long> group =
+          (checkpoints.isEmpty() ? entries : entries.headSet(checkpoints.first(), true))
+              .stream().limit(ENTRIES_PER_PROGRESS_WRITE).toList();
+      if (group.isEmpty()) {
+        redactedSequence = checkpoints.removeFirst();
+        redactCheckpoint(redactedSequence);
+      } else {
+        environment.runInParallel(group, this::redactEntry);
+        entries.headSet(group.getLast(), true).clear();
+        // The last entry's sequence may also have a checkpoint.
+        redactedSequence = group.getLast() - 1;
+      }
+      writeProgress(
+          progress.toBuilder()
+              .clearRunningHorizons()
+              .putAllRunningHorizons(horizonSequences)
+              .setRedactedSequence(redactedSequence));
     }
+    return writeProgress(RedactionProgress.newBuilder().putAllCompletedHorizons(horizonSequences));
+  }
+
+  /**
+   * Returns the entries of (start, end] that hold a reservation, or add a file that has ended since
+   * its table's snapshot in {@code previousHorizons}.
+   */
+  private NavigableSet<Long> selectEntries(
+      long start, long end, Map<Long, Snapshot> previousHorizons) throws IOException {
+    NavigableSet<Long> sequences = new TreeSet<>();
+    summaries.visitRange(
+        start,
+        end,
+        Long.MAX_VALUE,
+        true,
+        summary -> {
+          sequences.addAll(summary.getReservationSequencesList());
+          for (LogSummary.AddedFiles files : summary.getAddedFilesList()) {
+            long sequence = files.getSequence();
+            long tableId = files.getTableId();
+            for (long fileId : files.getFileIdsList()) {
+              if (hasEnded(horizons, sequence, tableId, fileId)
+                  && !hasEnded(previousHorizons, sequence, tableId, fileId)) {
+                sequences.add(sequence);
+              }
+            }
+          }
+        });
+    sequences.removeIf(sequence -> sequence <= start || sequence > end);
+    return sequences;
+  }
+
+  /** Returns whether a file that existed at {@code sequence} is gone from its table's snapshot. */
+  private static boolean hasEnded(
+      Map<Long, Snapshot> snapshotsByTableId, long sequence, long tableId, long fileId) {
+    Snapshot snapshot = snapshotsByTableId.get(tableId);
+    if (snapshot == null || sequence > snapshot.getSequence()) {
+      return false;
+    }
+    TableState table = snapshot.findTable(tableId);
+    return table == null || table.findFile(fileId) == null;
+  }
+
+  private RedactionProgress writeProgress(RedactionProgress.Builder builder) throws IOException {
+    RedactionProgress progress = builder.build();
+    environment
+        .store()
+        .put(PROGRESS_NAME, List.of(ByteBuffer.wrap(Envelope.REDACTION_PROGRESS.wrap(progress))));
+    return progress;
   }
 
   private void redactEntry(long sequence) throws IOException {
@@ -160,12 +270,8 @@ public final class LogRedactor {
   }
 
   private void redactFile(long sequence, long tableId, Stored.DataFile.Builder file) {
-    Snapshot horizon = horizons.get(tableId);
-    if (horizon != null && sequence <= horizon.getSequence()) {
-      TableState table = horizon.findTable(tableId);
-      if (table == null || table.findFile(file.getId()) == null) {
-        file.clearStatistics().clearPartitionValues();
-      }
+    if (hasEnded(horizons, sequence, tableId, file.getId())) {
+      file.clearStatistics().clearPartitionValues();
     }
   }
 

@@ -283,10 +283,22 @@ public final class LogStore {
   public void expireEntries(long sequence) throws IOException {
     // An interrupted run leaves gaps only within its last group of parallel calls.
     long lastStub = findLast(0, sequence, Stored.Entry::getExpired);
+    // The first new stub precedes all others, so that hasStubsAfter reads one slot.
+    writeStubs(lastStub + 1, Math.min(lastStub + 1, sequence));
     writeStubs(lastStub - Environment.PARALLEL_CALLS, sequence);
+  }
+
+  /** Deletes the checkpoints before {@code sequence}, whose entries must have expired. */
+  public void deleteCheckpointsBefore(long sequence) throws IOException {
     for (long checkpoint : listCheckpoints().headSet(sequence)) {
       store.delete(getCheckpointName(checkpoint));
     }
+  }
+
+  /** Returns whether {@link #expireEntries} has begun on the entries after {@code sequence}. */
+  public boolean hasStubsAfter(long sequence) throws IOException {
+    byte[] bytes = readSlot(sequence + 1);
+    return bytes != null && isStub(sequence + 1, bytes);
   }
 
   void writeStubs(long firstSequence, long lastSequence) {

@@ -107,8 +107,7 @@ class GarbageCollectorTest {
         node.prepare(snapshot -> node.engine.insert(snapshot, 8, createRows(1, 1)));
     node.commitOrThrow(node.prepareCompaction(false));
 
-    new GarbageCollector(node.log, node::commitOrThrow)
-        .collect(OptionalLong.of(TABLE_ID), Duration.ZERO, false);
+    node.collector.collect(OptionalLong.of(TABLE_ID), Duration.ZERO, false);
 
     assertThat(node.store.list(ObjectNames.getTablePrefix(TABLE_ID))).hasSizeLessThan(6);
     node.commitOrThrow(otherInsert);

@@ -15,6 +15,8 @@ enum PlantedBug {
   FREED_LOG_SLOT,
   /** The collector's fence never reaches the shared log. */
   NO_FENCE,
+  /** A stored log summary lacks the objects of its entries. */
+  EMPTY_LOG_SUMMARY,
   /** A statement with an unknown outcome is reported as failed without a logged refusal. */
   UNLOGGED_REFUSAL
 }

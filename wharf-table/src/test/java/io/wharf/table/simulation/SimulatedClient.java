@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.schema.TableKind;
 import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
@@ -24,6 +23,7 @@ import io.wharf.table.commit.Validator;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
+import io.wharf.table.log.LogSummaries;
 import io.wharf.table.simulation.SerialOracle.Step;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
@@ -65,7 +65,10 @@ final class SimulatedClient {
         switch (isMaintenance ? random.nextInt(10) : random.nextInt(10, 16)) {
           case 0, 1, 2, 3, 4 -> compact(node, tableId);
           case 5, 6 -> fold(node, tableId);
-          case 7 -> node.log.getLogStore().writeCheckpoint(node.log.getLatest());
+          case 7 -> {
+            node.log.getLogStore().writeCheckpoint(node.log.getLatest());
+            node.summaries.writeIfDue();
+          }
           case 8, 9 -> collect(node, tableId);
           case 10 -> query(node, tableId);
           default -> runTransaction(node);
@@ -260,6 +263,7 @@ final class SimulatedClient {
             ? createUnfencedCollector(node)
             : new GarbageCollector(
                 node.log,
+                node.summaries,
                 request -> {
                   if (!(commit(request) instanceof CommitOutcome.Committed committed)) {
                     throw new WharfException(
@@ -283,6 +287,12 @@ final class SimulatedClient {
       if (!collector.collect(scope, retention, false).objects().isEmpty()) {
         simulation.count("Collection");
       }
+      for (int i = random.nextInt(3); i > 0; i--) {
+        simulation.fibers.sleep(random.nextInt(150));
+        if (collector.collectExpired(retention) > 0) {
+          simulation.count("PeriodicCollection");
+        }
+      }
     } catch (IOException | WharfException e) {
       // Another collector may expire the history that this one reads.
       checkFailure(WharfException.from(e), 0);
@@ -295,18 +305,14 @@ final class SimulatedClient {
   private void purge(SimulatedNode node, long tableId, GarbageCollector collector)
       throws IOException {
     Snapshot snapshot = getFreshSnapshot(node);
-    commit(
-        simulation.createRequest(
-            snapshot,
-            new Change.WriteRows(
-                TableKind.KEY_TOMBSTONES.getTableId(tableId), 1, List.of(), Map.of())));
+    commit(simulation.createRequest(snapshot, new Change.Erase(tableId, 1)));
     commit(
         simulation.createRequest(
             snapshot,
             new Change.AdvancePurge(tableId, ErasureBatch.State.CLOSED, Long.MAX_VALUE, 0, 0),
             new Change.AdvancePurge(tableId, ErasureBatch.State.REWRITTEN, Long.MAX_VALUE, 0, 0)));
     collector.expirePurgedHistory(OptionalLong.of(tableId), 0);
-    LogRedactor.redact(node.log);
+    LogRedactor.redact(node.log, node.summaries);
     simulation.count("Redaction");
   }
 
@@ -329,7 +335,9 @@ final class SimulatedClient {
                 "log/%020d".formatted(entry.snapshot().getSequence()), entry.bytes()));
     Committer committer = new Committer(new Validator(log, node.engine, _ -> {}), "collector");
     return new GarbageCollector(
-        log, request -> committer.commit(List.of(new Submission(request, false, null))));
+        log,
+        new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES),
+        request -> committer.commit(List.of(new Submission(request, false, null))));
   }
 
   /** A failure must be injected, or the result of a fence that has passed {@code startSequence}. */

@@ -6,6 +6,7 @@ import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
 import io.wharf.table.commit.Validator;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogSummaries;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.InterceptingStore;
 import io.wharf.table.testing.InterceptingStore.Call;
@@ -27,6 +28,7 @@ final class SimulatedNode {
   private static final long MILLIS_PER_TICK = Duration.ofMinutes(2).toMillis();
 
   final CommitLog log;
+  final LogSummaries summaries;
   final FakeEngine engine;
   final Validator validator;
 
@@ -50,6 +52,7 @@ final class SimulatedNode {
         new Environment(
             store, random, () -> (fibers.getTick() + skewTicks) * MILLIS_PER_TICK, Runnable::run);
     log = CommitLog.open(environment, 1L << random.nextInt(8, 18));
+    summaries = new LogSummaries(log, random.nextInt(1, 8));
     engine = new FakeEngine(environment, random.nextInt(4));
     validator =
         new Validator(

@@ -16,7 +16,10 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.StatementSummary;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.StoredMaintenance.LogSummary;
 import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.log.LogSummaries;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.InterceptingStore;
 import io.wharf.table.testing.InterceptingStore.Call;
@@ -65,6 +68,10 @@ final class Simulation {
   private final Map<Fault, Double> faultRates = new EnumMap<>(Fault.class);
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private final SimulatedNode[] nodes = new SimulatedNode[2];
+
+  /** For each data file and vector, the last snapshot that holds it. */
+  private final Map<String, Long> lastSequencesByObject = new TreeMap<>();
+
   private long traceHash;
 
   Simulation(long seed, PlantedBug bug) throws IOException {
@@ -216,8 +223,17 @@ final class Simulation {
     for (Reservation reservation : latest.getReservations()) {
       commitOrThrow(createRequest(latest, new Change.Release(reservation.ownerId())));
     }
-    new GarbageCollector(node.log, this::commitOrThrow)
+    new GarbageCollector(node.log, node.summaries, this::commitOrThrow)
         .collect(OptionalLong.empty(), Duration.ZERO, false);
+    assertThat(
+            objects.list(ObjectNames.DATA_PREFIX).stream()
+                .map(ObjectStore.ObjectInfo::name)
+                .toList())
+        .isEqualTo(List.copyOf(listReachableObjects()));
+    return null;
+  }
+
+  private Set<String> listReachableObjects() {
     Set<String> reachable = new TreeSet<>();
     for (TableState table : oracle.getLatest().getTables()) {
       for (FileVersion file : table.getFiles()) {
@@ -225,12 +241,17 @@ final class Simulation {
         file.deleted().storedVectors().forEach(vector -> reachable.add(vector.objectName()));
       }
     }
-    assertThat(
-            objects.list(ObjectNames.DATA_PREFIX).stream()
-                .map(ObjectStore.ObjectInfo::name)
-                .toList())
-        .isEqualTo(List.copyOf(reachable));
-    return null;
+    return reachable;
+  }
+
+  private boolean isRetained(String objectName) {
+    Long lastSequence = lastSequencesByObject.get(objectName);
+    return lastSequence != null
+        && lastSequence
+            >= oracle
+                .getLatest()
+                .getFence(ObjectNames.parse(objectName).tableId())
+                .snapshotSequence();
   }
 
   private void commitOrThrow(CommitRequest request) {
@@ -244,10 +265,20 @@ final class Simulation {
       objects.delete(name);
       return true;
     }
+    if (bug == PlantedBug.EMPTY_LOG_SUMMARY
+        && operation == Operation.GET
+        && name.startsWith(LogSummaries.PREFIX)) {
+      return Envelope.LOG_SUMMARY.wrap(LogSummary.getDefaultInstance());
+    }
+    if (operation == Operation.DELETE && isRetained(name)) {
+      fibers.fail(new AssertionError("deleted object " + name + " is in a retained snapshot"));
+    }
     Object result = call.run();
     if (operation == Operation.PUT_IF_ABSENT && result.equals(true)) {
       try {
         oracle.handleSlotFilled(name);
+        listReachableObjects()
+            .forEach(object -> lastSequencesByObject.put(object, oracle.getLatest().getSequence()));
       } catch (IOException | RuntimeException | AssertionError e) {
         fibers.fail(e);
       }

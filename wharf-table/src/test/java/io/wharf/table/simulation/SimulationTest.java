@@ -51,6 +51,7 @@ class SimulationTest {
               "Unknown",
               "Rewrite",
               "Collection",
+              "PeriodicCollection",
               "Redaction",
               "Crash");
     }

@@ -4,6 +4,7 @@ import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Passes every call through an interceptor, which may delay, repeat or fail it. */
 public final class InterceptingStore implements ObjectStore {
@@ -37,6 +38,19 @@ public final class InterceptingStore implements ObjectStore {
 
   public void setInterceptor(Interceptor interceptor) {
     this.interceptor = interceptor;
+  }
+
+  /** Replaces the interceptor by one that counts reads and listings. */
+  public AtomicLong countReads() {
+    AtomicLong readCount = new AtomicLong();
+    interceptor =
+        (operation, _, call) -> {
+          if (operation == Operation.GET || operation == Operation.LIST) {
+            readCount.incrementAndGet();
+          }
+          return call.run();
+        };
+    return readCount;
   }
 
   public void removeInterceptor() {

@@ -21,6 +21,7 @@ import io.wharf.table.commit.Validator;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogSummaries;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -36,12 +37,15 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 /** A single-threaded coordinator with table {@code t}, whose tests fix the interleaving. */
 public final class TestNode {
   public static final long TABLE_ID = 7;
+  public static final int SEGMENT_ENTRIES = 16;
 
   private static final int MAX_INLINE_MARKERS = 1000;
   private static final int MAX_COMMIT_ROUNDS = 10;
 
   public final InterceptingStore store;
   public final CommitLog log;
+  public final LogSummaries summaries;
+  public final GarbageCollector collector;
   public final FakeEngine engine;
   public final Validator validator;
   public final Committer committer;
@@ -51,7 +55,7 @@ public final class TestNode {
   private final ObjectStore sharedStore;
   private final SplittableRandom random;
 
-  private TestNode(ObjectStore sharedStore, SplittableRandom random, AtomicLong clockMillis)
+  public TestNode(ObjectStore sharedStore, SplittableRandom random, AtomicLong clockMillis)
       throws IOException {
     this.sharedStore = sharedStore;
     this.random = random;
@@ -59,6 +63,8 @@ public final class TestNode {
     store = new InterceptingStore(sharedStore);
     Environment environment = new Environment(store, random, clockMillis::get, Runnable::run);
     log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
+    summaries = new LogSummaries(log, SEGMENT_ENTRIES);
+    collector = new GarbageCollector(log, summaries, this::commitOrThrow);
     engine = new FakeEngine(environment, MAX_INLINE_MARKERS);
     validator =
         new Validator(
@@ -177,8 +183,7 @@ public final class TestNode {
   }
 
   public CollectionReport collect(Duration retention, boolean dryRun) throws IOException {
-    return new GarbageCollector(log, this::commitOrThrow)
-        .collect(OptionalLong.empty(), retention, dryRun);
+    return collector.collect(OptionalLong.empty(), retention, dryRun);
   }
 
   /** Checks the rows now, after a compaction, and on a restarted node. */

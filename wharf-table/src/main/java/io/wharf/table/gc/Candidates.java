@@ -1,0 +1,81 @@
+package io.wharf.table.gc;
+
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore.ObjectInfo;
+import io.wharf.table.Snapshot;
+import io.wharf.table.format.StoredMaintenance.LogSummary;
+import io.wharf.table.log.LogSummaries;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The objects that one collection may delete, until a root names them. Where they come from decides
+ * only how much garbage is found: safety rests on the fence and on {@link #listUnreachable}.
+ */
+final class Candidates {
+  /** Returns the snapshot at a sequence, or throws 72000. */
+  interface SnapshotLoader {
+    Snapshot loadSnapshot(long sequence) throws IOException;
+  }
+
+  /** {@code horizon} is the last sequence whose entry no longer keeps the object. */
+  private record Candidate(ObjectInfo object, long startSequence, long horizon) {}
+
+  private final Snapshot fenced;
+  private final Map<String, Candidate> byName = new LinkedHashMap<>();
+
+  Candidates(Snapshot fenced) {
+    this.fenced = fenced;
+  }
+
+  /** Adds {@code object} if it is a table object that no future commit can name. */
+  void add(ObjectInfo object) {
+    ObjectNames.ParsedName name = ObjectNames.parse(object.name());
+    if (name != null
+        && name.startSequence() < fenced.getFence(name.tableId()).statementSequence()) {
+      byName.put(
+          object.name(),
+          new Candidate(object, name.startSequence(), RetainedObjects.getHorizon(fenced, name)));
+    }
+  }
+
+  /**
+   * Returns the candidates that are not in the fenced snapshot, in an entry after their horizon, or
+   * in the snapshot at their horizon.
+   *
+   * @param dryRun true to store no summaries
+   * @param tailSequence the last logged entry up to the fenced snapshot
+   */
+  List<ObjectInfo> listUnreachable(
+      LogSummaries summaries, SnapshotLoader loader, long tailSequence, boolean dryRun)
+      throws IOException {
+    RetainedObjects.visitCurrent(fenced, byName::remove);
+    if (!byName.isEmpty()) {
+      summaries.visitRange(
+          listHorizons()[0],
+          tailSequence,
+          byName.values().stream().mapToLong(Candidate::startSequence).max().orElseThrow(),
+          !dryRun,
+          this::removeNamedObjects);
+    }
+    for (long horizon : listHorizons()) {
+      RetainedObjects.visitTablesAtFence(loader.loadSnapshot(horizon), fenced, byName::remove);
+    }
+    return byName.values().stream().map(Candidate::object).toList();
+  }
+
+  private void removeNamedObjects(LogSummary summary) {
+    for (LogSummary.Object object : summary.getObjectsList()) {
+      Candidate candidate = byName.get(object.getName());
+      if (candidate != null && object.getSequence() > candidate.horizon()) {
+        byName.remove(object.getName());
+      }
+    }
+  }
+
+  private long[] listHorizons() {
+    return byName.values().stream().mapToLong(Candidate::horizon).distinct().sorted().toArray();
+  }
+}

@@ -1,0 +1,203 @@
+package io.wharf.table.log;
+
+import io.wharf.error.WharfException;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Change;
+import io.wharf.table.Environment;
+import io.wharf.table.ObjectReferences;
+import io.wharf.table.Snapshot;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.StoredMaintenance.LogSummary;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Stored summaries of what segments of the log introduce, so that maintenance reads each entry
+ * once. Thread-safe, and any number of nodes may write them.
+ *
+ * <p>Invariant: a stored summary is complete for the range in its name. A missing one is rebuilt
+ * from the entries, and an expired entry is an error, so a reader never gets too few objects.
+ */
+public final class LogSummaries {
+  public static final String PREFIX = "gc/summaries/";
+  public static final int DEFAULT_SEGMENT_ENTRIES = 1024;
+
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile(PREFIX + "(00\\d{18})-(\\d{1,18})-(\\d{1,18})");
+
+  /** No object that the entries name has a start sequence below {@code minStartSequence}. */
+  private record Segment(long firstSequence, long lastSequence, long minStartSequence) {
+    String getObjectName() {
+      return PREFIX + LogStore.pad(firstSequence) + "-" + lastSequence + "-" + minStartSequence;
+    }
+  }
+
+  private final CommitLog log;
+  private final Environment environment;
+  private final int segmentEntries;
+  private volatile long summarizedSequence;
+
+  public LogSummaries(CommitLog log, int segmentEntries) {
+    this.log = log;
+    this.segmentEntries = segmentEntries;
+    environment = log.getEnvironment();
+  }
+
+  /** Stores the summaries of complete segments, preferably while their entries are in memory. */
+  public void writeIfDue() throws IOException {
+    Snapshot latest = log.getLatest();
+    long end = latest.getSequence() / segmentEntries * segmentEntries;
+    long start = latest.getWarehouseFence().snapshotSequence();
+    while (end > summarizedSequence) {
+      try {
+        visitRange(start, end, -1, true, _ -> {});
+        summarizedSequence = end;
+      } catch (IOException | WharfException e) {
+        // A collector may have expired entries after start, which then need no summary.
+        long horizon = log.readToTail().getWarehouseFence().snapshotSequence();
+        if (horizon == start) {
+          throw e;
+        }
+        start = horizon;
+      }
+    }
+  }
+
+  /**
+   * Visits summaries that cover entries (start, end], and perhaps others; 72000 if an entry that it
+   * needs has expired.
+   *
+   * @param maxStartSequence a segment whose objects all started after this may be skipped
+   * @param storesSummaries whether to store the missing summaries, from which a later call resumes
+   */
+  public void visitRange(
+      long start,
+      long end,
+      long maxStartSequence,
+      boolean storesSummaries,
+      Consumer<LogSummary> visitor)
+      throws IOException {
+    NavigableMap<Long, Segment> stored = new TreeMap<>();
+    listSegments().forEach(segment -> stored.put(segment.firstSequence(), segment));
+    for (long first = start + 1; first <= end; ) {
+      Map.Entry<Long, Segment> floor = stored.floorEntry(first);
+      if (floor != null
+          && floor.getValue().lastSequence() >= first
+          && (floor.getValue().minStartSequence() > maxStartSequence
+              || tryVisitStored(floor.getValue(), visitor))) {
+        first = floor.getValue().lastSequence() + 1;
+        continue;
+      }
+      long last = Math.min(end, Math.ceilDiv(first, segmentEntries) * segmentEntries);
+      LogSummary summary = summarizeEntries(first, last);
+      if (storesSummaries && last % segmentEntries == 0) {
+        writeSummary(first, last, summary);
+      }
+      visitor.accept(summary);
+      first = last + 1;
+    }
+  }
+
+  /** Deletes the summaries of segments that end by {@code sequence}. */
+  public void deleteUpTo(long sequence) throws IOException {
+    environment.runInParallel(
+        listSegments().stream().filter(segment -> segment.lastSequence() <= sequence).toList(),
+        segment -> environment.store().delete(segment.getObjectName()));
+  }
+
+  private List<Segment> listSegments() throws IOException {
+    return environment.store().list(PREFIX).stream()
+        .map(ObjectStore.ObjectInfo::name)
+        .map(NAME_PATTERN::matcher)
+        .filter(Matcher::matches)
+        .map(
+            name ->
+                new Segment(
+                    Long.parseLong(name.group(1)),
+                    Long.parseLong(name.group(2)),
+                    Long.parseLong(name.group(3))))
+        .toList();
+  }
+
+  /** Returns false if a collector has deleted the summary. */
+  private boolean tryVisitStored(Segment segment, Consumer<LogSummary> visitor) throws IOException {
+    byte[] bytes = environment.store().get(segment.getObjectName());
+    if (bytes != null) {
+      visitor.accept(
+          Envelope.LOG_SUMMARY.unwrap(segment.getObjectName(), bytes, LogSummary.parser()));
+    }
+    return bytes != null;
+  }
+
+  private void writeSummary(long first, long last, LogSummary summary) throws IOException {
+    long minStartSequence =
+        summary.getObjectsList().stream()
+            .map(object -> Objects.requireNonNull(ObjectNames.parse(object.getName())))
+            .mapToLong(ObjectNames.ParsedName::startSequence)
+            .reduce(last, Math::min);
+    environment
+        .store()
+        .put(
+            new Segment(first, last, minStartSequence).getObjectName(),
+            List.of(ByteBuffer.wrap(Envelope.LOG_SUMMARY.wrap(summary))));
+  }
+
+  private LogSummary summarizeEntries(long first, long last) {
+    LogSummary[] parts = new LogSummary[Math.toIntExact(last - first + 1)];
+    environment.runInParallel(
+        IntStream.range(0, parts.length).boxed().toList(),
+        index -> parts[index] = summarizeEntry(log.readChanges(first + index)));
+    LogSummary.Builder summary = LogSummary.newBuilder();
+    for (LogSummary part : parts) {
+      summary.mergeFrom(part);
+    }
+    return summary.build();
+  }
+
+  private static LogSummary summarizeEntry(LoggedChanges entry) {
+    LogSummary.Builder summary = LogSummary.newBuilder();
+    Set<String> names = new LinkedHashSet<>(entry.manifestNames());
+    for (Change change : entry.changes()) {
+      if (change instanceof Change.Reserve) {
+        summary.addReservationSequences(entry.sequence());
+        continue;
+      }
+      ObjectReferences.visitChange(change, names::add);
+      if (change instanceof Change.WriteRows write) {
+        addFiles(summary, entry.sequence(), write.tableId(), write.addedFiles());
+      } else if (change instanceof Change.Rewrite rewrite) {
+        addFiles(summary, entry.sequence(), rewrite.tableId(), rewrite.outputs());
+      }
+    }
+    for (String name : names) {
+      if (ObjectNames.parse(name) != null) {
+        summary.addObjectsBuilder().setName(name).setSequence(entry.sequence());
+      }
+    }
+    return summary.build();
+  }
+
+  private static void addFiles(
+      LogSummary.Builder summary, long sequence, long tableId, List<DataFile> files) {
+    if (!files.isEmpty()) {
+      summary
+          .addAddedFilesBuilder()
+          .setSequence(sequence)
+          .setTableId(tableId)
+          .addAllFileIds(files.stream().map(DataFile::id).toList());
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.wharf.table.gc;
+
+import static io.wharf.table.testing.TestNode.TABLE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.schema.TableKeys;
+import io.wharf.storage.ObjectNames;
+import io.wharf.table.Change;
+import io.wharf.table.Fence;
+import io.wharf.table.log.LogRedactor;
+import io.wharf.table.log.LogStore;
+import io.wharf.table.testing.FakeEngine;
+import io.wharf.table.testing.Filter;
+import io.wharf.table.testing.InterceptingStore.Operation;
+import io.wharf.table.testing.TestNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Starts with 1,000 retained entries, two for each minute, of which none is in memory. */
+class IncrementalMaintenanceTest {
+  private static final Duration RETENTION = Duration.ofDays(7);
+
+  private TestNode node;
+
+  @BeforeEach
+  void writeHistory() throws IOException {
+    TestNode writer = TestNode.create(600);
+    for (int id = 1; id <= 500; id++) {
+      writer.clockMillis.addAndGet(Duration.ofMinutes(1).toMillis());
+      writer.commitOrThrow(writer.prepareDelete(Filter.ofId(id)));
+      writer.commitOrThrow(writer.prepareCompaction(false));
+    }
+    writer.log.getLogStore().writeCheckpoint(writer.log.getLatest());
+    node = writer.startPeer();
+    node.clockMillis.set(RETENTION.plusSeconds(2).toMillis());
+  }
+
+  @Test
+  void periodicCollectionReadsOnlyExpiredHistory() throws IOException {
+    node.collector.collectExpired(RETENTION);
+    node.clockMillis.addAndGet(Duration.ofMinutes(10).toMillis());
+    int objectCount = node.store.list(ObjectNames.DATA_PREFIX).size();
+    AtomicLong readCount = node.store.countReads();
+
+    int deletedCount = node.collector.collectExpired(RETENTION);
+
+    assertThat(readCount).hasValueLessThan(100);
+    // The two first files, the outputs of nine rewrites, and ten position maps.
+    assertThat(deletedCount).isEqualTo(2 + 9 * 3 + 10);
+    assertThat(node.store.list(ObjectNames.DATA_PREFIX)).hasSize(objectCount - deletedCount);
+    assertThat(node.collect(RETENTION, true).objects()).isEmpty();
+    long oldest = node.log.getLatest().getWarehouseFence().snapshotSequence();
+    assertThat(node.engine.readTable(node.log.loadSnapshot(oldest), TABLE_ID))
+        .isEqualTo(TestNode.createRows(11, 600));
+  }
+
+  @Test
+  void collectionResumesAfterFailedRead() throws IOException {
+    node.store.setInterceptor(
+        (_, name, call) -> {
+          if (name.equals(LogStore.getSlotName(950))) {
+            throw new IOException("throttled");
+          }
+          return call.run();
+        });
+    assertThatThrownBy(() -> node.collector.collectExpired(RETENTION))
+        .hasMessageContaining("throttled");
+    AtomicLong readCount = node.store.countReads();
+
+    assertThat(node.collector.collectExpired(RETENTION)).isZero();
+
+    assertThat(readCount).hasValueLessThan(200);
+  }
+
+  @Test
+  void redactionResumesAndLaterRewritesOnlyNewlyEndedFiles() throws IOException {
+    node.commitOrThrow(
+        node.prepareChanges(
+            new Change.AlterTable(
+                FakeEngine.defineTable(TABLE_ID, "t", 2)
+                    .withProperties(Map.of(TableKeys.ERASE_FIELD_ID, "1")))));
+    node.commitOrThrow(node.prepareChanges(new Change.Erase(TABLE_ID, 1)));
+    node.commitOrThrow(node.prepareChanges(new Change.RaiseFence(TABLE_ID, new Fence(901, 901))));
+    List<String> written = new ArrayList<>();
+    node.store.setInterceptor(
+        (operation, name, call) -> {
+          if (operation == Operation.PUT && name.startsWith("log/")) {
+            written.add(name);
+            if (written.size() == 300) {
+              throw new IOException("throttled");
+            }
+          }
+          return call.run();
+        });
+    assertThatThrownBy(() -> LogRedactor.redact(node.log, node.summaries))
+        .hasMessageContaining("throttled");
+
+    LogRedactor.redact(node.log, node.summaries);
+
+    assertThat(written).containsOnlyOnce(LogStore.getSlotName(5));
+    for (long sequence = 5; sequence <= 901; sequence += 2) {
+      Change.Rewrite rewrite = (Change.Rewrite) node.log.readChanges(sequence).changes().getFirst();
+      assertThat(rewrite.outputs().getFirst().statistics()).hasSize(sequence < 901 ? 0 : 2);
+    }
+    written.clear();
+    node.commitOrThrow(node.prepareChanges(new Change.RaiseFence(TABLE_ID, new Fence(905, 905))));
+    LogRedactor.redact(node.log, node.summaries);
+    assertThat(written).containsExactly(LogStore.getSlotName(901), LogStore.getSlotName(903));
+  }
+}

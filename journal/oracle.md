@@ -70,3 +70,9 @@ A saved record sorts its blocks so that versions of the same rows are adjacent, 
 
 The first overloaded run never reached its check. It offered 160 writes/s to a cluster that committed 10 to 25, and the driver
 kept sending its backlog after the run. Writes that are unsent 10 s after the end now count as failed.
+
+The second, at 60 writes/s, had 400 writes in flight, a dashboard p99 of 78 s and 952 refusals. Its 11,211 answers took 2.5 MiB,
+and 34 s to check; none was wrong.
+
+A synthetic history of 100,000 answers and 1,500 writes on 200 million rows took 257 CPU seconds for the pass and 37 for the
+reads, in a 4 GiB heap on the loaded machine. Its record has 23.9 MiB, and took 26 s to save. Neither was measured at 6 billion rows.

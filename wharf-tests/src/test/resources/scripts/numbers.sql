@@ -47,3 +47,7 @@ SELECT var_pop(9007199254740992 + n)::float8 FROM generate_series(0, 1) g(n); --
 SELECT round(var_pop(2000000000 - n * n), 4) FROM generate_series(1, 1000) g(n); -- rows: 89055527611.0500
 SELECT var_samp(n), var_pop(n)::float8, stddev(n) FILTER (WHERE n > 1) FROM generate_series(1, 1) g(n); -- rows: NULL|0|NULL
 SELECT (var_pop(n * 0.5) OVER (ORDER BY n ROWS 1 PRECEDING))::float8 FROM generate_series(1, 3) g(n); -- rows: 0 0.0625 0.0625
+
+-- case: CREATE TABLE AS converts its own rows to the scale of the new column
+CREATE TABLE t AS SELECT 1234.56 AS literal, n * 0.5 AS product FROM generate_series(3, 3) AS g(n);
+SELECT literal::float8, product::float8 FROM t; -- rows: 1234.56|1.5

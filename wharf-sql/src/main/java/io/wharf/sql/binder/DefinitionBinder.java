@@ -160,7 +160,12 @@ final class DefinitionBinder {
     }
     ModificationBuilder builder =
         new ModificationBuilder(
-            table, query.plan(), RowOperation.INSERT, NamedValue.getValues(query.columns()), state);
+            table,
+            query.plan(),
+            RowOperation.INSERT,
+            new TargetColumns(table, state)
+                .completeRow(table.fields(), NamedValue.getValues(query.columns())),
+            state);
     // The tombstone table is created with the table, so it cannot be scanned and has no rows.
     return new BoundStatement.CreateTableAs(
         builder.build(null, List.of()).withoutEraseGuard(), state.getParameters().getTypes());

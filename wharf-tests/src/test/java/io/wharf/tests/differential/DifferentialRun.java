@@ -145,28 +145,53 @@ final class DifferentialRun {
   }
 
   void changeTimeZone() {
-    compareStatement("SET TIME ZONE '%s'".formatted(choices.pickText("America/New_York", "UTC", "CET", "Pacific/Apia", "Australia/Lord_Howe", "America/Havana", "Asia/Kathmandu")), false);
+    compareStatement(
+        "SET TIME ZONE '%s'"
+            .formatted(
+                choices.pickText(
+                    "America/New_York",
+                    "UTC",
+                    "CET",
+                    "Pacific/Apia",
+                    "Australia/Lord_Howe",
+                    "America/Havana",
+                    "Asia/Kathmandu")),
+        false);
   }
 
   /** Creates a table from a query and a view on it, and reads both after changes around them. */
   void compareDefinitions() {
     List<SqlType> types = choices.generateList(4, choices::pickType);
     List<Column> columns = Column.nameOutputs(types);
-    if (compareStatement("CREATE TABLE derived AS SELECT 1 AS unused, * FROM (%s) q".formatted(queries.generateOrderedQuery(types, List.of(), 0) + " LIMIT 50"), false)) {
-      String values = types.stream().map(type -> String.valueOf(type.letter)).collect(Collectors.joining(", "));
+    if (compareStatement(
+        "CREATE TABLE derived AS SELECT 1 AS unused, * FROM (%s) q"
+            .formatted(queries.generateOrderedQuery(types, List.of(), 0) + " LIMIT 50"),
+        false)) {
+      String values =
+          types.stream().map(type -> String.valueOf(type.letter)).collect(Collectors.joining(", "));
       compareStatement("INSERT INTO derived SELECT 2, " + values + " FROM small", false);
       boolean selectsAll = choices.nextChance(50);
-      compareStatement(Outcome.inlineConstants(
+      compareStatement(
+          Outcome.inlineConstants(
               "CREATE VIEW derived_view AS SELECT %s, timestamptz '2024-07-01 12:00' AS instant, %s AS computed FROM derived WHERE %s"
-                  .formatted(selectsAll ? "*" : Column.formatList(columns),
+                  .formatted(
+                      selectsAll ? "*" : Column.formatList(columns),
                       queries.expressions.generateExpression(choices.pickType(), columns, 0),
-                      queries.expressions.generatePredicate(Column.qualifyAll("derived", columns), 0))), false);
+                      queries.expressions.generatePredicate(
+                          Column.qualifyAll("derived", columns), 0))),
+          false);
       changeTimeZone();
-      compareStatement("ALTER TABLE derived " + (selectsAll ? "ADD COLUMN extra int" : "DROP COLUMN unused"), false);
+      compareStatement(
+          "ALTER TABLE derived " + (selectsAll ? "ADD COLUMN extra int" : "DROP COLUMN unused"),
+          false);
       compareStatement("SELECT * FROM derived", false);
       compareStatement("SELECT * FROM derived_view", false);
     }
-    List.of(wharf, postgres).forEach(connection -> executeRequired(connection, "DROP VIEW IF EXISTS derived_view; DROP TABLE IF EXISTS derived"));
+    List.of(wharf, postgres)
+        .forEach(
+            connection ->
+                executeRequired(
+                    connection, "DROP VIEW IF EXISTS derived_view; DROP TABLE IF EXISTS derived"));
   }
 
   /**

@@ -67,7 +67,11 @@ class DifferentialTest {
         new DifferentialRun(wharf, postgres, SEED, LARGE_ROW_COUNT, PADDING_ROW_COUNT);
     run.createTables();
     for (int round = 0; round < ROUND_COUNT; round++) {
-      run.compareChange(); if (round % 4 == 0) { run.changeTimeZone(); run.compareDefinitions(); }
+      run.compareChange();
+      if (round % 4 == 0) {
+        run.changeTimeZone();
+        run.compareDefinitions();
+      }
       for (int index = 0; index < 3; index++) {
         run.compareQuery();
         run.compareRepeatedQuery();

@@ -37,18 +37,24 @@ public final class IdempotencyKeys {
   /** A key, and the commit that stored it. */
   public record Entry(IdempotencyKey key, CommitOutcome.Committed result, long timestampMillis) {
     /**
-     * Returns whether a transaction with {@code digest}, whose last write has {@code commandTag},
-     * repeats this one. Without a stored digest, only the command can be compared.
+     * Returns whether a transaction with {@code digest} provably repeats this one, which it never
+     * does if the key was stored without a digest.
      */
-    public boolean isRepeatedBy(String digest, String commandTag) {
-      return !key.aborted()
-          && (key.digest().isEmpty()
-              ? getCommandName(commandTag).equals(getCommandName(result.commandTag()))
-              : key.digest().equals(digest));
+    public boolean isRepeatedBy(String digest) {
+      return !key.digest().isEmpty() && key.digest().equals(digest);
     }
 
     /** Returns the error for a transaction that has this key, but does not repeat this one. */
     public WharfException createReuseError() {
+      if (key.digest().isEmpty() && !key.aborted()) {
+        return WharfException.format(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "idempotency key \"%s\" was committed at version %d with result \"%s\", but without a digest"
+                + " of its statements: this transaction is not applied, and needs a new key unless it is a retry",
+            key.getUnqualifiedName(),
+            result.sequence(),
+            result.commandTag());
+      }
       return WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "idempotency key \"%s\" was %s at version %d: this transaction is not applied, and needs a new key",
@@ -57,10 +63,6 @@ public final class IdempotencyKeys {
               ? "resolved as not committed"
               : "committed with different statements, parameters or data",
           result.sequence());
-    }
-
-    private static String getCommandName(String commandTag) {
-      return commandTag.replaceAll(" \\d+", "");
     }
   }
 

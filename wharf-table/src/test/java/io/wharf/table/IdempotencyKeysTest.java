@@ -55,7 +55,7 @@ class IdempotencyKeysTest {
   }
 
   @Test
-  void keyStoredWithoutDigestMatchesItsCommand() {
+  void keyStoredWithoutDigestMatchesNoTransaction() {
     Stored.Checkpoint.Result stored =
         Stored.Checkpoint.Result.newBuilder()
             .setIdempotencyKey("job")
@@ -65,8 +65,9 @@ class IdempotencyKeysTest {
             .build();
     Entry entry = requireNonNull(IdempotencyCodec.decodeKeys(List.of(stored), 9).findEntry("job"));
     assertThat(entry.timestampMillis()).isEqualTo(9);
-    assertThat(entry.isRepeatedBy("any", "INSERT")).isTrue();
-    assertThat(entry.isRepeatedBy("any", "ERASE 1")).isFalse();
+    assertThat(entry.isRepeatedBy("any")).isFalse();
+    assertThat(entry.isRepeatedBy("")).isFalse();
+    assertThat(entry.createReuseError()).hasMessageContainingAll("version 4", "INSERT 0 3");
   }
 
   private static Entry createEntry(String name, long timestampMillis) {

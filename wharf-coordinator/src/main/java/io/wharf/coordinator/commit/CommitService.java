@@ -218,6 +218,19 @@ public final class CommitService implements AutoCloseable {
   }
 
   /**
+   * Returns whether {@code result} is the commit of {@code request} itself, and not that of an
+   * earlier request with its idempotency key.
+   */
+  public boolean isOwnCommit(CommitRequest request, CommitOutcome.Committed result) {
+    try {
+      return log.readCommits(result.sequence() - 1, result.sequence()).stream()
+          .anyMatch(commit -> commit.summary().id().equals(request.summary().id()));
+    } catch (IOException | WharfException e) {
+      throw CommitRouter.createUnknownError(request, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
    * Logs a reservation, and waits up to {@code lockTimeout} for older ones on the same keys. Take
    * the statement's snapshot afterward. A second call for one transaction extends its reservation.
    *

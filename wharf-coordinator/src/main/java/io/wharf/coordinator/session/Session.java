@@ -84,9 +84,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
         prepared.text(),
         parameters,
         prepared.resultColumns(),
-        parameters.isEmpty()
-            ? WriteIntent.Delivery.PREPARED
-            : WriteIntent.Delivery.PREPARED_WITH_PARAMETERS);
+        WriteIntent.Delivery.PREPARED);
   }
 
   @Override
@@ -198,7 +196,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
   public void close() {
     directory.unregister(key);
     activity.finishUncommitted();
-    transactions.rollBack();
+    transactions.close();
     context.objects().close();
   }
 }

@@ -13,6 +13,7 @@ import io.wharf.coordinator.statement.SessionContext;
 import io.wharf.coordinator.statement.SessionObjects;
 import io.wharf.coordinator.statement.StatementLifecycle;
 import io.wharf.coordinator.statement.StatementRunner;
+import io.wharf.coordinator.transaction.SeparatedKeyDetector;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.RoleLimits;
@@ -33,6 +34,7 @@ public final class SessionFactory {
   private final AdmissionQueue admissionQueue;
   private final SessionDirectory directory;
   private final Monitoring monitoring;
+  private final SeparatedKeyDetector separatedKeys = new SeparatedKeyDetector();
 
   public SessionFactory(
       CommitService commits,
@@ -58,7 +60,11 @@ public final class SessionFactory {
     SessionUser user = new SessionUser(commits, userName);
     TransactionController transactions =
         new TransactionController(
-            commits, channel, user, createSettings(user.getRole(), startupParameters));
+            commits,
+            separatedKeys,
+            channel,
+            user,
+            createSettings(user.getRole(), startupParameters));
     SessionDirectory.Key key = directory.createKey();
     SessionContext context =
         new SessionContext(

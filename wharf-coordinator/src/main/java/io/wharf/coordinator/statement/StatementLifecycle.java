@@ -17,11 +17,9 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -133,6 +131,9 @@ public final class StatementLifecycle {
     TransactionController transactions = session.transactions();
     WriteIntent intent =
         WriteIntents.describeWrite(bound.scope(), bound.statement(), parameters, delivery);
+    if (isQuery(bound.statement())) {
+      transactions.endBatch();
+    }
     WriteResult firstResult = intent == null ? null : transactions.beginWrite(intent);
     List<Value> values = parameters.stream().map(Expression.Constant::value).toList();
     Results results =
@@ -166,10 +167,8 @@ public final class StatementLifecycle {
           "there is no parameter $%d",
           statement.parameterTypes().size());
     }
-    if (expectedColumns != null
-        && !describeColumns(expectedColumns).equals(describeColumns(statement.resultColumns()))) {
-      throw new WharfException(
-          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+    if (expectedColumns != null) {
+      ResultColumn.requireUnchanged(expectedColumns, statement.resultColumns());
     }
     StatementPrivileges.check(statement, session.user().getAuthorizer());
     return bound;
@@ -193,10 +192,5 @@ public final class StatementLifecycle {
   private static boolean isQuery(BoundStatement statement) {
     return statement instanceof BoundStatement.Select
         || (statement instanceof BoundStatement.Execute execute && isQuery(execute.statement()));
-  }
-
-  /** Omits precision and scale, which follow the values of numeric parameters. */
-  private static List<Map.Entry<String, TypeKind>> describeColumns(List<ResultColumn> columns) {
-    return columns.stream().map(column -> Map.entry(column.name(), column.type().kind())).toList();
   }
 }

@@ -8,6 +8,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.text.TextCodec;
 import java.time.ZoneOffset;
@@ -36,10 +37,9 @@ final class WriteIntents {
         targets.stream()
             .filter(table -> !TableDefinition.isTemporarySchema(table.schemaName()))
             .toList();
-    String commandName = getCommandName(executed);
     DigestBuilder arguments = new DigestBuilder();
     for (TableDefinition table : durableTargets) {
-      if (!commandName.isEmpty()) {
+      if (changesExistingTableRows(executed)) {
         // A table that replaced its namesake lacks the first run's rows. One that the transaction
         // itself may have created has another id in each run.
         arguments.addText(
@@ -58,7 +58,10 @@ final class WriteIntents {
     return new WriteIntent(
         computeTextDigest(scope),
         arguments.build(),
-        commandName,
+        (executed instanceof BoundStatement.Modify modify
+                ? modify.kind().name()
+                : executed.getClass().getSimpleName())
+            + Lists.mapAll(targets, TableDefinition::id),
         !(executed instanceof BoundStatement.NoOperation)
             && (targets.isEmpty() || !durableTargets.isEmpty()),
         executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
@@ -86,15 +89,10 @@ final class WriteIntents {
     return statement instanceof BoundStatement.Execute execute ? execute.statement() : statement;
   }
 
-  /** Returns "" unless {@code statement} changes the rows of an existing table. */
-  private static String getCommandName(BoundStatement statement) {
-    if (statement instanceof BoundStatement.Modify modify) {
-      return modify.kind().name();
-    }
-    if (statement instanceof BoundStatement.CopyFrom) {
-      return "COPY";
-    }
-    return statement instanceof BoundStatement.Erase ? "ERASE" : "";
+  private static boolean changesExistingTableRows(BoundStatement statement) {
+    return statement instanceof BoundStatement.Modify
+        || statement instanceof BoundStatement.CopyFrom
+        || statement instanceof BoundStatement.Erase;
   }
 
   /** Returns the tables that {@code statement} changes, or null if it is no write. */

@@ -40,7 +40,7 @@ record IdempotencyKeyState(
     }
     if (!name.isEmpty()
         && !isExplicit
-        && write.delivery() != WriteIntent.Delivery.SIMPLE_QUERY
+        && write.delivery() == WriteIntent.Delivery.PREPARED
         && next.durableCount() > MAX_AUTOCOMMIT_BATCH_LENGTH) {
       throw WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -55,12 +55,10 @@ record IdempotencyKeyState(
     if (repeated != null || !next.mayMatch(earlier.key())) {
       throw earlier.createReuseError();
     }
-    // A key without a digest does not tell whether more statements followed inside BEGIN.
     boolean isSkipped =
         next.durableCount() == 1
             && !write.readsClientRows()
-            && !(isExplicit && earlier.key().digest().isEmpty())
-            && earlier.isRepeatedBy(next.toStoredForm(name), write.commandName());
+            && earlier.isRepeatedBy(next.toStoredForm(name));
     return new IdempotencyKeyState(name, next, isSkipped ? earlier : null);
   }
 

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -34,7 +36,7 @@ final class TransactionCommitter {
   }
 
   /**
-   * Commits {@code request}, and returns whether its key was known to have committed before.
+   * Commits {@code request}, and returns whether its key had committed before.
    *
    * @param repeated null unless the request's write was skipped as a repetition of this entry
    */
@@ -47,25 +49,26 @@ final class TransactionCommitter {
     IdempotencyKeys.Entry earlier = repeated;
     if (earlier == null && key != null) {
       earlier = commits.getLastKnownSnapshot().getIdempotencyKeys().findEntry(key.name());
-      if (earlier != null && !earlier.isRepeatedBy(key.digest(), request.summary().commandTag())) {
+      if (earlier != null && !earlier.isRepeatedBy(key.digest())) {
         throw earlier.createReuseError();
       }
     }
     CommitOutcome.Committed result =
-        commits.commit(
-            earlier == null ? request : selectTemporaryChanges(request),
-            settings.lockTimeout,
-            cancellation::throwIfRequested);
-    if (earlier != null) {
-      result = earlier.result();
+        earlier != null
+            ? earlier.result()
+            : commits.commit(request, settings.lockTimeout, cancellation::throwIfRequested);
+    boolean isRepeated = earlier != null || (key != null && !commits.isOwnCommit(request, result));
+    if (isRepeated) {
+      commits.commit(
+          selectTemporaryChanges(request), settings.lockTimeout, cancellation::throwIfRequested);
       channel.bufferNotice(
           "idempotency key \"%s\" is already committed; nothing was applied again"
-              .formatted(earlier.key().getUnqualifiedName()));
+              .formatted(requireNonNull(key).getUnqualifiedName()));
     }
     if (settings.isOn(Setting.REPORT_VERSIONS)) {
       channel.bufferNotice("commit " + result.sequence() + " position " + result.position());
     }
-    return earlier != null;
+    return isRepeated;
   }
 
   /** Returns the commit that has {@code keyName}, or null after logging that none ever will. */

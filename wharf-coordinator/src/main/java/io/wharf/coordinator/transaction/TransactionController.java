@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +46,21 @@ public final class TransactionController {
 
   private record Savepoint(String name, Transaction.Savepoint changes, RestorePoint state) {}
 
+  /**
+   * A batch whose first transaction was repeated. Its key did not cover the later transactions.
+   *
+   * @param isPipelined whether the client sent the current statement before that one's result
+   */
+  private record RepeatedBatch(String operation, BooleanSupplier isPipelined) {
+    boolean isContinuedBy(WriteIntent write) {
+      return write.operation().equals(operation) || isPipelined.getAsBoolean();
+    }
+  }
+
   private final CommitService commits;
+  private final ClientChannel channel;
   private final TransactionCommitter committer;
+  private final SeparatedKeyDetector separatedKeys;
   private final SessionUser user;
   private final List<Savepoint> savepoints = new ArrayList<>();
 
@@ -75,16 +89,24 @@ public final class TransactionController {
    */
   private boolean isKeyInDoubt;
 
-  /**
-   * The text digest of the last write if its key discarded it in autocommit mode, and otherwise
-   * empty. If that statement follows with other parameters, it continues a repeated batch.
-   */
-  private String repeatedText = "";
+  /** The {@link WriteIntent#operation} of the session's last durable write. */
+  private String lastOperation = "";
+
+  /** Null unless the last transaction was found committed in autocommit mode. */
+  private @Nullable RepeatedBatch repeatedBatch;
+
+  private boolean hasPendingKey;
 
   public TransactionController(
-      CommitService commits, ClientChannel channel, SessionUser user, Settings startupSettings) {
+      CommitService commits,
+      SeparatedKeyDetector separatedKeys,
+      ClientChannel channel,
+      SessionUser user,
+      Settings startupSettings) {
+    this.separatedKeys = separatedKeys;
     this.commits = commits;
     this.committer = new TransactionCommitter(commits, channel);
+    this.channel = channel;
     this.user = user;
     this.settings = SessionSettings.of(startupSettings);
   }
@@ -104,7 +126,10 @@ public final class TransactionController {
     updateSettings(previous -> previous.with(setting, value, local));
     if (setting.equals(Setting.IDEMPOTENCY_KEY)) {
       isKeyInDoubt &= local;
-      repeatedText = "";
+      endBatch();
+      if (!getCurrentKeyName().isEmpty()) {
+        separatedKeys.recordSet(getCurrentKeyName());
+      }
     }
   }
 
@@ -161,6 +186,7 @@ public final class TransactionController {
   /** Begins a transaction, unless one is open. */
   public void beginImplicit() {
     if (initialState == null) {
+      removePendingKey();
       initialState = captureState();
       startMicroseconds = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
       updateSettings(SessionSettings::beginTransaction);
@@ -170,6 +196,12 @@ public final class TransactionController {
   public void beginExplicit() {
     beginImplicit();
     status = TransactionStatus.IN_TRANSACTION;
+    endBatch();
+  }
+
+  /** Notes that the current statement is not part of a repeated batch. */
+  public void endBatch() {
+    repeatedBatch = null;
   }
 
   /**
@@ -223,12 +255,12 @@ public final class TransactionController {
    */
   public @Nullable WriteResult beginWrite(WriteIntent write) {
     String keyName = getCurrentKeyName();
-    keyState =
-        keyState.addWrite(
-            write, keyName, commits.getLastKnownSnapshot().getIdempotencyKeys(), isExplicit());
+    IdempotencyKeys committedKeys = commits.getLastKnownSnapshot().getIdempotencyKeys();
+    keyState = keyState.addWrite(write, keyName, committedKeys, isExplicit());
     if (!write.isDurable()) {
       return null;
     }
+    lastOperation = write.operation();
     IdempotencyKeys.Entry repeated = keyState.repeated();
     if (repeated != null) {
       return new WriteResult(repeated.result().commandTag(), repeated.result().rowCount());
@@ -243,12 +275,15 @@ public final class TransactionController {
               + " to retry it, or RESET it before a different write",
           key);
     }
-    if (write.delivery() == WriteIntent.Delivery.PREPARED_WITH_PARAMETERS
-        && write.textDigest().equals(repeatedText)) {
+    if (repeatedBatch != null && repeatedBatch.isContinuedBy(write)) {
       throw new WharfException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "this statement continues a repeated batch, whose idempotency key covered only its first"
+          "this write may continue a repeated batch, whose idempotency key covered only its first"
               + " transaction: turn autocommit off, or RESET wharf.idempotency_key to write without a key");
+    }
+    endBatch();
+    if (keyState.digest().durableCount() == 1) {
+      separatedKeys.checkWrite(user.getRole().name(), keyName, keyState.digest(), committedKeys);
     }
     return null;
   }
@@ -294,6 +329,12 @@ public final class TransactionController {
       isKeyInDoubt |= hasFailed;
       endTransaction();
     }
+  }
+
+  /** Rolls back, and ends the session. */
+  public void close() {
+    rollBack();
+    removePendingKey();
   }
 
   /** Handles an error of the current statement. */
@@ -357,7 +398,9 @@ public final class TransactionController {
     if (key != null && key.name().equals(getCurrentKeyName())) {
       changeSetting(Setting.IDEMPOTENCY_KEY, "", false);
     }
-    repeatedText = wasRepeated && !isExplicit() ? keyState.digest().lastText() : "";
+    if (wasRepeated && !isExplicit()) {
+      repeatedBatch = new RepeatedBatch(lastOperation, channel.markReceivedMessages());
+    }
   }
 
   private String getCurrentKeyName() {
@@ -402,6 +445,17 @@ public final class TransactionController {
     savepoints.clear();
     updateSettings(SessionSettings::endTransaction);
     status = TransactionStatus.IDLE;
+    hasPendingKey = !getSettings().get(Setting.IDEMPOTENCY_KEY).isEmpty();
+    if (hasPendingKey) {
+      separatedKeys.addPendingKey(this, user.getRole().name(), getCurrentKeyName());
+    }
+  }
+
+  private void removePendingKey() {
+    if (hasPendingKey) {
+      separatedKeys.removePendingKey(this);
+      hasPendingKey = false;
+    }
   }
 
   private void requireExplicit(String commandName) {

@@ -7,24 +7,19 @@ import io.wharf.table.IdempotencyKey;
  *
  * @param first the digest of the first write, by which another job is refused before it runs
  * @param all the chained digest of all writes and of the rows that the client sent
- * @param lastText the {@link WriteIntent#textDigest} of the last write
  * @param durableCount the number of durable writes
  */
-record WriteDigest(String first, String all, String lastText, int durableCount) {
-  static final WriteDigest EMPTY = new WriteDigest("", "", "", 0);
+record WriteDigest(String first, String all, int durableCount) {
+  static final WriteDigest EMPTY = new WriteDigest("", "", 0);
 
   WriteDigest addWrite(WriteIntent write) {
     String next = DigestBuilder.computeDigest(all, write.textDigest(), write.argumentDigest());
     return new WriteDigest(
-        first.isEmpty() ? next : first,
-        next,
-        write.textDigest(),
-        durableCount + (write.isDurable() ? 1 : 0));
+        first.isEmpty() ? next : first, next, durableCount + (write.isDurable() ? 1 : 0));
   }
 
   WriteDigest addClientRows(String rowsDigest) {
-    return new WriteDigest(
-        first, DigestBuilder.computeDigest(all, rowsDigest), lastText, durableCount);
+    return new WriteDigest(first, DigestBuilder.computeDigest(all, rowsDigest), durableCount);
   }
 
   /** Returns what the log stores. It is salted, so that equal writes under two keys differ. */
@@ -34,8 +29,6 @@ record WriteDigest(String first, String all, String lastText, int durableCount) 
 
   /** Returns whether further writes could make the transaction equal to that of {@code key}. */
   boolean mayMatch(IdempotencyKey key) {
-    return !key.aborted()
-        && (key.digest().isEmpty()
-            || key.digest().startsWith(DigestBuilder.computeDigest(key.name(), first)));
+    return key.digest().startsWith(DigestBuilder.computeDigest(key.name(), first));
   }
 }

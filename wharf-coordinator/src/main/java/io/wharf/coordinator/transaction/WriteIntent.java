@@ -5,21 +5,20 @@ package io.wharf.coordinator.transaction;
  *
  * @param textDigest of its tokens
  * @param argumentDigest of its parameters and its target
- * @param commandName of its command tag, or empty unless it changes rows
+ * @param operation its command and target tables, which the statements of a batch share
  * @param isDurable false if it changes only temporary tables, or is DDL that found nothing to do
  * @param readsClientRows whether it is COPY FROM STDIN, whose rows are not yet known
  */
 public record WriteIntent(
     String textDigest,
     String argumentDigest,
-    String commandName,
+    String operation,
     boolean isDurable,
     boolean readsClientRows,
     Delivery delivery) {
   /** How the client sent a statement. */
   public enum Delivery {
     SIMPLE_QUERY,
-    PREPARED,
-    PREPARED_WITH_PARAMETERS
+    PREPARED
   }
 }

@@ -207,7 +207,11 @@ public sealed interface BoundStatement {
   }
 
   /** PREPARE. The session keeps this record for {@link BindContext#findPreparedStatement}. */
-  record Prepare(String name, Statement statement, List<Type> statementParameterTypes)
+  record Prepare(
+      String name,
+      Statement statement,
+      List<Type> statementParameterTypes,
+      List<ResultColumn> statementColumns)
       implements BoundStatement {}
 
   /**

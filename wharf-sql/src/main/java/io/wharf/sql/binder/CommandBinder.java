@@ -97,14 +97,15 @@ final class CommandBinder {
   private BoundStatement bindPrepare(Command.Prepare prepare) {
     List<Type> declaredTypes =
         Lists.mapAll(prepare.parameterTypes(), TypeResolver::resolveParameterType);
-    List<Type> types = Binder.bind(prepare.statement(), declaredTypes, context).parameterTypes();
+    BoundStatement bound = Binder.bind(prepare.statement(), declaredTypes, context);
     if (context.findPreparedStatement(prepare.name()) != null) {
       throw WharfException.format(
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"%s\" already exists",
           prepare.name());
     }
-    return new BoundStatement.Prepare(prepare.name(), prepare.statement(), types);
+    return new BoundStatement.Prepare(
+        prepare.name(), prepare.statement(), bound.parameterTypes(), bound.resultColumns());
   }
 
   /** A numeric parameter takes the scale of its argument, so that the value stays exact. */
@@ -135,8 +136,10 @@ final class CommandBinder {
               : Coercions.coerce(argument, type, CastContext.ASSIGNMENT));
     }
     state.getParameters().checkUnused();
-    return new BoundStatement.Execute(
-        Binder.bind(prepared.statement(), Expressions.getTypes(arguments), context), arguments);
+    BoundStatement bound =
+        Binder.bind(prepared.statement(), Expressions.getTypes(arguments), context);
+    ResultColumn.requireUnchanged(prepared.statementColumns(), bound.resultColumns());
+    return new BoundStatement.Execute(bound, arguments);
   }
 
   private Duration evaluateRetention(Expr retention) {

@@ -118,7 +118,7 @@ public final class Submission {
     if (key == null || earlier == null) {
       return null;
     }
-    return key.aborted() || earlier.isRepeatedBy(key.digest(), summary.commandTag())
+    return key.aborted() || earlier.isRepeatedBy(key.digest())
         ? earlier.result()
         : CommitOutcome.Refused.from(earlier.createReuseError());
   }

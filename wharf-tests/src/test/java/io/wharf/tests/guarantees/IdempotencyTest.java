@@ -3,6 +3,8 @@ package io.wharf.tests.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.tests.guarantees.InProcessCluster.Pause;
+import io.wharf.tests.guarantees.InProcessCluster.StoreCall;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.PreparedStatement;
@@ -11,11 +13,13 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -24,6 +28,7 @@ import org.postgresql.copy.CopyManager;
 class IdempotencyTest extends InProcessClusterTest {
   private static final String ROWS = "SELECT id, v FROM t ORDER BY id, v";
   private static final String INCREMENT = "UPDATE t SET v = v + 1 WHERE id = 1";
+  private static final String INSERT = "INSERT INTO t VALUES (4, 0)";
 
   @BeforeEach
   void createThreeRows() {
@@ -200,6 +205,83 @@ class IdempotencyTest extends InProcessClusterTest {
     assertDurableResult("SELECT count(*), max(id) FROM t", "8 8");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RESET wharf.idempotency_key", "SELECT 1", "BEGIN"})
+  void refusesRemainderOfBatchThatCommitsEachStatement(String batchEnd) {
+    List<String> remainder = List.of("INSERT INTO t VALUES (5, 0)", "INSERT INTO t VALUES (6, -1)");
+    first.execute(setKey(), INSERT);
+    remainder.forEach(first::execute);
+    second.execute(setKey(), INSERT, "CREATE TEMP TABLE staging (id integer)");
+    assertThat(remainder).map(second::tryExecute).containsOnly("55000");
+    second.execute(batchEnd, "DELETE FROM t WHERE id = 2", "COMMIT");
+    assertDurableResult(ROWS, "1 0, 3 0, 4 0, 5 0, 6 -1");
+  }
+
+  @Test
+  void refusesRemainderOfBatchWhoseRetryOverlapsTheFirstCommit() {
+    first.execute(setKey());
+    second.execute(setKey());
+    Pause pause = cluster.pauseNextCall(StoreCall::appendsToLog);
+    CompletableFuture<String> firstRun = first.startExecution(INSERT);
+    pause.awaitCall();
+    CompletableFuture<String> retry = second.startExecution(INSERT);
+    SqlClient observer = cluster.connect(1);
+    Concurrency.waitUntil(
+        "both runs are committing",
+        () ->
+            observer.queryLong("SELECT count(*) FROM system.queries WHERE phase = 'committing'")
+                == 2);
+    pause.resume();
+    assertThat(List.of(firstRun.join(), retry.join())).containsOnly(SqlClient.SUCCESS);
+    first.execute("INSERT INTO t VALUES (5, 0)");
+    assertThat(second.tryExecute("INSERT INTO t VALUES (5, 0)")).isEqualTo("55000");
+    assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0, 5 0");
+  }
+
+  @Test
+  void refusesRemainderOfPipelinedBatchOfDifferentStatements() throws SQLException {
+    SqlClient client = cluster.connect(0, "user=wharf&preferQueryMode=simple");
+    client.execute("SET search_path = " + getSchemaName(), setKey());
+    executeBatch(client, INSERT, INCREMENT);
+    client.execute(setKey());
+    assertRefused(() -> executeBatch(client, INSERT, INCREMENT));
+    assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
+  }
+
+  /** Each argument tells whether a pool sends that run's write to the session of its SET. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "false, false"})
+  void refusesRetryIfPoolSeparatedKeyFromWrite(boolean isFirstRunKeyed, boolean isRetryKeyed) {
+    SqlClient pooled = connect(0);
+    first.execute(setKey());
+    (isFirstRunKeyed ? first : pooled).execute(INCREMENT);
+    first.execute(setKey());
+    assertThat((isRetryKeyed ? first : pooled).tryExecute(INCREMENT)).isEqualTo("55000");
+    pooled.execute(INSERT);
+    assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void refusesSeparatedRetryWhoseKeyAnotherClientConsumed() {
+    SqlClient pooled = connect(0);
+    first.execute(setKey(), INSERT);
+    pooled.execute(INCREMENT);
+    first.execute(setKey());
+    assertThat(pooled.tryExecute(INCREMENT)).isEqualTo("55000");
+    assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void acceptsRetryAfterConflictWithEqualWriteWithoutKey() {
+    SqlClient other = connect(0);
+    first.execute(setKey(), "BEGIN", INCREMENT);
+    other.execute(INCREMENT);
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+    first.execute(setKey(), INCREMENT);
+    other.execute(INCREMENT);
+    assertDurableResult(ROWS, "1 3, 2 0, 3 0");
+  }
+
   @Test
   void refusesCopyWithOtherRows() throws SQLException, IOException {
     CopyManager copy = first.getConnection().unwrap(PGConnection.class).getCopyAPI();
@@ -208,6 +290,15 @@ class IdempotencyTest extends InProcessClusterTest {
     first.execute(setKey());
     assertRefused(() -> copy.copyIn("COPY t FROM STDIN", new StringReader("5\t0\n")));
     assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
+  }
+
+  private static void executeBatch(SqlClient client, String... statements) throws SQLException {
+    try (Statement batch = client.getConnection().createStatement()) {
+      for (String sql : statements) {
+        batch.addBatch(sql);
+      }
+      batch.executeBatch();
+    }
   }
 
   private void insertBatch(int firstId, int rowCount) throws SQLException {

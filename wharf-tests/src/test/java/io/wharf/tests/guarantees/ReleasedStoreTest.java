@@ -33,9 +33,12 @@ class ReleasedStoreTest {
           .as("the first load, without the erased customer")
           .isEqualTo("9900 0 240800.00");
 
-      client.execute(
-          "SET wharf.idempotency_key = 'job-1'",
-          "INSERT INTO sales.parcels (id, customer_id, day, priority) VALUES (10001, 1, '2026-01-03', 5)");
+      client.execute("SET wharf.idempotency_key = 'job-1'");
+      assertThat(client.tryExecute("INSERT INTO sales.parcels (id) VALUES (10002)"))
+          .as("a key without a digest acknowledges no write")
+          .isEqualTo("55000");
+      assertThat(client.query("RESOLVE IDEMPOTENCY KEY 'job-1'")).matches("t \\d+ 0 INSERT 0 1 1");
+      client.execute("RESET wharf.idempotency_key");
       assertThat(client.tryExecute("INSERT INTO sales.parcels (id) VALUES (1)")).isEqualTo("23505");
       assertThat(client.execute("INSERT INTO sales.parcels (id, customer_id) VALUES (42, 42)"))
           .isZero();

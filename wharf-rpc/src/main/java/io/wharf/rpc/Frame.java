@@ -24,7 +24,9 @@ record Frame(Kind kind, long callId, String label, byte[] payload) {
     REQUEST,
     REPLY,
     FAILURE,
-    PING
+    PING,
+    /** A request that gets no reply. */
+    NOTIFICATION
   }
 
   static Frame read(ByteBuf input) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.time.Duration;
@@ -51,6 +52,9 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     channel
         .pipeline()
         .addLast(
+            // The messages of concurrent statements share system calls and packets.
+            new FlushConsolidationHandler(
+                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
             createIdleTimer(),
             new Handshake(secret, warehouseId, isClient, () -> handleAuthentication(channel)),
             decoder,

@@ -44,7 +44,10 @@ final class InboundConnection extends FrameHandler {
         .apply(request)
         .execute(
             () -> {
-              writeFrame(channel, replyFactory.apply(request));
+              ByteBuf reply = replyFactory.apply(request);
+              if (request.kind() != Frame.Kind.NOTIFICATION) {
+                writeFrame(channel, reply);
+              }
               runningCount.decrementAndGet();
             });
   }

@@ -44,6 +44,16 @@ final class OutboundConnection extends FrameHandler {
     return reply;
   }
 
+  /** Queues a request that gets no reply. It is sent with the next call. */
+  void enqueueNotification(String requestName, byte[] payload) {
+    ByteBuf request = new Frame(Frame.Kind.NOTIFICATION, 0, requestName, payload).toBuffer();
+    var _ =
+        authenticatedChannel.thenAccept(
+            channel -> {
+              var _ = channel.write(request, channel.voidPromise());
+            });
+  }
+
   @Override
   IdleStateHandler createIdleTimer() {
     return new IdleStateHandler(1, 0, 0);

@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class RpcNode implements Transport, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcNode.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int MIN_BULK_REQUEST_BYTES = 256 << 10;
 
   /** Decoding a larger reply on a network thread would delay its other connections. */
   private static final int MAX_NON_BLOCKING_REPLY_BYTES = 64 << 10;
@@ -57,7 +58,9 @@ public final class RpcNode implements Transport, AutoCloseable {
   private final Executor handlerThreads = Thread::startVirtualThread;
   private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
   private final Set<String> nonBlockingNames = ConcurrentHashMap.newKeySet();
-  private final Map<NodeAddress, OutboundConnection> connections = new ConcurrentHashMap<>();
+  private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+
+  private record Route(NodeAddress target, boolean isBulk) {}
 
   private record Handler<Q>(Class<Q> requestClass, Function<Q, ?> function) {
     Object handle(Object request) {
@@ -147,9 +150,10 @@ public final class RpcNode implements Transport, AutoCloseable {
     if (target.equals(address)) {
       return CompletableFuture.supplyAsync(() -> callLocally(request), handlerThreads);
     }
+    byte[] payload = MessageCodec.encode(request);
     CompletableFuture<Frame> reply =
-        getConnection(target)
-            .send(MessageSchema.getLabel(request.getClass()), MessageCodec.encode(request));
+        getConnection(target, request.isBulk() || payload.length >= MIN_BULK_REQUEST_BYTES)
+            .send(MessageSchema.getLabel(request.getClass()), payload);
     Executor decoder =
         action -> {
           if (!reply.isCompletedExceptionally()
@@ -174,6 +178,17 @@ public final class RpcNode implements Transport, AutoCloseable {
   }
 
   @Override
+  public void notifyLater(NodeAddress target, Request<?> request) {
+    if (target.equals(address)) {
+      notify(target, request);
+    } else {
+      getConnection(target, false)
+          .enqueueNotification(
+              MessageSchema.getLabel(request.getClass()), MessageCodec.encode(request));
+    }
+  }
+
+  @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
@@ -195,9 +210,10 @@ public final class RpcNode implements Transport, AutoCloseable {
     return handler;
   }
 
-  private OutboundConnection getConnection(NodeAddress target) {
+  private OutboundConnection getConnection(NodeAddress target, boolean isBulk) {
     return connections.compute(
-        target, (_, current) -> current == null || current.isClosed() ? connect(target) : current);
+        new Route(target, isBulk),
+        (_, current) -> current == null || current.isClosed() ? connect(target) : current);
   }
 
   private OutboundConnection connect(NodeAddress target) {

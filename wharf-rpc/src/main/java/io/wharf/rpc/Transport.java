@@ -33,4 +33,9 @@ public interface Transport {
   default void notify(NodeAddress target, Request<?> request) {
     var _ = callNonBlocking(target, request);
   }
+
+  /** Like {@link #notify}, but the request may wait to share a packet with the next message. */
+  default void notifyLater(NodeAddress target, Request<?> request) {
+    notify(target, request);
+  }
 }

@@ -87,10 +87,8 @@ final class ExchangeSource implements BatchSource {
     this.rpc = rpc;
     this.losses = losses;
     ExchangePages input = requireNonNull(task.inputs().get(exchangeId));
-    this.maxReadAheadBytes =
-        Arrays.stream(input.byteCounts()).sum() <= READ_AHEAD_BYTES
-            ? READ_AHEAD_BYTES
-            : BULK_READ_AHEAD_BYTES;
+    boolean isBulk = Arrays.stream(input.byteCounts()).sum() > READ_AHEAD_BYTES;
+    this.maxReadAheadBytes = isBulk ? BULK_READ_AHEAD_BYTES : READ_AHEAD_BYTES;
     int producerCount = input.nodes().size();
     for (int i = 0; i < producerCount; i++) {
       // Each task starts at another producer, so that no producer serves all of them at once.
@@ -105,7 +103,7 @@ final class ExchangeSource implements BatchSource {
         fetches.add(
             new Fetch(
                 input.nodes().get(index),
-                new FetchPages(attempt, exchangeId, first, end),
+                new FetchPages(attempt, exchangeId, first, end, isBulk),
                 Math.max(MIN_FETCH_BYTES, input.byteCounts()[index] * (end - first) / pageCount)));
       }
     }

@@ -33,6 +33,11 @@ import org.slf4j.LoggerFactory;
 final class QueryStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryStateMachine.class);
 
+  /** The small outputs of a wide stage are not worth one message to each node. */
+  private static final int MIN_LAZY_RELEASE_TASK_COUNT = 16;
+
+  private static final long MAX_LAZY_RELEASE_BYTES = 2 << 20;
+
   private final List<Stage> stages;
   private final TaskFactory taskFactory;
   private final TaskCommands commands;
@@ -333,7 +338,12 @@ final class QueryStateMachine {
         case Task.Running(Attempt attempt) ->
             attemptIds.computeIfAbsent(attempt.node, _ -> new ArrayList<>()).add(attempt.getId());
         case Task.Result result -> {
-          if (result.reply().output().isRetained()) {
+          if (result.reply().output() instanceof TaskOutput.Exchanged output
+              && output.isRetained()
+              && task.stage.initialTaskCount >= MIN_LAZY_RELEASE_TASK_COUNT
+              && output.getByteCount() <= MAX_LAZY_RELEASE_BYTES) {
+            commands.releaseLater(result.node(), List.of(result.attemptId()));
+          } else if (result.reply().output().isRetained()) {
             attemptIds
                 .computeIfAbsent(result.node(), _ -> new ArrayList<>())
                 .add(result.attemptId());

@@ -12,6 +12,9 @@ interface TaskCommands {
   /** Cancels attempts on {@code node}, and frees their output. */
   void releaseAttempts(NodeAddress node, List<AttemptId> attemptIds);
 
+  /** Frees small outputs on {@code node} with the next message to it, such as a probe. */
+  void releaseLater(NodeAddress node, List<AttemptId> attemptIds);
+
   /** Tells {@code reader} that the exchange output on {@code producer} is lost. */
   void abandonProducer(Attempt reader, NodeAddress producer);
 

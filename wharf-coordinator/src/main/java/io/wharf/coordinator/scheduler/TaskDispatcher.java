@@ -77,6 +77,11 @@ final class TaskDispatcher implements TaskCommands {
   }
 
   @Override
+  public void releaseLater(NodeAddress node, List<AttemptId> attemptIds) {
+    transport.notifyLater(node, new ReleaseAttempts(attemptIds));
+  }
+
+  @Override
   public void abandonProducer(Attempt reader, NodeAddress producer) {
     transport.notify(reader.node, new AbandonProducer(reader.getId(), producer));
   }

@@ -31,6 +31,12 @@ public sealed interface TaskOutput {
   record Exchanged(
       Map<Integer, ExchangeOutput> exchanges, Map<Integer, List<byte[]>> keySets, long rowCount)
       implements TaskOutput {
+    public long getByteCount() {
+      return exchanges.values().stream()
+          .mapToLong(output -> output.byteOffsets()[output.byteOffsets().length - 1])
+          .sum();
+    }
+
     /** Returns an output with the same exchanges and buckets, but no row and no key set. */
     public Exchanged withoutRows() {
       Map<Integer, ExchangeOutput> empty = new HashMap<>();

@@ -90,7 +90,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
     Compactor compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(configuration.coordinators(), node, membership, commits);
     this.purger = new Purger(commits, compactor, node, membership, monitoring);
-    FileFinder fileFinder = new FileFinder(node.store());
+    FileFinder fileFinder = new FileFinder(node.storeReader());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
     this.maintenance =
         Stream.of(

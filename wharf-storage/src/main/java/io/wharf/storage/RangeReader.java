@@ -12,6 +12,18 @@ public interface RangeReader {
   /** Stores exactly {@code length} bytes at the start of {@code target}. */
   void read(long offset, int length, byte[] target) throws IOException;
 
+  /**
+   * Returns whether reading bytes [startOffset, endOffset) would send a request to a remote store.
+   */
+  default boolean needsNetwork(long startOffset, long endOffset) {
+    return false;
+  }
+
+  /** Returns the offset beyond which a read at {@code offset} should not fetch unneeded bytes. */
+  default long getReadAheadLimit(long offset) {
+    return getSize();
+  }
+
   static RangeReader of(ObjectStore store, String name, long size) {
     return new StoredObject(store, name, size);
   }

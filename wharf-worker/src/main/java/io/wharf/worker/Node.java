@@ -1,6 +1,7 @@
 package io.wharf.worker;
 
-import io.wharf.exec.cache.DiskCachingObjectStore;
+import io.wharf.exec.cache.DiskCache;
+import io.wharf.exec.cache.StoreReader;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.RpcNode;
 import io.wharf.storage.AdoptingObjectStore;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public record Node(
     ObjectStore store,
+    StoreReader storeReader,
     ExternalFiles externalFiles,
     RpcNode rpc,
     TaskService tasks,
@@ -67,26 +69,26 @@ public record Node(
       }
     }
 
-    ObjectStore scannedStore =
-        isRemote && configuration.diskCacheBytes() > 0
-            ? new DiskCachingObjectStore(
-                store,
-                configuration.localDirectory().resolve("cache"),
-                warehouseId.toString(),
-                configuration.diskCacheBytes())
-            : store;
     ExternalFiles externalFiles = new ExternalFiles(configuration.s3Options());
-
+    ObjectStore scannedStore = new AdoptingObjectStore(store, externalFiles);
+    StoreReader storeReader =
+        new StoreReader(
+            scannedStore,
+            isRemote,
+            configuration.diskCacheBytes() > 0
+                ? new DiskCache(
+                    configuration.localDirectory().resolve("cache"),
+                    warehouseId.toString(),
+                    configuration.diskCacheBytes())
+                : null,
+            Thread::startVirtualThread);
     TaskService tasks =
         new TaskService(
-            configuration,
-            rpc,
-            new AdoptingObjectStore(scannedStore, externalFiles),
-            externalFiles,
-            spillDirectory);
-    registerPurgeHandlers(rpc, tasks, scannedStore);
+            configuration, rpc, scannedStore, storeReader, externalFiles, spillDirectory);
+    registerPurgeHandlers(rpc, tasks, storeReader);
     return new Node(
         store,
+        storeReader,
         externalFiles,
         rpc,
         tasks,
@@ -109,15 +111,13 @@ public record Node(
   }
 
   private static void registerPurgeHandlers(
-      RpcNode rpc, TaskService tasks, ObjectStore scannedStore) {
+      RpcNode rpc, TaskService tasks, StoreReader storeReader) {
     Map<Long, Long> purgeSequences = new ConcurrentHashMap<>();
     rpc.register(
         RetainCachedFiles.class,
         request -> {
           tasks.retainFiles(fileId -> Arrays.binarySearch(request.fileIds(), fileId) >= 0);
-          if (scannedStore instanceof DiskCachingObjectStore diskCache) {
-            diskCache.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) >= 0);
-          }
+          storeReader.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) >= 0);
           request
               .purgeSequences()
               .forEach((tableId, sequence) -> purgeSequences.merge(tableId, sequence, Math::max));
@@ -127,9 +127,7 @@ public record Node(
         EvictCachedFiles.class,
         request -> {
           tasks.evictFiles(fileId -> Arrays.binarySearch(request.fileIds(), fileId) >= 0);
-          if (scannedStore instanceof DiskCachingObjectStore diskCache) {
-            diskCache.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) < 0);
-          }
+          storeReader.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) < 0);
           return Acknowledgement.INSTANCE;
         });
     rpc.register(
@@ -145,6 +143,7 @@ public record Node(
     reporter.close();
     rpc.close();
     tasks.close();
+    storeReader.close();
     externalFiles.close();
     store.close();
   }

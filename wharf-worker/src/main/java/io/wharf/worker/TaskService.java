@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.FileAdopter;
+import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
 import io.wharf.exec.copy.RejectedRow;
@@ -97,6 +98,7 @@ public final class TaskService implements AutoCloseable {
       NodeConfiguration configuration,
       RpcNode rpc,
       ObjectStore store,
+      StoreReader storeReader,
       ExternalFiles externalFiles,
       Path spillDirectory) {
     this.rpc = rpc;
@@ -106,7 +108,7 @@ public final class TaskService implements AutoCloseable {
     this.scheduler =
         new MorselScheduler(configuration.threadCount(), configuration.contendedThreadCount());
     this.executor = new PlanExecutor(scheduler);
-    this.scanService = new ScanService(store, configuration.cacheBytes());
+    this.scanService = new ScanService(storeReader, configuration.cacheBytes());
     // Exchange output has its own pool: it can always spill, and so must not starve operators.
     this.exchangeMemory = new MemoryPool("exchange output", configuration.queryMemoryBytes() / 4);
     this.operatorMemory =

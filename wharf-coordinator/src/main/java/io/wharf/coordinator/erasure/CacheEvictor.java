@@ -4,7 +4,7 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.QueryRegistry;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.cache.DiskCachingObjectStore;
+import io.wharf.exec.cache.DiskCache;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
@@ -134,7 +134,7 @@ final class CacheEvictor {
         .forEach(
             table ->
                 ObjectReferences.visitTable(
-                    table, name -> objectHashes.add(DiskCachingObjectStore.hashObjectName(name))));
+                    table, name -> objectHashes.add(DiskCache.hashObjectName(name))));
     return new RetainCachedFiles(
         snapshot.getTables().stream()
             .flatMap(table -> table.getFiles().stream())

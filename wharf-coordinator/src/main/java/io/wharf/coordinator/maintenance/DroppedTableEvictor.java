@@ -2,7 +2,7 @@ package io.wharf.coordinator.maintenance;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.commit.CommitService;
-import io.wharf.exec.cache.DiskCachingObjectStore;
+import io.wharf.exec.cache.DiskCache;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
@@ -75,8 +75,7 @@ public final class DroppedTableEvictor {
     LongStream.Builder objectHashes = LongStream.builder();
     for (TableState table = droppedTables.poll(); table != null; table = droppedTables.poll()) {
       table.getFiles().forEach(version -> files.add(version.file()));
-      ObjectReferences.visitTable(
-          table, name -> objectHashes.add(DiskCachingObjectStore.hashObjectName(name)));
+      ObjectReferences.visitTable(table, name -> objectHashes.add(DiskCache.hashObjectName(name)));
     }
     if (files.stream().mapToLong(DataFile::byteSize).sum() < MIN_EVICTED_BYTES
         || !commits.isCommitter()) {

@@ -4,12 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.cache.ObjectVersion;
+import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.scan.IndexProbe;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.FileVersion;
-import io.wharf.storage.ObjectStore;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.storage.index.SpanningIndexReader;
 import io.wharf.table.TableState;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +54,11 @@ public final class FileFinder {
 
   private static final Duration DAMAGE_RETENTION = Duration.ofHours(1);
 
+  private static final Duration PREFETCH_INTERVAL = Duration.ofHours(1);
+
+  /** Of a larger index, only the directories are copied to disk, which saves one read of two. */
+  private static final long MAX_PREFETCHED_INDEX_BYTES = 256L << 20;
+
   private record Probe(SpanningIndex index, long hash) {}
 
   /** {@code fileCount} is the number of files that the probes may exclude. */
@@ -61,11 +68,13 @@ public final class FileFinder {
 
   private record RunningProbe(SpanningIndex index, Future<List<Long>> fileIds) {}
 
-  private final ObjectStore store;
+  private final StoreReader store;
+  private final Cache<Long, Boolean> prefetchedIndexIds =
+      Caffeine.newBuilder().expireAfterWrite(PREFETCH_INTERVAL).executor(Runnable::run).build();
   private final Cache<Long, Boolean> damagedIndexIds =
       Caffeine.newBuilder().expireAfterWrite(DAMAGE_RETENTION).executor(Runnable::run).build();
 
-  public FileFinder(ObjectStore store) {
+  public FileFinder(StoreReader store) {
     this.store = store;
   }
 
@@ -175,8 +184,15 @@ public final class FileFinder {
 
   private List<Long> readFileIds(Probe probe) {
     List<Long> fileIds = new ArrayList<>();
+    prefetchIndex(probe.index());
     try {
-      new SpanningIndexReader(store, probe.index())
+      new SpanningIndexReader(
+              part ->
+                  store.open(
+                      new ObjectVersion(part.objectName(), probe.index().id(), part.byteSize()),
+                      false,
+                      new LongAdder()),
+              probe.index())
           .readEntries(
               probe.hash(),
               probe.hash() + 1,
@@ -185,6 +201,20 @@ public final class FileFinder {
       throw new UncheckedIOException(e);
     }
     return fileIds;
+  }
+
+  private void prefetchIndex(SpanningIndex index) {
+    if (prefetchedIndexIds.asMap().putIfAbsent(index.id(), true) != null) {
+      return;
+    }
+    boolean isSmall =
+        index.parts().stream().mapToLong(SpanningIndex.Part::byteSize).sum()
+            <= MAX_PREFETCHED_INDEX_BYTES;
+    for (SpanningIndex.Part part : index.parts()) {
+      store.fillDiskCache(
+          new ObjectVersion(
+              part.objectName(), index.id(), isSmall ? part.byteSize() : index.getEntriesOffset()));
+    }
   }
 
   private void recordFailure(TableState table, SpanningIndex index, WharfException failure) {

@@ -10,8 +10,6 @@ import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.FileVersion;
-import io.wharf.storage.ObjectNames;
-import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.parquet.ParquetFooter;
@@ -162,8 +160,8 @@ public final class DataCache {
     }
   }
 
-  public DataCache(ObjectStore store, long maxBytes) {
-    this.store = new StoreReader(store);
+  public DataCache(StoreReader store, long maxBytes) {
+    this.store = store;
     this.results = new ByteBoundedCache(maxBytes / RESULT_SHARE_RATIO);
     this.contents = new ByteBoundedCache(maxBytes / CONTENT_SHARE_RATIO);
     this.cache = new ByteBoundedCache(maxBytes - results.getMaxBytes() - contents.getMaxBytes());
@@ -262,7 +260,7 @@ public final class DataCache {
     return cache.get(
         new TinyFileKey(file.id()),
         () -> {
-          RangeReader content = loadObject(file.objectName(), file.byteSize(), storeBytes);
+          RangeReader content = loadObject(ObjectVersion.ofFile(file), storeBytes);
           return new TinyFile(CachedFile.read(file, content), content);
         });
   }
@@ -271,14 +269,14 @@ public final class DataCache {
   public RangeReader openFile(DataFile file, LongAdder storeBytes) {
     return file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
         ? contents.get(new ContentKey(file.id()), () -> openUncached(file, storeBytes))
-        : openUncached(file, storeBytes);
+        : store.open(ObjectVersion.ofFile(file), true, storeBytes);
   }
 
   /** Like {@link #openFile}, but reads a small file again and does not cache it. */
   public RangeReader openUncached(DataFile file, LongAdder storeBytes) {
     return file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
-        ? loadObject(file.objectName(), file.byteSize(), storeBytes)
-        : store.open(file.objectName(), file.byteSize(), storeBytes);
+        ? loadObject(ObjectVersion.ofFile(file), storeBytes)
+        : store.open(ObjectVersion.ofFile(file), false, storeBytes);
   }
 
   /** Returns null if the column is not cached. */
@@ -320,10 +318,7 @@ public final class DataCache {
       input =
           keyCount >= FULL_READ_COST || addCost(key, READS_PER_INDEX_PROBE * keyCount)
               ? loadIndex(file, storeBytes)
-              : store.open(
-                  ObjectNames.getIndexName(file.objectName()),
-                  KeyIndex.computeByteSize(file),
-                  storeBytes);
+              : store.open(ObjectVersion.ofKeyIndex(file), true, storeBytes);
     }
     return new KeyIndex(input, file, fieldId);
   }
@@ -332,13 +327,7 @@ public final class DataCache {
   public RangeReader loadIndex(DataFile file, LongAdder storeBytes) {
     IndexKey key = new IndexKey(file.id());
     partialReadCosts.invalidate(key);
-    return cache.get(
-        key,
-        () ->
-            loadObject(
-                ObjectNames.getIndexName(file.objectName()),
-                KeyIndex.computeByteSize(file),
-                storeBytes));
+    return cache.get(key, () -> loadObject(ObjectVersion.ofKeyIndex(file), storeBytes));
   }
 
   /**
@@ -398,7 +387,11 @@ public final class DataCache {
         new VectorKey(vector.objectName(), vector.offset()),
         () ->
             DeletionVectors.decode(
-                store.read(vector.objectName(), vector.offset(), vector.length(), storeBytes),
+                store.read(
+                    new ObjectVersion(vector.objectName(), 0, vector.offset() + vector.length()),
+                    vector.offset(),
+                    vector.length(),
+                    storeBytes),
                 vector));
   }
 
@@ -412,8 +405,8 @@ public final class DataCache {
             && cache.getRetainedBytes() < cache.getMaxBytes() / 2);
   }
 
-  private RangeReader loadObject(String name, long size, LongAdder storeBytes) {
-    return RangeReader.of(name, store.read(name, 0, size, storeBytes));
+  private RangeReader loadObject(ObjectVersion object, LongAdder storeBytes) {
+    return RangeReader.of(object.name(), store.read(object, 0, object.size(), storeBytes));
   }
 
   /** Drops the entries of single files by file id. It keeps those that span several files. */

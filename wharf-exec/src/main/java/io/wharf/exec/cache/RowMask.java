@@ -144,4 +144,17 @@ public final class RowMask {
     }
     return count;
   }
+
+  /**
+   * Returns the first selected row. {@link #countRows} has found at least one since the last
+   * change.
+   */
+  public int getFirstRow() {
+    return startWord * Long.SIZE + Long.numberOfTrailingZeros(words[startWord]);
+  }
+
+  /** Returns the row after the last selected one, on the condition of {@link #getFirstRow}. */
+  public int getEndRow() {
+    return endWord * Long.SIZE - Long.numberOfLeadingZeros(words[endWord - 1]);
+  }
 }

@@ -3,83 +3,232 @@ package io.wharf.exec.cache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Range reads of the warehouse's objects from CPU threads. Thread-safe.
+ * Range reads of immutable objects from CPU threads. Remote objects pass through the disk cache.
+ * Thread-safe.
  *
- * <p>A read releases the thread's CPU slot only while the store is slow: queueing for a slot again
+ * <p>A read releases the thread's CPU slot only while its source is slow: queueing for a slot again
  * takes longer than a read from the operating system's page cache.
  */
-final class StoreReader {
+public final class StoreReader implements AutoCloseable {
   private static final long SLOW_READ_NANOS = 1_000_000;
   private static final long MAX_SAMPLE_NANOS = 4 * SLOW_READ_NANOS;
   private static final int AVERAGED_READ_COUNT = 8;
 
+  private record Disk(DiskCache cache, DiskCacheFiller filler) {}
+
+  private record Request(ObjectVersion object, long offset, int length) {}
+
   private final ObjectStore store;
-  private final AtomicLong averageReadNanos = new AtomicLong();
+  private final boolean isStoreRemote;
+  private final @Nullable Disk disk;
+  private final AtomicLong averageStoreNanos = new AtomicLong();
+  private final AtomicLong averageDiskNanos = new AtomicLong();
 
-  StoreReader(ObjectStore store) {
+  /** The misses of the disk cache. An equal read waits for the running one, and then hits. */
+  private final Map<Request, CompletableFuture<Boolean>> runningRequests =
+      new ConcurrentHashMap<>();
+
+  /**
+   * Creates a reader of {@code store}, which also resolves the locations of adopted files.
+   *
+   * @param diskCache null if the node has none
+   * @param fillExecutor runs the blocking job that fills {@code diskCache} in the background
+   */
+  public StoreReader(
+      ObjectStore store,
+      boolean isStoreRemote,
+      @Nullable DiskCache diskCache,
+      Executor fillExecutor) {
     this.store = store;
+    this.isStoreRemote = isStoreRemote;
+    this.disk =
+        diskCache == null
+            ? null
+            : new Disk(
+                diskCache,
+                new DiskCacheFiller(
+                    store,
+                    diskCache,
+                    () -> !runningRequests.isEmpty() || store.isThrottled(),
+                    fillExecutor));
   }
 
-  /** Returns a reader that adds the bytes that it reads to {@code byteCounter}. */
-  RangeReader open(String name, long size, LongAdder byteCounter) {
-    return new RangeReader() {
-      @Override
-      public String getName() {
-        return name;
-      }
-
-      @Override
-      public long getSize() {
-        return size;
-      }
-
-      @Override
-      public void read(long offset, int length, byte[] target) {
-        readInto(name, offset, length, target, byteCounter);
-      }
-    };
+  public static StoreReader ofLocalStore(ObjectStore store) {
+    return new StoreReader(store, false, null, Runnable::run);
   }
 
-  byte[] read(String name, long offset, long length, LongAdder byteCounter) {
+  /**
+   * Returns a reader that adds the bytes that it reads from the store to {@code byteCounter}.
+   *
+   * @param fillsOnMiss whether a miss of the disk cache calls {@link #fillDiskCache}
+   */
+  public RangeReader open(ObjectVersion object, boolean fillsOnMiss, LongAdder byteCounter) {
+    return new ObjectReader(object, fillsOnMiss, byteCounter);
+  }
+
+  byte[] read(ObjectVersion object, long offset, long length, LongAdder byteCounter) {
     byte[] content = new byte[Math.toIntExact(length)];
-    readInto(name, offset, content.length, content, byteCounter);
-    return content;
-  }
-
-  private void readInto(
-      String name, long offset, int length, byte[] target, LongAdder byteCounter) {
-    long average = averageReadNanos.get();
-    long nanos =
-        average >= SLOW_READ_NANOS
-            ? MorselScheduler.callBlocking(() -> timeRead(name, offset, length, target))
-            : timeRead(name, offset, length, target);
-    averageReadNanos.set(
-        average + (Math.min(nanos, MAX_SAMPLE_NANOS) - average) / AVERAGED_READ_COUNT);
-    byteCounter.add(length);
-  }
-
-  private long timeRead(String name, long offset, int length, byte[] target) {
-    long startNanos = System.nanoTime();
     try {
-      store.readRange(name, offset, length, target);
-    } catch (NoSuchFileException e) {
-      throw new WharfException(
-          SqlState.UNDEFINED_FILE,
-          "object \"%s\" is missing from the store; the statement's snapshot may have expired"
-              .formatted(name),
-          e);
+      open(object, false, byteCounter).read(offset, content.length, content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return System.nanoTime() - startNanos;
+    return content;
+  }
+
+  /**
+   * Starts to copy the first {@code object.size()} bytes of a remote object into the disk cache.
+   */
+  public void fillDiskCache(ObjectVersion object) {
+    if (disk != null && isRemote(object.name())) {
+      disk.filler().addObject(object);
+    }
+  }
+
+  /** See {@link DiskCache#retainObjects}. */
+  public void retainObjects(LongPredicate isLive) {
+    if (disk != null) {
+      disk.filler().cancelObjects(object -> !isLive.test(DiskCache.hashObjectName(object.name())));
+      disk.cache().retainObjects(isLive);
+    }
+  }
+
+  /** Stops filling the disk cache. It does not close the store. */
+  @Override
+  public void close() {
+    if (disk != null) {
+      disk.filler().cancelObjects(_ -> true);
+    }
+  }
+
+  private boolean isRemote(String name) {
+    return ExternalFiles.isLocation(name) ? !name.startsWith("/") : isStoreRemote;
+  }
+
+  private boolean tryReadDisk(DiskCache.Entry entry, long offset, int length, byte[] target) {
+    return entry.findGapStart(offset, offset + length) == offset + length
+        && callTimed(averageDiskNanos, () -> entry.tryRead(offset, length, target));
+  }
+
+  /** Runs {@code read}, and adds its duration to the moving average in {@code averageNanos}. */
+  private static <T> T callTimed(AtomicLong averageNanos, Supplier<T> read) {
+    long average = averageNanos.get();
+    Supplier<T> timedRead =
+        () -> {
+          long startNanos = System.nanoTime();
+          T result = read.get();
+          long nanos = Math.min(System.nanoTime() - startNanos, MAX_SAMPLE_NANOS);
+          averageNanos.set(average + (nanos - average) / AVERAGED_READ_COUNT);
+          return result;
+        };
+    return average >= SLOW_READ_NANOS ? MorselScheduler.callBlocking(timedRead) : timedRead.get();
+  }
+
+  private final class ObjectReader implements RangeReader {
+    private final ObjectVersion object;
+    private final boolean fillsOnMiss;
+    private final LongAdder byteCounter;
+
+    ObjectReader(ObjectVersion object, boolean fillsOnMiss, LongAdder byteCounter) {
+      this.object = object;
+      this.fillsOnMiss = fillsOnMiss;
+      this.byteCounter = byteCounter;
+    }
+
+    @Override
+    public String getName() {
+      return object.name();
+    }
+
+    @Override
+    public long getSize() {
+      return object.size();
+    }
+
+    @Override
+    public boolean needsNetwork(long startOffset, long endOffset) {
+      DiskCache.Entry entry = openEntry();
+      return entry == null
+          ? isRemote(object.name())
+          : entry.findGapStart(startOffset, endOffset) < endOffset;
+    }
+
+    @Override
+    public void read(long offset, int length, byte[] target) throws IOException {
+      DiskCache.Entry entry = openEntry();
+      if (entry == null) {
+        fetchRange(offset, length, target);
+        return;
+      }
+      if (tryReadDisk(entry, offset, length, target)) {
+        return;
+      }
+      Request request = new Request(object, offset, length);
+      CompletableFuture<Boolean> completion = new CompletableFuture<>();
+      CompletableFuture<Boolean> earlier = runningRequests.putIfAbsent(request, completion);
+      if (earlier != null
+          && MorselScheduler.callBlocking(earlier::join)
+          && tryReadDisk(entry, offset, length, target)) {
+        return;
+      }
+      boolean isWritten = false;
+      try {
+        if (fillsOnMiss) {
+          fillDiskCache(object);
+        }
+        fetchRange(offset, length, target);
+        entry.write(offset, length, target);
+        isWritten = true;
+      } finally {
+        runningRequests.remove(request, completion);
+        completion.complete(isWritten);
+      }
+    }
+
+    private void fetchRange(long offset, int length, byte[] target) throws IOException {
+      try {
+        byte[] _ = callTimed(averageStoreNanos, () -> readStore(offset, length, target));
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+      byteCounter.add(length);
+    }
+
+    /** Returns null if the object does not pass through a disk cache. */
+    private DiskCache.@Nullable Entry openEntry() {
+      return disk != null && isRemote(object.name()) ? object.openEntry(disk.cache()) : null;
+    }
+
+    private byte[] readStore(long offset, int length, byte[] target) {
+      try {
+        store.readRange(object.name(), offset, length, target);
+        return target;
+      } catch (NoSuchFileException e) {
+        throw new WharfException(
+            SqlState.UNDEFINED_FILE,
+            "object \"%s\" is missing from the store; the statement's snapshot may have expired"
+                .formatted(object.name()),
+            e);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 }

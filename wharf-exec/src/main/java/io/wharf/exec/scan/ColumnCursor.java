@@ -22,6 +22,9 @@ interface ColumnCursor {
   /** Returns the selected rows, which are valid until the column's next read. */
   ColumnVector read(RowSelection selection);
 
+  /** Starts the I/O for {@link #prepare} in the background. */
+  default void startFetch(int rowCount) {}
+
   /**
    * Announces reads of {@code rowCount} rows in all, and returns the packed column, or null if
    * there is none.
@@ -108,6 +111,11 @@ interface ColumnCursor {
 
   /** A lineage column: {@code stored}, with {@code inherited} in place of its NULLs. */
   record Inheriting(StoredColumn stored, Linear inherited) implements ColumnCursor {
+    @Override
+    public void startFetch(int rowCount) {
+      stored.startFetch(rowCount);
+    }
+
     @Override
     public @Nullable PackedColumn prepare(int rowCount) {
       PackedColumn _ = stored.prepare(rowCount);

@@ -150,9 +150,11 @@ public final class MorselReader implements BatchSource.Reader {
             continue;
           }
         }
-        SegmentColumns columns = new SegmentColumns(scan, workspace, version, file, segment, input);
-        if (selectLiveRows(columns, candidates, deletedParts) && !emitMatches(columns)) {
-          return false;
+        try (SegmentColumns columns =
+            new SegmentColumns(scan, workspace, version, file, segment, input)) {
+          if (selectLiveRows(columns, candidates, deletedParts) && !emitMatches(columns)) {
+            return false;
+          }
         }
       }
       return true;

@@ -15,8 +15,11 @@ interface ScanColumns {
   /** Returns true only if every row's value of a table column is in {@code domain}. */
   boolean isCoveredBy(int columnIndex, Domain domain);
 
-  /** Announces reads of {@code rowCount} rows in all. */
+  /** Announces reads of the mask's {@code rowCount} rows. */
   default void prepare(int[] columnIndexes, int rowCount) {
+    for (int columnIndex : columnIndexes) {
+      getCursor(columnIndex).startFetch(rowCount);
+    }
     for (int columnIndex : columnIndexes) {
       PackedColumn _ = getCursor(columnIndex).prepare(rowCount);
     }

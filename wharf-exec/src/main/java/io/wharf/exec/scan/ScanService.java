@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.cache.PackedColumn;
+import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.cache.TinyFile;
 import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.exec.task.TaskContext;
@@ -15,7 +16,6 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.FileVersion;
-import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.vector.BatchSink;
@@ -41,7 +41,7 @@ public final class ScanService {
           .build(_ -> new HotFields());
 
   /** Creates the service, whose caches together retain at most about {@code cacheBytes}. */
-  public ScanService(ObjectStore store, long cacheBytes) {
+  public ScanService(StoreReader store, long cacheBytes) {
     this.cache = new DataCache(store, cacheBytes);
   }
 

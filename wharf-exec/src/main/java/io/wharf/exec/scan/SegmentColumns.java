@@ -10,16 +10,23 @@ import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Domain;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnBuilder;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of one segment, each opened at its first use. Not thread-safe. */
-final class SegmentColumns implements ScanColumns {
+final class SegmentColumns implements ScanColumns, AutoCloseable {
+  private static final long MAX_PREFETCHED_BYTES = 2L * ChunkPrefetch.MAX_BYTES;
+  private static final int MAX_PREFETCH_COUNT = 64;
+
   final TableScan scan;
   final ScanWorkspace workspace;
   final FileVersion version;
   final CachedFile.Segment segment;
   private final CachedFile file;
   private final @Nullable ColumnCursor[] cursors;
+  private final List<ChunkPrefetch> prefetches = new ArrayList<>();
+  private long prefetchedBytes;
 
   /** Null until the file is opened, which cached columns do not need. */
   private @Nullable RangeReader input;
@@ -45,6 +52,30 @@ final class SegmentColumns implements ScanColumns {
       input = scan.cache.openFile(version.file(), scan.storeBytes);
     }
     return input;
+  }
+
+  /**
+   * Returns a reader of the file that is fetching rows [startRow, endRow) of the segment if they
+   * are remote.
+   */
+  RangeReader openChunk(ColumnChunk chunk, int startRow, int endRow) {
+    RangeReader content = openInput();
+    long byteCount = chunk.estimateFetchedBytes(endRow - startRow);
+    if (prefetches.size() == MAX_PREFETCH_COUNT
+        || prefetchedBytes + byteCount > MAX_PREFETCHED_BYTES
+        || !chunk.needsNetwork(content)) {
+      return content;
+    }
+    prefetchedBytes += byteCount;
+    prefetches.add(
+        new ChunkPrefetch(
+            content, chunk, segment.firstRow() + startRow, segment.firstRow() + endRow));
+    return prefetches.getLast();
+  }
+
+  @Override
+  public void close() {
+    prefetches.forEach(ChunkPrefetch::releaseBuffers);
   }
 
   /** Returns false only if the row group's statistics exclude all of its rows. */

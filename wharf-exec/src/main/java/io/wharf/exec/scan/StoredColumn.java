@@ -9,6 +9,7 @@ import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
 import io.wharf.schema.Field;
+import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.PageIndex;
@@ -30,6 +31,11 @@ final class StoredColumn implements ColumnCursor {
   private final DataCache.ColumnKey key;
   private @Nullable PackedColumn packed;
   private @Nullable ColumnReader pageReader;
+
+  /** Null until {@link #startFetch} has decided {@code isAdmitted}. */
+  private @Nullable RangeReader input;
+
+  private boolean isAdmitted;
 
   StoredColumn(SegmentColumns owner, int columnIndex, Field field, ColumnChunk chunk) {
     this.owner = owner;
@@ -69,27 +75,46 @@ final class StoredColumn implements ColumnCursor {
   }
 
   @Override
+  public void startFetch(int rowCount) {
+    if (packed != null || input != null) {
+      return;
+    }
+    isAdmitted =
+        owner.scan.admitsFile(owner.version.file()) && !isCopied(rowCount) && shouldCache(rowCount);
+    RowMask mask = owner.workspace.mask;
+    input =
+        isAdmitted
+            ? owner.openChunk(chunk, 0, owner.segment.rowCount())
+            : owner.openChunk(chunk, mask.getFirstRow(), mask.getEndRow());
+  }
+
+  @Override
   public @Nullable PackedColumn prepare(int rowCount) {
-    TableScan scan = owner.scan;
-    // A bulk change copies each column once, and must not evict the columns of queries.
-    boolean isCopied = rowCount >= DataCache.FULL_READ_COST && scan.isCopiedColumn(columnIndex);
+    startFetch(rowCount);
     if (packed == null && pageReader == null) {
-      if (scan.admitsFile(owner.version.file()) && !isCopied && shouldCache(rowCount)) {
+      RangeReader pages = requireNonNull(input);
+      if (pages instanceof ChunkPrefetch prefetch) {
+        prefetch.awaitLocations();
+      }
+      if (isAdmitted) {
         packed =
-            scan.cache.getColumn(
+            owner.scan.cache.getColumn(
                 key,
-                () ->
-                    owner.workspace.decodeSegment(
-                        owner.openInput(), owner.segment, chunk, field.type()));
+                () -> owner.workspace.decodeSegment(pages, owner.segment, chunk, field.type()));
       } else {
         pageReader = owner.workspace.getReader(columnIndex);
-        pageReader.open(owner.openInput(), chunk);
+        pageReader.open(pages, chunk);
       }
     }
-    if (packed != null && rowCount >= DataCache.FULL_READ_COST && !isCopied) {
-      scan.markHot(columnIndex);
+    if (packed != null && rowCount >= DataCache.FULL_READ_COST && !isCopied(rowCount)) {
+      owner.scan.markHot(columnIndex);
     }
     return packed;
+  }
+
+  /** A bulk change copies each column once, and must not evict the columns of queries. */
+  private boolean isCopied(int rowCount) {
+    return rowCount >= DataCache.FULL_READ_COST && owner.scan.isCopiedColumn(columnIndex);
   }
 
   private boolean shouldCache(int rowCount) {

@@ -14,7 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 class AddedPositionsTest {
   private final MemoryObjectStore store = new MemoryObjectStore();
-  private final DataCache cache = new DataCache(store, 1 << 20);
+  private final DataCache cache = new DataCache(StoreReader.ofLocalStore(store), 1 << 20);
   private final LongAdder storeBytes = new LongAdder();
 
   @Test

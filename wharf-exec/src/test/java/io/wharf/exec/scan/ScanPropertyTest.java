@@ -3,6 +3,7 @@ package io.wharf.exec.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.pipeline.RandomRows;
 import io.wharf.schema.Field;
 import io.wharf.sql.expression.ComparisonOperator;
@@ -199,9 +200,10 @@ final class ScanPropertyTest {
 
   /** Returns a service whose cache is warm, and one whose cache is too small. */
   private List<ScanService> createServices() {
-    ScanService warmService = new ScanService(warehouse.store, 1L << 30);
+    ScanService warmService = new ScanService(StoreReader.ofLocalStore(warehouse.store), 1L << 30);
     warmService.warm(files, FIELDS, Runnable::run).join();
-    return List.of(warmService, new ScanService(warehouse.store, 300_000));
+    return List.of(
+        warmService, new ScanService(StoreReader.ofLocalStore(warehouse.store), 300_000));
   }
 
   private void checkRandomScans(int scanCount) {
@@ -252,7 +254,8 @@ final class ScanPropertyTest {
               : Map.of(0, KeySetTest.buildKeySet(keyVariables, warehouse.variables, keyRows));
       for (ScanService service :
           List.of(
-              new ScanService(warehouse.store, 1L << 30),
+              new ScanService(
+                  new StoreReader(warehouse.store, i % 2 == 0, null, Runnable::run), 1L << 30),
               services.getFirst(),
               services.getLast())) {
         List<List<Value>> actual =

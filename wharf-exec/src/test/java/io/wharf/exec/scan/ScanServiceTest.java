@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
 import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.cache.StoreReader;
 import io.wharf.schema.Field;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
@@ -44,7 +45,8 @@ final class ScanServiceTest {
           TestWarehouse.createTable(
               FIELDS, List.of(), List.of(), List.of(CUSTOMER.id()), 5_000_000),
           1L << 32);
-  private final ScanService service = new ScanService(warehouse.store, 1L << 30);
+  private final ScanService service =
+      new ScanService(StoreReader.ofLocalStore(warehouse.store), 1L << 30);
 
   private FileVersion writeFile(int rowCount, IntFunction<String> texts, int... deletedPositions) {
     List<List<Value>> rows =
@@ -170,7 +172,7 @@ final class ScanServiceTest {
             (filter, expected) ->
                 assertThat(
                         TestWarehouse.readRows(
-                            new ScanService(doubles.store, 1 << 20)
+                            new ScanService(StoreReader.ofLocalStore(doubles.store), 1 << 20)
                                 .openScan(
                                     TestWarehouse.createScan(fields, filter, List.of(), fields),
                                     files,

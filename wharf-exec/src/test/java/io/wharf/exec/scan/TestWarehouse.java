@@ -2,6 +2,7 @@ package io.wharf.exec.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.task.SingleTaskContext;
 import io.wharf.exec.write.DataFileWriter;
 import io.wharf.exec.write.WriteContext;
@@ -180,7 +181,7 @@ public final class TestWarehouse extends SingleTaskContext {
   /** Returns {@code fields} of the live rows, through an empty cache. */
   public List<List<Value>> readFile(FileVersion file, List<Field> fields) {
     return readRows(
-        new ScanService(store, 1 << 26)
+        new ScanService(StoreReader.ofLocalStore(store), 1 << 26)
             .openScan(
                 createScan(fields, Expression.TRUE, List.of(), fields),
                 List.of(file),

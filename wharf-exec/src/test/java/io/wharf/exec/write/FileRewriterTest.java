@@ -3,6 +3,7 @@ package io.wharf.exec.write;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.TestWarehouse;
 import io.wharf.exec.task.SingleTaskContext;
@@ -63,7 +64,9 @@ final class FileRewriterTest {
           1L << 30);
   private final FileRewriter rewriter =
       new FileRewriter(
-          new ScanService(warehouse.store, 1 << 26), TABLE, warehouse.getWriteContext());
+          new ScanService(StoreReader.ofLocalStore(warehouse.store), 1 << 26),
+          TABLE,
+          warehouse.getWriteContext());
 
   /** Writes a file in which the rows at odd positions store the row id {@code -position}. */
   private FileVersion writeInput(int rowCount, int deletedCount, long firstRowId) {
@@ -169,7 +172,7 @@ final class FileRewriterTest {
 
     RewriteResult result =
         new FileRewriter(
-                new ScanService(warehouse.store, 1 << 26),
+                new ScanService(StoreReader.ofLocalStore(warehouse.store), 1 << 26),
                 TABLE,
                 new WriteContext(warehouse.store, 1, Runnable::run, task))
             .rewrite(List.of(input), false)

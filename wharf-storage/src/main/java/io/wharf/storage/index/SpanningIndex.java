@@ -105,7 +105,7 @@ public record SpanningIndex(
   }
 
   /** Returns the offset in each part of its first bucket's entries. */
-  int getEntriesOffset() {
+  public int getEntriesOffset() {
     return IndexHeader.BYTES + getBucketsPerPart() * SLOT_BYTES + Integer.BYTES;
   }
 

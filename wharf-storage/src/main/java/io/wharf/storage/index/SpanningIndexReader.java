@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.function.Function;
 
 /**
  * Reads the entries of a range of hashes, with two range reads for each part that it overlaps.
@@ -21,11 +22,16 @@ public final class SpanningIndexReader {
     void visit(long hash, int fileOrdinal);
   }
 
-  private final ObjectStore store;
+  private final Function<SpanningIndex.Part, RangeReader> partOpener;
   private final SpanningIndex index;
 
   public SpanningIndexReader(ObjectStore store, SpanningIndex index) {
-    this.store = store;
+    this(part -> RangeReader.of(store, part.objectName(), part.byteSize()), index);
+  }
+
+  public SpanningIndexReader(
+      Function<SpanningIndex.Part, RangeReader> partOpener, SpanningIndex index) {
+    this.partOpener = partOpener;
     this.index = index;
   }
 
@@ -35,7 +41,7 @@ public final class SpanningIndexReader {
       int partIndex = (int) (index.getBucket(hash) / index.getBucketsPerPart());
       long partEndHash = Math.min(endHash, index.getFirstHash(partIndex + 1));
       SpanningIndex.Part part = index.parts().get(partIndex);
-      RangeReader input = RangeReader.of(store, part.objectName(), part.byteSize());
+      RangeReader input = partOpener.apply(part);
       try {
         readPart(input, hash, partEndHash, visitor);
       } catch (EOFException _) {

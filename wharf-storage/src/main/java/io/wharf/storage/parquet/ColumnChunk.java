@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** One column of one row group. Thread-safe. */
 public final class ColumnChunk {
   private static final int OBJECT_BYTES = 320;
+  private static final int SMALL_CHUNK_BYTES = 32 * 1024;
 
   /** How many times larger than their encoding page indexes are on the heap. */
   private static final int INDEX_EXPANSION = 5;
@@ -139,6 +140,67 @@ public final class ColumnChunk {
         readIndexBytes(input, columnIndexOffset, columnIndexLength)
             .readThrift("a column index", Util::readColumnIndex);
     return PageIndex.of(column, getPageLocations(input), index);
+  }
+
+  /** Returns whether some of the chunk's bytes would come from a remote store. */
+  public boolean needsNetwork(RangeReader input) {
+    return input.needsNetwork(startOffset, getEndOffset());
+  }
+
+  /**
+   * Returns the bytes that a {@link ColumnReader} fetches for rows [startRow, endRow): the
+   * dictionary and the pages. It may read the offset index.
+   */
+  public List<ByteRange> locateRows(RangeReader input, int startRow, int endRow) {
+    PageLocations pages;
+    try {
+      pages = hasOffsetIndex() ? getPageLocations(input) : pageLocations;
+    } catch (MalformedDataException e) {
+      throw e.toCorruptionError(describe(input));
+    }
+    if (pages == null || isFetchedWhole()) {
+      return List.of(new ByteRange(startOffset, getEndOffset()));
+    }
+    long dictionaryEnd = pages.offsets()[0];
+    long start = pages.offsets()[pages.findPage(startRow)];
+    long end = pages.offsets()[pages.findPage(endRow - 1) + 1];
+    if (dictionaryEnd == startOffset) {
+      return List.of(new ByteRange(start, end));
+    }
+    return start - dictionaryEnd <= SMALL_CHUNK_BYTES
+        ? List.of(new ByteRange(startOffset, end))
+        : List.of(new ByteRange(startOffset, dictionaryEnd), new ByteRange(start, end));
+  }
+
+  /**
+   * Returns about the size of {@link #locateRows} for {@code fetchedRowCount} rows, without I/O.
+   */
+  public long estimateFetchedBytes(int fetchedRowCount) {
+    if (isFetchedWhole()) {
+      return compressedBytes;
+    }
+    PageLocations pages = pageLocations;
+    long pageBytes = pages == null ? SMALL_CHUNK_BYTES : compressedBytes / pages.getPageCount();
+    return Math.max(pageBytes, (long) ((double) compressedBytes * fetchedRowCount / rowCount));
+  }
+
+  /**
+   * Returns whether the chunk is small, or its pages can be found only by reading their headers.
+   */
+  boolean isFetchedWhole() {
+    return compressedBytes <= SMALL_CHUNK_BYTES || (!hasOffsetIndex() && pageLocations == null);
+  }
+
+  /**
+   * Finds the pages in the chunk's {@code content}, and keeps them as if it had an offset index.
+   */
+  PageLocations derivePageLocations(ByteInput content) {
+    PageLocations locations = pageLocations;
+    if (locations == null) {
+      locations = PageLocations.scan(content, this);
+      pageLocations = locations;
+    }
+    return locations;
   }
 
   boolean hasOffsetIndex() {

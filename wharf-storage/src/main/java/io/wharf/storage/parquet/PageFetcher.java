@@ -10,7 +10,7 @@ import io.wharf.storage.RangeReader;
  * transfers one page.
  */
 final class PageFetcher {
-  private static final int SMALL_CHUNK_BYTES = 32 * 1024;
+
   private static final int MAX_WINDOW_BYTES = 2 * 1024 * 1024;
 
   private byte[] window = {};
@@ -21,13 +21,13 @@ final class PageFetcher {
   PageLocations start(RangeReader input, ColumnChunk chunk) {
     windowStart = 0;
     windowEnd = 0;
-    if (chunk.hasOffsetIndex() && chunk.getCompressedBytes() > SMALL_CHUNK_BYTES) {
+    if (!chunk.isFetchedWhole()) {
       return chunk.getPageLocations(input);
     }
     ByteInput bytes = fetch(input, chunk.getStartOffset(), chunk.getEndOffset());
     return chunk.hasOffsetIndex()
         ? chunk.getPageLocations(input)
-        : PageLocations.scan(bytes, chunk);
+        : chunk.derivePageLocations(bytes);
   }
 
   /** Returns the bytes of {@code page}. The caller will also read those up to {@code lastPage}. */
@@ -35,7 +35,10 @@ final class PageFetcher {
     long[] offsets = locations.offsets();
     long start = offsets[page];
     if (!contains(start, offsets[page + 1])) {
-      long readAheadBytes = start == windowEnd && page > 0 ? 2 * (windowEnd - windowStart) : 0;
+      long readAheadBytes =
+          start == windowEnd && page > 0
+              ? Math.min(2 * (windowEnd - windowStart), input.getReadAheadLimit(start) - start)
+              : 0;
       long neededBytes = offsets[lastPage + 1] - start;
       long limit = start + Math.min(Math.max(readAheadBytes, neededBytes), MAX_WINDOW_BYTES);
       int endPage = page + 1;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
 import io.wharf.coordinator.erasure.Purger;
-import io.wharf.exec.cache.DiskCachingObjectStore;
+import io.wharf.exec.cache.DiskCache;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.index.SpanningIndex;
@@ -93,7 +93,7 @@ class PurgeTest {
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER);
 
     assertThat(String.join(" ", findTraces()))
-        .contains("log/", "checkpoints/", ".parquet", ".manifest", ".keys", ".range");
+        .contains("log/", "checkpoints/", ".parquet", ".manifest", ".keys", ".extent");
 
     if (byDeadline) {
       purgeAtDeadline();
@@ -264,7 +264,7 @@ class PurgeTest {
 
   private List<Path> listCacheFiles() throws IOException {
     try (Stream<Path> files = Files.walk(directory)) {
-      return files.filter(file -> file.toString().endsWith(".range")).toList();
+      return files.filter(file -> file.toString().endsWith(".extent")).toList();
     }
   }
 
@@ -298,7 +298,7 @@ class PurgeTest {
           || (name.endsWith(".index") && !names.contains(name.replace(".index", ".parquet")))) {
         traces.add(name);
       } else {
-        cachePrefixes.add(HexFormat.of().toHexDigits(DiskCachingObjectStore.hashObjectName(name)));
+        cachePrefixes.add(HexFormat.of().toHexDigits(DiskCache.hashObjectName(name)));
       }
     }
     try (Stream<Path> files = Files.walk(directory)) {

@@ -7,7 +7,7 @@ import io.wharf.rpc.Request;
  * Makes a node drop the content of some files from its memory and disk caches.
  *
  * @param fileIds sorted
- * @param objectHashes sorted; see {@code DiskCachingObjectStore.hashObjectName}
+ * @param objectHashes sorted; see {@code DiskCache.hashObjectName}
  */
 public record EvictCachedFiles(long[] fileIds, long[] objectHashes)
     implements Request<Acknowledgement> {}

@@ -1,0 +1,230 @@
+package io.wharf.exec.cache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import io.wharf.storage.LocalFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.NavigableSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps byte ranges of remote objects on a local disk, across restarts, and serves any range that
+ * they cover together. A corrupt file or a failure of the disk is only a miss. Thread-safe.
+ *
+ * <p>Invariant: bytes that were requested before a call of {@link #retainObjects} are not added
+ * after it, so a read in progress cannot restore purged rows.
+ */
+public final class DiskCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskCache.class);
+  private static final int FILE_OVERHEAD_BYTES = 4096;
+
+  /** Bounds how long the rows of a purged file outlive it on this disk. */
+  private static final Duration RETENTION = Duration.ofDays(1);
+
+  private final Path directory;
+  private final String warehouseId;
+  private final long maxBytes;
+  private final Cache<Extent, Instant> writeTimes;
+
+  /** No extent contains another, except after a race, which can only cause a miss. */
+  private final NavigableSet<Extent> extents = new ConcurrentSkipListSet<>();
+
+  private final AtomicLong purgeCount = new AtomicLong();
+
+  /** Opens the cache in {@code directory}, which it creates if necessary and then owns. */
+  public DiskCache(Path directory, String warehouseId, long maxBytes) throws IOException {
+    this.directory = LocalFiles.createPrivateDirectory(directory);
+    this.warehouseId = warehouseId;
+    this.maxBytes = maxBytes;
+    this.writeTimes =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes)
+            .executor(Runnable::run)
+            .scheduler(Scheduler.systemScheduler())
+            .<Extent, Instant>weigher(
+                (extent, _) ->
+                    Math.clamp((long) extent.length() + FILE_OVERHEAD_BYTES, 0, Integer.MAX_VALUE))
+            .expireAfter(
+                Expiry.<Extent, Instant>writing(
+                    (_, writeTime) -> Duration.between(Instant.now(), writeTime.plus(RETENTION))))
+            .<Extent, Instant>evictionListener(
+                (extent, _, _) -> deleteExtent(requireNonNull(extent)))
+            .build();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        String fileName = file.getFileName().toString();
+        Extent extent = Extent.parseFileName(fileName);
+        if (extent != null) {
+          extents.add(extent);
+          writeTimes.put(extent, Files.getLastModifiedTime(file).toInstant());
+        } else if (fileName.matches("[0-9a-f]{16}-.*")) {
+          // No purge would find a file of another format version.
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /** Returns what the names of an object's cache files start with. */
+  public static long hashObjectName(String name) {
+    return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  /**
+   * Deletes the content of all objects but those whose {@link #hashObjectName} {@code isLive}
+   * accepts.
+   */
+  void retainObjects(LongPredicate isLive) {
+    purgeCount.incrementAndGet();
+    for (Extent extent : extents) {
+      if (!isLive.test(extent.objectHash())) {
+        removeExtent(extent);
+      }
+    }
+  }
+
+  boolean isHalfEmpty() {
+    return writeTimes.policy().eviction().orElseThrow().weightedSize().orElseThrow() < maxBytes / 2;
+  }
+
+  /**
+   * Opens an entry for one read, and for the write that follows a miss.
+   *
+   * @param variant distinguishes the versions of the object, and the data that is derived from it
+   */
+  Entry openEntry(String objectName, String variant) {
+    return new Entry(
+        hashObjectName(objectName),
+        hashObjectName(warehouseId + "\n" + objectName + "\n" + variant));
+  }
+
+  /** The cached ranges of one immutable byte string. */
+  final class Entry {
+    private final long objectHash;
+    private final long contentHash;
+    private final long initialPurgeCount = purgeCount.get();
+
+    private Entry(long objectHash, long contentHash) {
+      this.objectHash = objectHash;
+      this.contentHash = contentHash;
+    }
+
+    /**
+     * Returns the first offset at or after {@code startOffset} that is not cached, up to {@code
+     * endOffset}.
+     */
+    long findGapStart(long startOffset, long endOffset) {
+      long offset = startOffset;
+      while (offset < endOffset) {
+        Extent extent = findExtent(offset);
+        if (extent == null) {
+          return offset;
+        }
+        offset = extent.getEndOffset();
+      }
+      return endOffset;
+    }
+
+    /** Stores a range at the start of {@code target}, or returns false if a part is not cached. */
+    boolean tryRead(long startOffset, int length, byte[] target) {
+      long endOffset = startOffset + length;
+      for (long offset = startOffset; offset < endOffset; ) {
+        Extent extent = findExtent(offset);
+        if (extent == null) {
+          return false;
+        }
+        long partEnd = Math.min(endOffset, extent.getEndOffset());
+        try {
+          extent.readFile(directory, offset, partEnd, target, (int) (offset - startOffset));
+        } catch (IOException e) {
+          LOGGER.debug("could not read cache file {}", extent.getFileName(), e);
+          removeExtent(extent);
+          return false;
+        }
+        // Records the use for the eviction policy.
+        Instant _ = writeTimes.getIfPresent(extent);
+        offset = partEnd;
+      }
+      return true;
+    }
+
+    /** Caches the first {@code length} bytes of {@code content} as the range at {@code offset}. */
+    void write(long offset, int length, byte[] content) {
+      Extent added = new Extent(objectHash, contentHash, offset, length);
+      long endOffset = added.getEndOffset();
+      if (findGapStart(offset, endOffset) == endOffset) {
+        return;
+      }
+      try {
+        added.writeFile(directory, content);
+      } catch (IOException e) {
+        LOGGER.warn(
+            "could not write cache file {} in {}: {}",
+            added.getFileName(),
+            directory,
+            e.toString());
+        removeExtent(added);
+        return;
+      }
+      extents.add(added);
+      writeTimes.put(added, Instant.now());
+      if (purgeCount.get() != initialPurgeCount) {
+        removeExtent(added);
+        return;
+      }
+      for (Extent other :
+          extents.subSet(
+              new Extent(objectHash, contentHash, offset, 0),
+              new Extent(objectHash, contentHash, endOffset, 0))) {
+        if (other.getEndOffset() <= endOffset && !other.equals(added)) {
+          removeExtent(other);
+        }
+      }
+    }
+
+    /** Returns null if the byte at {@code offset} is not cached. */
+    private @Nullable Extent findExtent(long offset) {
+      Extent extent = extents.floor(new Extent(objectHash, contentHash, offset, Integer.MAX_VALUE));
+      return extent != null
+              && extent.objectHash() == objectHash
+              && extent.contentHash() == contentHash
+              && extent.getEndOffset() > offset
+          ? extent
+          : null;
+    }
+  }
+
+  private void removeExtent(Extent extent) {
+    writeTimes.invalidate(extent);
+    deleteExtent(extent);
+  }
+
+  private void deleteExtent(Extent extent) {
+    extents.remove(extent);
+    try {
+      Files.deleteIfExists(directory.resolve(extent.getFileName()));
+    } catch (IOException e) {
+      LOGGER.warn(
+          "could not delete cache file {} in {}: {}",
+          extent.getFileName(),
+          directory,
+          e.toString());
+    }
+  }
+}

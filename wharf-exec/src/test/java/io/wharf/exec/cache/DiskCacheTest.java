@@ -1,0 +1,148 @@
+package io.wharf.exec.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.storage.ForwardingObjectStore;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DiskCacheTest {
+  private static final int SIZE = 5 << 20;
+  private static final ObjectVersion OBJECT = new ObjectVersion("data/1/object", 1, SIZE);
+
+  private final MemoryObjectStore remote = new MemoryObjectStore();
+  private final byte[] content = new byte[SIZE];
+  private final LongAdder storeBytes = new LongAdder();
+  private final List<Runnable> fillJobs = new ArrayList<>();
+  @TempDir Path directory;
+
+  @BeforeEach
+  void putObject() throws IOException {
+    new Random(1).nextBytes(content);
+    remote.put(OBJECT.name(), List.of(ByteBuffer.wrap(content)));
+  }
+
+  private StoreReader openReader(ObjectStore store, String warehouseId, long maxBytes)
+      throws IOException {
+    return new StoreReader(
+        store, true, new DiskCache(directory, warehouseId, maxBytes), fillJobs::add);
+  }
+
+  private StoreReader openReader() throws IOException {
+    return openReader(remote, "a", 1 << 30);
+  }
+
+  /** Checks the content of a range, and returns the bytes that the store supplied. */
+  private long readRange(StoreReader reader, int offset, int length) {
+    assertThat(reader.read(OBJECT, offset, length, storeBytes))
+        .isEqualTo(Arrays.copyOfRange(content, offset, offset + length));
+    return storeBytes.sumThenReset();
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+
+  @Test
+  void servesEveryRangeThatEarlierReadsCover() throws IOException {
+    StoreReader reader = openReader();
+    BitSet cached = new BitSet();
+    Random random = new Random(2);
+    for (int i = 0; i < 1000; i++) {
+      int offset = random.nextInt(1 << 20);
+      int length = 1 + random.nextInt(1 << random.nextInt(17));
+      boolean isCovered = cached.nextClearBit(offset) >= offset + length;
+      assertThat(readRange(reader, offset, length)).isEqualTo(isCovered ? 0 : length);
+      cached.set(offset, offset + length);
+    }
+  }
+
+  @Test
+  void servesOnlyTheSameWarehouseAndVersionAfterRestart() throws IOException {
+    assertThat(readRange(openReader(), 1, 20)).isEqualTo(20);
+    assertThat(readRange(openReader(), 2, 10)).isZero();
+    assertThat(readRange(openReader(remote, "b", 1 << 30), 2, 10)).isEqualTo(10);
+
+    remote.put(OBJECT.name(), List.of(ByteBuffer.allocate(SIZE)));
+    assertThat(openReader().read(new ObjectVersion(OBJECT.name(), 2, SIZE), 2, 10, storeBytes))
+        .containsOnly(0);
+  }
+
+  @Test
+  void refetchesCorruptBlocks() throws IOException {
+    StoreReader reader = openReader();
+    for (int corruptIndex : new int[] {0, 200, 15_000, 29_000}) {
+      long _ = readRange(reader, 0, 30_000);
+      Path file = listFiles().getFirst();
+      byte[] stored = Files.readAllBytes(file);
+      stored[corruptIndex]++;
+      Files.write(file, stored);
+      assertThat(readRange(reader, 100, 29_000)).isEqualTo(29_000);
+    }
+  }
+
+  @Test
+  void deletesFilesBeyondItsLimitAndOfOtherFormats() throws IOException {
+    Files.writeString(directory.resolve("0123456789abcdef-1.range"), "rows");
+    StoreReader reader = openReader(remote, "a", 10_000);
+    for (int offset = 0; offset < 4; offset++) {
+      assertThat(readRange(reader, offset, 1)).isOne();
+    }
+    assertThat(listFiles()).hasSize(2);
+  }
+
+  @Test
+  void copiesTheRestOfAnObjectAfterAMiss() throws IOException {
+    StoreReader reader = openReader();
+    reader.open(OBJECT, true, new LongAdder()).read(100, 10, new byte[10]);
+    fillJobs.forEach(Runnable::run);
+    assertThat(readRange(reader, 0, SIZE)).isZero();
+  }
+
+  @Test
+  void stopsCopyingAtHalfOfItsLimit() throws IOException {
+    StoreReader reader = openReader(remote, "a", 4 << 20);
+    reader.fillDiskCache(OBJECT);
+    fillJobs.forEach(Runnable::run);
+    assertThat(readRange(reader, 0, 2 << 20)).isZero();
+    assertThat(listFiles()).hasSize(1);
+  }
+
+  @Test
+  void keepsNothingOfAnObjectThatIsPurgedDuringItsCopy() throws IOException {
+    AtomicReference<StoreReader> reader = new AtomicReference<>();
+    ObjectStore purgingStore =
+        new ForwardingObjectStore(remote) {
+          @Override
+          public void readRange(String name, long offset, int length, byte[] target)
+              throws IOException {
+            super.readRange(name, offset, length, target);
+            if (offset == 2 << 20) {
+              reader.get().retainObjects(_ -> false);
+            }
+          }
+        };
+    reader.set(openReader(purgingStore, "a", 1 << 30));
+    reader.get().fillDiskCache(OBJECT);
+    assertThat(fillJobs).hasSize(1);
+    fillJobs.getFirst().run();
+    assertThat(listFiles()).isEmpty();
+  }
+}

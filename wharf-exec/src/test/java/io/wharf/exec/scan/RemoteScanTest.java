@@ -1,0 +1,120 @@
+package io.wharf.exec.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.exec.cache.DiskCache;
+import io.wharf.exec.cache.StoreReader;
+import io.wharf.schema.Field;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.storage.FileVersion;
+import io.wharf.storage.ForwardingObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.Hashing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+
+final class RemoteScanTest {
+  private static final List<Field> FIELDS =
+      TestWarehouse.createFields(Type.BIGINT, Type.BIGINT, Type.TEXT, Type.TEXT);
+  private static final int ROW_COUNT = 200_000;
+
+  private final TestWarehouse warehouse =
+      new TestWarehouse(
+          TestWarehouse.createTable(FIELDS, List.of(), List.of(), List.of(), ROW_COUNT), 1L << 32);
+  private final List<List<Value>> rows =
+      IntStream.range(0, ROW_COUNT)
+          .mapToObj(
+              row ->
+                  List.of(
+                      Value.of(row),
+                      Value.of(Hashing.mix(row)),
+                      Value.of("k" + Hashing.mix(-row)),
+                      Value.of("c" + Hashing.mix(row) % 500)))
+          .toList();
+  private final FileVersion file =
+      TestWarehouse.commitFile(warehouse.writeRows(rows).getFirst(), 0, new RoaringBitmap());
+
+  private TableScan openScan(ScanService service, Expression filter) {
+    return service.openScan(
+        TestWarehouse.createScan(FIELDS, filter, List.of(), FIELDS),
+        List.of(file),
+        Map.of(),
+        Map.of(),
+        warehouse);
+  }
+
+  /** Checks the row that a lookup by one of its values returns. */
+  private ScanStatistics lookUpRow(ScanService service, int row, int columnIndex) {
+    Variable column = warehouse.variables.get(columnIndex);
+    TableScan scan =
+        openScan(
+            service,
+            new Expression.Comparison(
+                ComparisonOperator.EQUAL,
+                column,
+                new Expression.Constant(column.type(), rows.get(row).get(columnIndex))));
+    assertThat(TestWarehouse.readRows(scan)).containsExactly(rows.get(row));
+    return scan.getStatistics();
+  }
+
+  @Test
+  void readsOnlyPagesAndThenNothingFromTheStore(@TempDir Path directory) throws IOException {
+    Queue<Runnable> fillJobs = new ConcurrentLinkedQueue<>();
+    ScanService service =
+        new ScanService(
+            new StoreReader(
+                warehouse.store, true, new DiskCache(directory, "a", 1 << 30), fillJobs::add),
+            1 << 30);
+
+    assertThat(lookUpRow(service, 70_000, 0).storeBytes())
+        .isBetween(1L, file.file().byteSize() / 8);
+    fillJobs.forEach(Runnable::run);
+    assertThat(lookUpRow(service, 190_000, 0).storeBytes()).isZero();
+  }
+
+  @Test
+  void fetchesTheColumnsOfASegmentConcurrentlyAndOnce() {
+    CountDownLatch pageReads = new CountDownLatch(3);
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.store) {
+          @Override
+          public void readRange(String name, long offset, int length, byte[] target)
+              throws IOException {
+            if (length > ParquetFooter.SMALL_FILE_BYTES) {
+              pageReads.countDown();
+              try {
+                assertThat(pageReads.await(1, TimeUnit.MINUTES))
+                    .as("three concurrent reads")
+                    .isTrue();
+              } catch (InterruptedException e) {
+                throw new IOException(e);
+              }
+            }
+            super.readRange(name, offset, length, target);
+          }
+        };
+    TableScan scan =
+        openScan(
+            new ScanService(new StoreReader(store, true, null, Runnable::run), 1 << 30),
+            Expression.TRUE);
+
+    assertThat(TestWarehouse.readRows(scan)).isEqualTo(rows);
+    assertThat(scan.getStatistics().storeBytes())
+        .isLessThan(file.file().byteSize() + ParquetFooter.SMALL_FILE_BYTES);
+  }
+}

@@ -13,15 +13,18 @@ import java.io.Reader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The partial states of {@code aggregate} in the replies of several attempts, as one source. */
-record StateMerge(PlanNode.Aggregate aggregate, List<byte[]> pages) implements BatchSource {
+/** The partial states of {@code node} in the replies of several attempts, as one source. */
+record StateMerge(PlanNode node, List<byte[]> pages) implements BatchSource {
   /** Larger outputs have many groups, which seldom repeat within a few attempts. */
   private static final int MAX_BYTES = 2 << 20;
 
   /** Returns null unless all that {@code fragment} outputs is the states of an aggregation. */
   static @Nullable StateMerge tryCreate(Fragment fragment, List<TaskOutput.Exchanged> outputs) {
-    if (!(fragment.root() instanceof PlanNode.Aggregate aggregate
-        && aggregate.step() == PlanNode.Step.PARTIAL
+    PlanNode root = fragment.root();
+    boolean isPartial =
+        (root instanceof PlanNode.Aggregate aggregate && aggregate.step() == PlanNode.Step.PARTIAL)
+            || (root instanceof PlanNode.TopKeys top && top.step() == PlanNode.Step.PARTIAL);
+    if (!(isPartial
         && fragment.destination() instanceof Fragment.ToExchanges destination
         && destination.exchanges().size() == 1
         && destination.keySources().isEmpty())) {
@@ -35,9 +38,9 @@ record StateMerge(PlanNode.Aggregate aggregate, List<byte[]> pages) implements B
                     requireNonNull(output.exchanges().get(exchange.id())).inlinePages().stream())
             .toList();
     return exchange.filter().equals(Expression.TRUE)
-            && exchange.columns().equals(aggregate.outputs())
+            && exchange.columns().equals(root.outputs())
             && pages.stream().mapToLong(page -> page.length).sum() <= MAX_BYTES
-        ? new StateMerge(aggregate, pages)
+        ? new StateMerge(root, pages)
         : null;
   }
 

@@ -361,11 +361,7 @@ public final class TaskService implements AutoCloseable {
                   attempt,
                   sinks ->
                       executor.mergeStates(
-                          merge.aggregate(),
-                          merge,
-                          attempt,
-                          sinks,
-                          template.statement().priority()))
+                          merge.node(), merge, attempt, sinks, template.statement().priority()))
               .run(context);
         };
     return CompletableFuture.supplyAsync(

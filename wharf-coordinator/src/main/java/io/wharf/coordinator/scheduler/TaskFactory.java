@@ -227,7 +227,9 @@ final class TaskFactory {
   private int chooseBucketCount(Stage stage, List<Task> tasks) {
     if (stage.fragment.distribution() != Fragment.Distribution.SOURCE
         || stage.scans.isEmpty()
-        || !stage.exchangeProducers.isEmpty()
+        || (!stage.exchangeProducers.isEmpty()
+            && PlanNodes.collect(stage.fragment.root(), PlanNode.Join.class).stream()
+                .anyMatch(join -> join.kind() != PlanNode.JoinKind.MARK))
         || stage.consumers.size() != 1
         || stage.consumers.iterator().next().exchangeProducers.size() != 1) {
       return maxBucketCount;

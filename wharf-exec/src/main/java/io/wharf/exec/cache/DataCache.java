@@ -50,6 +50,12 @@ public final class DataCache {
    */
   private static final int RESULT_SHARE_RATIO = 10;
 
+  /**
+   * Packed join tables get one in this many bytes. They take seconds to build and are used seldom,
+   * so among the results, which are admitted by frequency, they would not stay.
+   */
+  private static final int PACKED_TABLE_SHARE_RATIO = 24;
+
   /** Whole small files get one in this many bytes: they serve only until columns are cached. */
   private static final int CONTENT_SHARE_RATIO = 32;
 
@@ -63,6 +69,7 @@ public final class DataCache {
   private final FileBundler bundler;
   private final ByteBoundedCache cache;
   private final ByteBoundedCache results;
+  private final ByteBoundedCache packedTables;
   private final Cache<ByteBoundedCache.Key<?>, AtomicInteger> partialReadCosts =
       Caffeine.newBuilder()
           .maximumSize(MAX_TRACKED_KEYS)
@@ -164,18 +171,28 @@ public final class DataCache {
     this.store = store;
     this.results = new ByteBoundedCache(maxBytes / RESULT_SHARE_RATIO);
     this.contents = new ByteBoundedCache(maxBytes / CONTENT_SHARE_RATIO);
-    this.cache = new ByteBoundedCache(maxBytes - results.getMaxBytes() - contents.getMaxBytes());
+    this.packedTables = new ByteBoundedCache(maxBytes / PACKED_TABLE_SHARE_RATIO);
+    this.cache =
+        new ByteBoundedCache(
+            maxBytes - results.getMaxBytes() - packedTables.getMaxBytes() - contents.getMaxBytes());
     this.bundler = new FileBundler(maxBytes / BUNDLED_FILE_RATIO, cache);
   }
 
   /** Returns the bytes that file content and results retain. */
   public long getRetainedBytes() {
-    return cache.getRetainedBytes() + contents.getRetainedBytes() + results.getRetainedBytes();
+    return cache.getRetainedBytes()
+        + contents.getRetainedBytes()
+        + results.getRetainedBytes()
+        + packedTables.getRetainedBytes();
   }
 
   /** Returns the cache of join tables and partial results. */
   public ByteBoundedCache getResults() {
     return results;
+  }
+
+  public ByteBoundedCache getPackedTables() {
+    return packedTables;
   }
 
   /** Drops everything but the content of the files that {@code isLive} accepts. */

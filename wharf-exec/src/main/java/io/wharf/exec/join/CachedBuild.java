@@ -2,7 +2,6 @@ package io.wharf.exec.join;
 
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.PlanKeys;
-import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.RowOperators;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.scan.TableScan;
@@ -12,9 +11,12 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.FileVersion;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
+import io.wharf.vector.BatchSplitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * build from other versions replaces it, so a table that changes leaves no stale entries.
  */
 public final class CachedBuild {
-  /** A table may take at most one in this many bytes of the cache. */
+  /** A table may take at most one in this many bytes of the cache, or of a statement's memory. */
   private static final int MAX_SHARE_RATIO = 2;
 
   private static final AtomicLong NEXT_TABLE_ID = new AtomicLong();
@@ -47,6 +49,24 @@ public final class CachedBuild {
     }
   }
 
+  /**
+   * Lets concurrent tasks share one attempt to pack a table, and remembers whether it succeeded.
+   */
+  private record PackingKey(Key table, List<Version> versions)
+      implements ByteBoundedCache.Key<Boolean> {
+    private static final long BYTES_PER_VERSION = 32;
+
+    @Override
+    public Class<Boolean> getValueClass() {
+      return Boolean.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(Boolean isPackable) {
+      return PlanKeys.estimateBytes(table.plan()) + BYTES_PER_VERSION * versions.size();
+    }
+  }
+
   private record Version(long fileId, int deletedCount) {}
 
   private record Entry(long tableId, List<Version> versions, JoinTable table, long retainedBytes) {}
@@ -59,12 +79,14 @@ public final class CachedBuild {
    */
   public record Probe(long tableId, UnaryOperator<BatchSink> operator) {}
 
+  private final TableScan scan;
   private final ByteBoundedCache cache;
   private final Key key;
   private final List<Version> versions;
 
-  private CachedBuild(ByteBoundedCache cache, Key key, List<Version> versions) {
-    this.cache = cache;
+  private CachedBuild(TableScan scan, Key key, List<Version> versions) {
+    this.scan = scan;
+    this.cache = scan.getResultCache();
     this.key = key;
     this.versions = versions;
   }
@@ -92,9 +114,7 @@ public final class CachedBuild {
     EvaluationContext.Conventions conventions =
         runtime.getContext().getEvaluationContext().getConventions();
     return new CachedBuild(
-        scan.getResultCache(),
-        new Key(node.right(), node.keys(), layout.buildColumns, conventions),
-        versions);
+        scan, new Key(node.right(), node.keys(), layout.buildColumns, conventions), versions);
   }
 
   /**
@@ -120,12 +140,73 @@ public final class CachedBuild {
     return entry == null ? null : entry.table();
   }
 
+  boolean mayBePackable(JoinLayout layout) {
+    return PackedTableBuilder.isApplicable(layout, countScannedRows());
+  }
+
+  /** Builds and caches a packed table on this thread, or returns null if the rows allow none. */
+  @Nullable JoinTable tryPackTable(TaskRuntime runtime, JoinLayout layout) {
+    AtomicReference<@Nullable JoinTable> ownTable = new AtomicReference<>();
+    boolean isPackable =
+        cache.get(
+            new PackingKey(key, versions),
+            () -> {
+              ownTable.set(packTable(runtime, layout));
+              return ownTable.get() != null;
+            });
+    if (!isPackable || ownTable.get() != null) {
+      return ownTable.get();
+    }
+    JoinTable sharedTable = findTable();
+    return sharedTable != null ? sharedTable : packTable(runtime, layout);
+  }
+
+  private @Nullable JoinTable packTable(TaskRuntime runtime, JoinLayout layout) {
+    PackedTableBuilder builder =
+        new PackedTableBuilder(
+            layout,
+            countScannedRows(),
+            runtime.getContext().getMemoryPool().getLimitBytes() / MAX_SHARE_RATIO);
+    BatchSink operators =
+        prependOperators(
+            key.plan(),
+            batch -> builder.accept(batch.selectColumns(layout.buildInputIndexes)),
+            runtime);
+    BatchSource rows = scan.selectMorsels(scan.planMorsels(scan.getFiles()));
+    BatchSource.Reader reader = rows.openReader();
+    for (int morsel = 0;
+        morsel < rows.getMorselCount()
+            && reader.read(morsel, batch -> BatchSplitter.emitSlices(batch, operators));
+        morsel++) {
+      runtime.checkpoint();
+    }
+    JoinTable table = builder.build();
+    if (table != null && findEntry() == null) {
+      scan.getPackedTableCache()
+          .put(
+              key,
+              new Entry(
+                  NEXT_TABLE_ID.incrementAndGet(), versions, table, table.computeRetainedBytes()));
+    }
+    return table;
+  }
+
+  private static BatchSink prependOperators(PlanNode node, BatchSink sink, TaskRuntime runtime) {
+    return node instanceof PlanNode.Scan
+        ? sink
+        : prependOperators(
+            PlanNodes.getChildren(node).getFirst(),
+            RowOperators.compile(node, runtime.getContext().getEvaluationContext()).apply(sink),
+            runtime);
+  }
+
+  private long countScannedRows() {
+    return scan.getFiles().stream().mapToLong(version -> version.file().rowCount()).sum();
+  }
+
   /** Caches {@code table} unless it is too large. */
   void offerTable(JoinTable table) {
-    long bytes = (long) JoinIndex.BYTES_PER_ROW * table.pages().getRowCount();
-    for (int page = 0; page < table.pages().getPageCount(); page++) {
-      bytes += Batches.getRetainedBytes(table.pages().getPage(page));
-    }
+    long bytes = table.computeRetainedBytes();
     // Replacing an equal table would change its id, and orphan the partial results that name it.
     if (bytes <= cache.getMaxBytes() / MAX_SHARE_RATIO && findEntry() == null) {
       cache.put(key, new Entry(NEXT_TABLE_ID.incrementAndGet(), versions, table, bytes));
@@ -133,7 +214,12 @@ public final class CachedBuild {
   }
 
   private @Nullable Entry findEntry() {
-    Entry entry = cache.find(key);
-    return entry != null && entry.versions().equals(versions) ? entry : null;
+    for (ByteBoundedCache tables : List.of(cache, scan.getPackedTableCache())) {
+      Entry entry = tables.find(key);
+      if (entry != null && entry.versions().equals(versions)) {
+        return entry;
+      }
+    }
+    return null;
   }
 }

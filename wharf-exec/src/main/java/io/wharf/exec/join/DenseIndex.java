@@ -70,11 +70,6 @@ final class DenseIndex extends JoinIndex {
     for (int row = 0; row < rowCount; row++) {
       ids[row] = heads[ids[row]] - 1;
     }
-    boolean[] nulls = column.nulls();
-    if (nulls != null) {
-      for (int row = 0; row < rowCount; row++) {
-        ids[row] |= nulls[row] ? BuildPages.NO_ROW : 0;
-      }
-    }
+    removeNullKeys(column, rowCount, ids);
   }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,19 @@ public final class HashJoin implements Producer {
       return probeTable(left, cachedTable, null, sinks);
     }
     Producer build = buildSinks -> right.produce(() -> selectBuildColumns(buildSinks.get()));
-    return join(left, build, 0, true, cachedBuild, null, sinks);
+    if (cachedBuild == null || !cachedBuild.mayBePackable(layout)) {
+      return join(left, build, 0, true, cachedBuild, null, sinks);
+    }
+    AtomicReference<@Nullable JoinTable> packedTable = new AtomicReference<>();
+    return runtime
+        .runForEach(1, _ -> packedTable.set(cachedBuild.tryPackTable(runtime, layout)))
+        .thenCompose(
+            _ -> {
+              JoinTable table = packedTable.get();
+              return table != null
+                  ? probeTable(left, table, null, sinks)
+                  : join(left, build, 0, true, cachedBuild, null, sinks);
+            });
   }
 
   private BatchSink selectBuildColumns(BatchSink sink) {

@@ -3,6 +3,7 @@ package io.wharf.exec.join;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
+import io.wharf.vector.LongColumn;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -53,6 +54,16 @@ abstract class JoinIndex {
   abstract void insertPage(int pageIndex);
 
   abstract Prober openProber();
+
+  /** Sets the ids of the rows whose key is NULL to {@link BuildPages#NO_ROW}. */
+  static void removeNullKeys(LongColumn keys, int rowCount, int[] ids) {
+    boolean[] nulls = keys.nulls();
+    if (nulls != null) {
+      for (int row = 0; row < rowCount; row++) {
+        ids[row] |= nulls[row] ? BuildPages.NO_ROW : 0;
+      }
+    }
+  }
 
   final boolean hasDuplicates() {
     return hasDuplicates;

@@ -1,5 +1,6 @@
 package io.wharf.exec.join;
 
+import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.expression.Variable;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,17 @@ import java.util.stream.IntStream;
  */
 record JoinTable(BuildPages pages, JoinIndex index, BuildColumn[] columns) {
   private static final int PAGES_PER_MORSEL = 8;
+
+  long computeRetainedBytes() {
+    long bytes =
+        index instanceof PackedIndex packed
+            ? packed.getRetainedBytes()
+            : (long) JoinIndex.BYTES_PER_ROW * pages.getRowCount();
+    for (int page = 0; page < pages.getPageCount(); page++) {
+      bytes += Batches.getRetainedBytes(pages.getPage(page));
+    }
+    return bytes;
+  }
 
   static CompletableFuture<JoinTable> build(
       TaskRuntime runtime, JoinLayout layout, BuildPages pages) {

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.CompleteAggregation;
 import io.wharf.exec.aggregate.PartialAggregation;
+import io.wharf.exec.aggregate.TopKeysOperator;
 import io.wharf.exec.join.HashJoin;
 import io.wharf.exec.result.CachedAggregation;
 import io.wharf.exec.sort.ExternalSorter;
@@ -58,6 +59,9 @@ final class PlanCompiler {
           aggregate.step() == PlanNode.Step.PARTIAL
               ? compilePartialAggregation(aggregate)
               : new CompleteAggregation(runtime, aggregate, compile(aggregate.input()));
+      case PlanNode.TopKeys top ->
+          new TopKeysOperator(
+              runtime, top, compile(top.input()), top.step() == PlanNode.Step.FINAL);
       case PlanNode.Join join ->
           new HashJoin(runtime, join, compile(join.left()), compile(join.right()));
       case PlanNode.Sort sort -> compileSort(sort, Long.MAX_VALUE);

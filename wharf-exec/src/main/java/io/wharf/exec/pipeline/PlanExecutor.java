@@ -1,6 +1,7 @@
 package io.wharf.exec.pipeline;
 
 import io.wharf.exec.aggregate.PartialAggregation;
+import io.wharf.exec.aggregate.TopKeysOperator;
 import io.wharf.exec.task.TaskContext;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
@@ -47,7 +48,7 @@ public final class PlanExecutor {
    * Like {@link #execute} of the PARTIAL {@code node}, but on {@code states} that it has output.
    */
   public CompletableFuture<Void> mergeStates(
-      PlanNode.Aggregate node,
+      PlanNode node,
       BatchSource states,
       TaskContext context,
       Supplier<BatchSink> outputs,
@@ -57,9 +58,12 @@ public final class PlanExecutor {
         priority,
         true,
         outputs,
-        runtime ->
-            PartialAggregation.createMerger(
-                runtime, node, sinks -> runtime.runInOrder(states, sinks)));
+        runtime -> {
+          Producer input = sinks -> runtime.runInOrder(states, sinks);
+          return node instanceof PlanNode.TopKeys top
+              ? new TopKeysOperator(runtime, top, input, true)
+              : PartialAggregation.createMerger(runtime, (PlanNode.Aggregate) node, input);
+        });
   }
 
   private CompletableFuture<Void> run(

@@ -156,6 +156,10 @@ public final class TableScan implements BatchSource {
     return claims;
   }
 
+  public ByteBoundedCache getPackedTableCache() {
+    return cache.getPackedTables();
+  }
+
   public ByteBoundedCache getResultCache() {
     return cache.getResults();
   }

@@ -26,6 +26,7 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -45,6 +46,9 @@ final class Fragmenter {
   /** The most partial groups, from all workers together, that the coordinator merges by itself. */
   private static final double MAX_GATHERED_GROUP_COUNT = 100_000;
 
+  /** Relays merge the partial groups of more workers into at most this many outputs. */
+  private static final int MAX_GATHERED_OUTPUT_COUNT = 32;
+
   private static final double MIN_PARTITIONED_SERIES_LENGTH = 100_000;
 
   private final OptimizerContext context;
@@ -52,6 +56,7 @@ final class Fragmenter {
   private final KeyFilterPlanner keyFilters;
   private final JoinDistributor joins;
   private final int workerCount;
+  private final boolean hasTarget;
   private final Map<Integer, FragmentGraph.Producer> sharedProducers = new HashMap<>();
 
   Fragmenter(
@@ -59,6 +64,7 @@ final class Fragmenter {
     this.context = context;
     this.graph = graph;
     this.workerCount = workerCount;
+    this.hasTarget = targetScanId.isPresent();
     this.keyFilters = new KeyFilterPlanner(context.getEstimator(), targetScanId);
     this.joins = new JoinDistributor(this, graph, keyFilters, context.getEstimator(), workerCount);
   }
@@ -91,14 +97,15 @@ final class Fragmenter {
           appendToAll(distributeFiltered(filter.input(), filter.predicate()), filter);
       case Series _, Project _, Expand _ ->
           appendToAll(distribute(PlanNodes.getChildren(node).getFirst()), node);
-      case Aggregate aggregate -> List.of(distributeAggregate(aggregate));
+      case Aggregate aggregate ->
+          List.of(distributeAggregate(aggregate, distribute(aggregate.input())));
       case Join join -> List.of(joins.distribute(join));
       case Sort sort -> List.of(graph.gather(distribute(sort.input())).append(sort));
       case Limit limit -> List.of(distributeLimit(limit));
       case Window window -> distributeFiltered(window, Expression.TRUE);
       case UnionAll union -> distributeUnion(union);
       case CteReference reference -> List.of(readSharedPlan(reference));
-      case Barrier _, ExchangeInput _ ->
+      case Barrier _, TopKeys _, ExchangeInput _ ->
           throw new IllegalArgumentException("not a node of an optimized plan: " + node);
     };
   }
@@ -129,8 +136,7 @@ final class Fragmenter {
         && context.getEstimator().estimateRowCount(series) >= MIN_PARTITIONED_SERIES_LENGTH;
   }
 
-  private Branch distributeAggregate(Aggregate aggregate) {
-    List<Branch> inputs = distribute(aggregate.input());
+  private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
     List<Variable> keys = aggregate.keys();
     if (isGroupedBy(inputs, keys)
         || !aggregate.calls().stream()
@@ -140,7 +146,8 @@ final class Fragmenter {
     }
     boolean gathers =
         keys.isEmpty()
-            || context.getEstimator().estimateRowCount(aggregate) * workerCount
+            || context.getEstimator().estimateRowCount(aggregate)
+                    * Math.min(workerCount, MAX_GATHERED_OUTPUT_COUNT)
                 <= MAX_GATHERED_GROUP_COUNT;
     DistinctSplitter.Split split = DistinctSplitter.trySplit(aggregate, context, workerCount);
     if (split == null) {
@@ -185,9 +192,11 @@ final class Fragmenter {
 
   private Branch distributeLimit(Limit limit) {
     List<SortKey> ordering = limit.input() instanceof Sort sort ? sort.keys() : List.of();
-    List<Branch> inputs =
-        distribute(limit.input() instanceof Sort sort ? sort.input() : limit.input());
     long rowCount = RowLimit.of(limit).getInputRowCount();
+    List<Branch> inputs =
+        limit.input() instanceof Sort sort
+            ? distributeSortInput(sort, rowCount)
+            : distribute(limit.input());
     Branch gathered =
         graph.gather(
             isGroupedBy(inputs, List.of())
@@ -199,6 +208,20 @@ final class Fragmenter {
                             RowLimit.keepFirstRows(input.root(), ordering, rowCount),
                             input.distribution())));
     return (ordering.isEmpty() ? gathered : gathered.append(limit.input())).append(limit);
+  }
+
+  /** Distributes the input of {@code sort}, of which only the first {@code rowCount} rows count. */
+  private List<Branch> distributeSortInput(Sort sort, long rowCount) {
+    // The target of a modification must be scanned exactly once.
+    TopGroupPlanner topGroups =
+        hasTarget ? null : TopGroupPlanner.tryCreate(sort, rowCount, context, workerCount);
+    if (topGroups == null) {
+      return distribute(sort.input());
+    }
+    Branch groups =
+        distributeAggregate(
+            topGroups.getAggregate(), List.of(topGroups.distributeInput(this, graph)));
+    return List.of(sort.input() instanceof Project project ? groups.append(project) : groups);
   }
 
   private List<Branch> distributeUnion(UnionAll union) {

@@ -2,10 +2,12 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
+import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.KeySource;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Filter;
@@ -15,6 +17,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.vector.Batch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +25,15 @@ import java.util.Set;
 /** Chooses how the rows of a join's build side reach the tasks that probe them. */
 final class JoinDistributor {
   private static final double MAX_REPLICATED_ROW_COUNT = 2_000_000;
+  private static final double MAX_PACKED_ROW_COUNT = 1 << 27;
+  private static final double MIN_PROBE_ROWS_PER_PACKED_ROW = 32;
+
+  /** Packing this many build rows takes less time than sending one probe row to another node. */
+  private static final double PACKED_ROWS_PER_SHUFFLED_ROW = 16;
+
+  /** The same for a table that may turn out to have too many values to be packed, and spill. */
+  private static final double UNCOUNTED_ROWS_PER_SHUFFLED_ROW = 4;
+
   private static final int MAX_REPLICATED_VALUES_ROW_COUNT = 1000;
   private static final double SMALL_BUILD_ROW_COUNT = 100_000;
   private static final double MAX_BROADCAST_ROW_COUNT = 10_000_000;
@@ -51,7 +63,9 @@ final class JoinDistributor {
     boolean singleProbe = probes.size() == 1 && probes.getFirst().isSingle();
     // Whether a build row has a match is known only to a task that sees all candidate probe rows.
     boolean allowsCopies = singleProbe || !join.kind().tracksBuildMatches();
-    if (allowsCopies && keySources.isEmpty() && isReplicable(join.right())) {
+    if (allowsCopies
+        && keySources.isEmpty()
+        && isReplicable(join.right(), computeMaxReplicatedRowCount(join, probes))) {
       return attachBuild(join, graph.merge(probes), replicate(join.right()), List.of());
     }
     List<Branch> builds = fragmenter.distribute(join.right());
@@ -135,14 +149,50 @@ final class JoinDistributor {
     return equal;
   }
 
+  /**
+   * A worker packs a table with a unique, dense integer key and few distinct values in its other
+   * columns into a few bits for each row, and caches it. Such a build side may be much larger.
+   */
+  private double computeMaxReplicatedRowCount(Join join, List<Branch> probes) {
+    if (join.keys().size() != 1
+        || join.keys().getFirst().nullsEqual()
+        || probes.stream()
+            .anyMatch(probe -> probe.distribution() != Fragment.Distribution.SOURCE)) {
+      return MAX_REPLICATED_ROW_COUNT;
+    }
+    double probeRowCount = estimator.estimateRowCount(join.left());
+    Variable key = join.keys().getFirst().right();
+    Set<Variable> payload = new HashSet<>(join.outputs());
+    payload.addAll(Expressions.collectVariables(join.condition()));
+    payload.retainAll(join.right().outputs());
+    if (probeRowCount <= MIN_PROBE_ROWS_PER_PACKED_ROW * MAX_REPLICATED_ROW_COUNT
+        || payload.contains(key)
+        || payload.stream().anyMatch(column -> column.type().hasUnequalEquivalents())
+        || !estimator.isDenseKey(join.right(), key)) {
+      return MAX_REPLICATED_ROW_COUNT;
+    }
+    List<Variable> counted = payload.stream().filter(estimator::hasDistinctCount).toList();
+    if (estimator.multiplyDistinctCounts(counted) > Batch.MAX_ROWS) {
+      return MAX_REPLICATED_ROW_COUNT;
+    }
+    double rowsPerShuffledRow =
+        counted.size() == payload.size()
+            ? PACKED_ROWS_PER_SHUFFLED_ROW
+            : UNCOUNTED_ROWS_PER_SHUFFLED_ROW;
+    return Math.clamp(
+        probeRowCount
+            * Math.min(rowsPerShuffledRow / workerCount, 1 / MIN_PROBE_ROWS_PER_PACKED_ROW),
+        MAX_REPLICATED_ROW_COUNT,
+        MAX_PACKED_ROW_COUNT);
+  }
+
   /** Returns whether every task can cheaply compute the same rows of {@code node} by itself. */
-  private boolean isReplicable(PlanNode node) {
+  private boolean isReplicable(PlanNode node, double maxRowCount) {
     return !PlanNodes.containsMatch(
             node,
             descendant ->
                 switch (descendant) {
-                  case Scan scan ->
-                      estimator.estimateScannedRowCount(scan) > MAX_REPLICATED_ROW_COUNT;
+                  case Scan scan -> estimator.estimateScannedRowCount(scan) > maxRowCount;
                   case Values values -> values.rows().size() > MAX_REPLICATED_VALUES_ROW_COUNT;
                   case Filter _, Project _ -> false;
                   default -> true;

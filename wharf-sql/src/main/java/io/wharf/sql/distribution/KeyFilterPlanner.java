@@ -25,6 +25,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -170,6 +171,7 @@ final class KeyFilterPlanner {
         }
       }
       case Barrier _,
+          TopKeys _,
           Limit _,
           Expand _,
           Values _,

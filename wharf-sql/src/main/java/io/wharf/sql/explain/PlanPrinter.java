@@ -24,6 +24,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -143,6 +144,15 @@ public final class PlanPrinter {
               + "]"
               + formatClause(" by ", expressions.printAll(aggregate.keys()))
               + formatClause(": ", join(aggregate.calls(), this::describeCall));
+      case TopKeys top ->
+          "TopKeys ["
+              + toLowerCase(top.step())
+              + "] "
+              + top.count()
+              + " by "
+              + describeSortKey(top.measure())
+              + ": "
+              + expressions.printAll(top.keys());
       case Expand expand ->
           "Expand [projections="
               + expand.projections().size()

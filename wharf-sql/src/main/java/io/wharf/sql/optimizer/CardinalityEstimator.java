@@ -33,6 +33,7 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.ScanColumn;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -40,6 +41,7 @@ import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.type.Domain;
 import io.wharf.type.Intervals;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.type.Value.LongValue;
@@ -62,6 +64,7 @@ public final class CardinalityEstimator {
   private static final double PATTERN_SELECTIVITY = 0.1;
   private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.25;
   private static final double DEFAULT_SERIES_LENGTH = 1000;
+  private static final double MAX_DENSE_RANGE_PER_ROW = 2;
   private static final double MAX_ROW_COUNT = 1e100;
 
   private final Statistics statistics;
@@ -139,6 +142,26 @@ public final class CardinalityEstimator {
     return selectivity;
   }
 
+  /**
+   * Returns whether {@code column} of {@code node} has room for a value per row, and little more.
+   */
+  public boolean isDenseKey(PlanNode node, Variable column) {
+    double _ = estimateRowCount(node);
+    ColumnEstimate estimate = getColumn(column);
+    double range = estimate.maximum() - estimate.minimum() + 1;
+    return column.type().getPhysicalType() == PhysicalType.LONG
+        && range >= estimate.sourceRowCount()
+        && range <= MAX_DENSE_RANGE_PER_ROW * estimate.sourceRowCount();
+  }
+
+  /** Returns false for strings without a sketch, such as those of adopted files. */
+  public boolean hasDistinctCount(Variable column) {
+    ColumnEstimate estimate = getColumn(column);
+    return !column.type().isString()
+        || estimate.isCounted()
+        || estimate.distinctCount() < estimate.sourceRowCount();
+  }
+
   double estimateSelectivity(Expression predicate) {
     return estimateSelectivity(predicate, this::getColumn);
   }
@@ -175,7 +198,7 @@ public final class CardinalityEstimator {
       case Expand expand -> inputRowCount * expand.projections().size();
       case Join join -> estimateJoin(join);
       case Limit limit -> Math.min(inputRowCount, (double) RowLimit.of(limit).count());
-      case Barrier _, Sort _, Window _ -> inputRowCount;
+      case Barrier _, TopKeys _, Sort _, Window _ -> inputRowCount;
       case UnionAll union -> {
         defineColumns(Plans.assignAll(union.outputs(), union.inputs().getFirst().outputs()));
         yield inputRowCount;
@@ -297,7 +320,8 @@ public final class CardinalityEstimator {
         : ColumnEstimate.ofDistinctCount(multiplyDistinctCounts(collectVariables(expression)));
   }
 
-  private double multiplyDistinctCounts(Collection<Variable> variables) {
+  /** Returns an upper estimate of the distinct combinations of {@code variables}. */
+  public double multiplyDistinctCounts(Collection<Variable> variables) {
     double product = 1;
     for (Variable variable : variables) {
       product *= getColumn(variable).distinctCount();

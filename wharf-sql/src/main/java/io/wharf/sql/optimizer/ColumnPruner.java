@@ -21,6 +21,7 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.ScanColumn;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -79,6 +80,7 @@ final class ColumnPruner {
             retain(scan.outputs(), required));
       }
       // COPY validates the columns that it reads, so a discarded one must still be read.
+      case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
       case ExternalInput _, ExchangeInput _ -> node;
       case Values(var rows, var outputs) ->
           new Values(pruneRows(rows, outputs, required), retain(outputs, required));

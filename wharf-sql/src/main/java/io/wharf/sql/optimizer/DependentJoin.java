@@ -38,6 +38,7 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -276,6 +277,7 @@ final class DependentJoin {
       case Values(var rows, var outputs) -> unnest(new Expand(Plans.ONE_ROW, rows, outputs));
       case Expand expand -> unnestExpand(expand);
       case UnionAll union -> unnestUnion(union);
+      case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
       case Scan _, ExternalInput _, CteReference _, ExchangeInput _ ->
           throw new IllegalStateException("correlated leaf: " + node);
     };

@@ -79,6 +79,11 @@ public final class OptimizerContext {
     return variable;
   }
 
+  /** Returns a copy of {@code plan} with its own variables and scans, and no unused column. */
+  public PlanNode copyPlan(PlanNode plan) {
+    return new PlanCopier(new ColumnPruner().prune(plan, plan.outputs()), this).getCopy();
+  }
+
   void reserveScanId(int scanId) {
     nextScanId = Math.max(nextScanId, scanId + 1);
   }

@@ -26,6 +26,7 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.ScanColumn;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -163,6 +164,7 @@ public final class PlanCopier {
               mapAll(calls, this::copyWindowCall),
               rankLimit);
       case UnionAll(var inputs, var outputs) -> new UnionAll(inputs, renameAll(outputs));
+      case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
       case Filter _, Barrier _, Limit _, CteReference _, ExchangeInput _ -> node;
     };
   }

@@ -29,6 +29,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -93,6 +94,7 @@ final class PlanValidator {
         addAvailable(inputs.getFirst());
         PlanVariables.collectUsed(node).forEach(this::checkAvailable);
       }
+      case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
       case Barrier _, ExternalInput _, ExchangeInput _ -> {}
     }
     return outputs;

@@ -139,6 +139,29 @@ public sealed interface PlanNode {
     }
   }
 
+  /**
+   * Finds the keys that may have one of the {@code count} greatest sums of a measure over all
+   * tasks. Its rows are the keys and then {@code isRest}, which marks a row that stands for every
+   * key that is not listed.
+   *
+   * <p>The PARTIAL step reads one row for each key, and emits a summary with two {@code bounds}
+   * columns. The FINAL step reads summaries, and emits the candidates without bounds.
+   */
+  record TopKeys(
+      PlanNode input,
+      List<Variable> keys,
+      SortKey measure,
+      int count,
+      Step step,
+      Variable isRest,
+      List<Variable> bounds)
+      implements PlanNode {
+    @Override
+    public List<Variable> outputs() {
+      return concatenate(concatenate(keys, List.of(isRest)), bounds);
+    }
+  }
+
   /** Emits each input row once for each projection: the input of GROUPING SETS. */
   record Expand(PlanNode input, List<List<Expression>> projections, List<Variable> outputs)
       implements PlanNode {}

@@ -16,6 +16,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -37,6 +38,7 @@ public final class PlanNodes {
       case Barrier barrier -> List.of(barrier.input());
       case Project project -> List.of(project.input());
       case Aggregate aggregate -> List.of(aggregate.input());
+      case TopKeys top -> List.of(top.input());
       case Expand expand -> List.of(expand.input());
       case Join join -> List.of(join.left(), join.right());
       case Sort sort -> List.of(sort.input());
@@ -60,6 +62,8 @@ public final class PlanNodes {
           new Aggregate(mapper.apply(input), keys, calls, step);
       case Expand(var input, var projections, var outputs) ->
           new Expand(mapper.apply(input), projections, outputs);
+      case TopKeys(var input, var keys, var measure, var count, var step, var isRest, var bounds) ->
+          new TopKeys(mapper.apply(input), keys, measure, count, step, isRest, bounds);
       case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
       case Sort(var input, var keys) -> new Sort(mapper.apply(input), keys);
       case Limit(var input, var count, var offset) -> new Limit(mapper.apply(input), count, offset);
@@ -91,6 +95,7 @@ public final class PlanNodes {
           Series _,
           Barrier _,
           Aggregate _,
+          TopKeys _,
           Sort _,
           Window _,
           UnionAll _,
@@ -122,6 +127,7 @@ public final class PlanNodes {
           Series _,
           Barrier _,
           Aggregate _,
+          TopKeys _,
           Sort _,
           Window _,
           UnionAll _,

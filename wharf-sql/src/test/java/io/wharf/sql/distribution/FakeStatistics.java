@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param distinctCounts keyed by column name
  */
-record FakeStatistics(Map<String, Long> rowCounts, Map<String, Long> distinctCounts)
+record FakeStatistics(
+    Map<String, Long> rowCounts, Map<String, Long> distinctCounts, int workerCount)
     implements Statistics {
   @Override
   public long estimateRowCount(Scan scan, Map<Integer, Domain> domains) {
@@ -44,6 +45,6 @@ record FakeStatistics(Map<String, Long> rowCounts, Map<String, Long> distinctCou
 
   @Override
   public int getWorkerCount() {
-    return 3;
+    return workerCount;
   }
 }

@@ -152,6 +152,6 @@ class PlanEquivalenceTest {
     StatementGenerator.TABLE_NAMES.forEach(
         name ->
             rowCounts.put(name, ESTIMATED_ROW_COUNTS[random.nextInt(ESTIMATED_ROW_COUNTS.length)]));
-    return new FakeStatistics(rowCounts, Map.of("a", 1_000_000_000L, "b", 100L));
+    return new FakeStatistics(rowCounts, Map.of("a", 1_000_000_000L, "b", 100L), 3);
   }
 }

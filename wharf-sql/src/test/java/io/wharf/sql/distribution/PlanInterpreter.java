@@ -30,6 +30,7 @@ import io.wharf.sql.plan.PlanNode.ScanColumn;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
@@ -119,6 +120,8 @@ final class PlanInterpreter {
               partition -> computeWindow(window, partition));
       case UnionAll(var inputs, var outputs) ->
           flatMap(inputs, input -> bindAll(outer, outputs, collectValues(input, outer)));
+      case TopKeys _ ->
+          throw new UnsupportedOperationException("only plans for many workers have " + node);
       case Barrier barrier -> run(barrier.input(), outer);
       case CteReference reference ->
           bindAll(outer, reference.outputs(), collectValues(reference.plan(), outer));

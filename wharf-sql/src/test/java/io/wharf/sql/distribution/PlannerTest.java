@@ -59,7 +59,8 @@ class PlannerTest {
               "ship_date",
               365L,
               "region",
-              12L));
+              12L),
+          3);
 
   private final FakeSession session =
       new FakeSession(

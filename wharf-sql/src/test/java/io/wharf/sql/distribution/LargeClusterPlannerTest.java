@@ -1,0 +1,72 @@
+package io.wharf.sql.distribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.sql.binder.FakeSession;
+import io.wharf.sql.explain.PlanPrinter;
+import io.wharf.sql.plan.DistributedPlan;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Checks what moves between 300 workers. No string column has a distinct count. */
+class LargeClusterPlannerTest {
+  private static final FakeStatistics STATISTICS =
+      new FakeStatistics(
+          Map.of("orders", 3_000_000_000L, "accounts", 30_000_000L, "stores", 500L),
+          Map.of("account_id", 30_000_000L, "store_id", 500L, "balance", 1_000_000L),
+          300);
+
+  private final FakeSession session =
+      new FakeSession(
+          """
+          CREATE TABLE orders (account_id bigint, store_id integer, amount numeric(12,2), ratio float8, note text);
+          CREATE TABLE accounts (account_id bigint, tier text, balance integer);
+          CREATE TABLE stores (store_id integer, region text);
+          """);
+
+  @Test
+  void replicatesLargeDimensionOnlyIfItMayBePacked() {
+    String template =
+        "SELECT %s, count(*) FROM orders JOIN accounts USING (account_id) WHERE %s GROUP BY 1";
+    assertThat(explain(template.formatted("tier", "true"))).contains("accounts [replicated]");
+    assertThat(explain(template.formatted("balance", "true"))).doesNotContain("[replicated]");
+    assertThat(explain(template.formatted("tier", "store_id < 50"))).doesNotContain("[replicated]");
+  }
+
+  @Test
+  void gathersFewGroupsThroughRelays() {
+    assertThat(
+            explain("SELECT region, count(*) FROM orders JOIN stores USING (store_id) GROUP BY 1"))
+        .doesNotContain("[hash");
+  }
+
+  @Test
+  void findsTopGroupsByThresholdsOnlyForManyGroupsAndAnAdditiveMeasure() {
+    String template =
+        "SELECT %s, %s FROM orders WHERE store_id < 2 GROUP BY 1 ORDER BY 2 %s, 1 LIMIT %d";
+    assertThat(explain(template.formatted("account_id", "sum(amount)", "DESC", 20)))
+        .contains("TopKeys [partial] 20");
+    assertThat(
+            List.of(
+                template.formatted("account_id", "sum(amount)", "ASC", 20),
+                template.formatted("account_id", "sum(amount)", "DESC", 5000),
+                template.formatted("account_id", "sum(ratio)", "DESC", 20),
+                template.formatted("account_id", "avg(amount)", "DESC", 20),
+                template.formatted("account_id", "count(DISTINCT amount)", "DESC", 20),
+                template.formatted("store_id", "sum(amount)", "DESC", 20)))
+        .noneMatch(sql -> explain(sql).contains("TopKeys"));
+  }
+
+  private String explain(String sql) {
+    DistributedPlan plan =
+        Planner.plan(
+            session.bindLogical(sql),
+            List.of(),
+            ExpressionInterpreter::evaluateConstant,
+            STATISTICS,
+            () -> {});
+    DistributedPlanValidator.validate(plan);
+    return String.join("\n", PlanPrinter.print(plan));
+  }
+}

@@ -1,0 +1,86 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the plans that move few bytes between many workers with plans that shuffle. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FewBytesTest {
+  @TempDir static Path directory;
+  private static InProcessCluster cluster;
+  private static SqlClient client;
+
+  /** The keys are skewed, and NULL is a frequent one. */
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = InProcessCluster.startWithWorkers(directory, 40);
+    client = cluster.connect(0);
+    client.execute(
+        "CREATE TABLE t (id bigint, part integer, k bigint, name text, v numeric(12,2)) WITH (partitioning = 'part', auto_compaction = false)",
+        """
+        INSERT INTO t SELECT id, id / 6000, nullif(k, 3), 'n' || nullif(k, 5), (id * 31 % 997) / 100.0
+        FROM (SELECT id, power(1e9::float8, (id * 1000003 % 600011) / 600011.0::float8)::bigint AS k
+              FROM generate_series(0::bigint, 599999) id) s
+        """);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  /** A limit of 1,000 is too large for thresholds. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "k, sum(v)",
+        "name, count(*), max(v), avg(v)",
+        "id, count(*)",
+        "id, sum(v)",
+        "k, sum(v - 5)",
+        "k, sum(-v)",
+        "k, sum(CASE WHEN k = 2 AND part = 7 THEN -1000 ELSE v END)",
+        "k, sum(CASE WHEN id % 97 = 0 THEN -1 ELSE v END)",
+        "k, sum(CASE WHEN k % 9001 <> 77 THEN v END)",
+        "k, sum(CASE WHEN part > 0 THEN v END)",
+        "k, sum(v * 1e20)",
+        "k + 1, count(*) FILTER (WHERE part = 3 OR k > 9)"
+      })
+  void findsTheSameTopGroupsByThresholds(String columns) {
+    for (String nulls : List.of("FIRST", "LAST")) {
+      String ordering = " ORDER BY 2 DESC NULLS " + nulls + ", 1 LIMIT ";
+      String groups = "SELECT " + columns + " FROM t GROUP BY 1" + ordering;
+      assertThat(client.query("EXPLAIN " + groups + "12 OFFSET 1")).contains("TopKeys");
+      assertThat(client.query(groups + "12 OFFSET 1"))
+          .isEqualTo(
+              client.query("SELECT * FROM (" + groups + "1000) g" + ordering + "12 OFFSET 1"));
+    }
+  }
+
+  @Test
+  void findsNoTopGroupInNoRows() {
+    assertThat(
+            client.query(
+                "SELECT k, sum(v) FROM t WHERE id % 7 <> id % 7 GROUP BY 1 ORDER BY 2 DESC LIMIT 5"))
+        .isEmpty();
+  }
+
+  @Test
+  void aggregatesOnlyCandidatesInTheSecondScan() {
+    assertThat(
+            client.query(
+                "EXPLAIN ANALYZE SELECT k, sum(v) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 5"))
+        .containsPattern("sum\\(sum_state\\) +\\(rows: 5,");
+  }
+}

@@ -46,7 +46,7 @@ final class ArrayOperands {
     for (String element : ArrayText.parse(literal.text())) {
       Value value = element == null ? Value.NULL : Value.of(element);
       StoredText text = state.findStoredText();
-if (text != null) {
+      if (text != null) {
         text.observeLiteral(value, literal, elements.size());
       }
       elements.add(new Expression.Constant(Type.UNKNOWN, value));

@@ -41,7 +41,7 @@ final class ExpressionBinder {
       state.addDepth(-1);
       state.getParameters().inferFrom(bound);
       StoredText text = state.findStoredText();
-if (text != null) {
+      if (text != null) {
         text.observeBinding(expression, bound);
       }
       return bound;

@@ -1,51 +1,82 @@
 package io.wharf.worker;
 
-import io.wharf.error.WharfException;
+import io.wharf.error.Completions;
+import io.wharf.worker.protocol.ExchangePages;
+import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.StatementContext;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Arrays;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 
-/**
- * Bounds the tasks that a worker runs at once; the others wait in order of arrival. A task that
- * waits for the store keeps its threads and their buffers, which no pool accounts for. Thread-safe.
- *
- * <p>Invariant: a task counts only for its lease, so long or stalled tasks cannot exclude others.
- */
+/** Decides when the tasks that a worker receives start. Thread-safe. */
 final class TaskAdmission {
-  private static final long HEAP_BYTES_PER_TASK_THREAD = 64 << 20;
-  private static final int MIN_TASK_COUNT = 16;
+  private static final long HEAP_BYTES_PER_TASK_THREAD = 50 << 20;
+  private static final int MIN_TASK_COUNT = 20;
+  private static final Duration TASK_LEASE = Duration.ofMillis(200);
+  private static final int MIN_BULK_INPUT_MEBIBYTES = 6;
+  private static final int MEMORY_PER_INPUT_BYTE = 4;
+  private static final int MIN_BULK_TASK_COUNT = 4;
+  private static final Duration BULK_LEASE = Duration.ofSeconds(10);
 
-  private final Semaphore permits;
-  private final Duration lease;
+  /** Dense keys are serialized in one byte each. */
+  private static final int KEY_SET_EXPANSION = Long.BYTES;
 
-  TaskAdmission(int maxTaskCount, Duration lease) {
-    this.permits = new Semaphore(maxTaskCount, true);
-    this.lease = lease;
-  }
+  private final AttemptRegistry attempts;
 
-  static TaskAdmission create(int threadCount) {
+  /** A task that waits for the store keeps its threads and buffers, which no pool accounts for. */
+  private final TaskQueue allTasks;
+
+  /**
+   * Tasks with large exchange inputs or key sets take a permit for each MiB, so that a few run in
+   * memory instead of all of them spilling.
+   */
+  private final TaskQueue bulkTasks;
+
+  private final int maxTaskMebibytes;
+
+  TaskAdmission(AttemptRegistry attempts, int threadCount, long operatorMemoryBytes) {
+    this.attempts = attempts;
     long taskCount = Runtime.getRuntime().maxMemory() / threadCount / HEAP_BYTES_PER_TASK_THREAD;
-    return new TaskAdmission(
-        Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE), Duration.ofMillis(200));
+    allTasks = new TaskQueue(Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE), TASK_LEASE);
+    maxTaskMebibytes = Math.clamp((operatorMemoryBytes >> 20) / MIN_BULK_TASK_COUNT, 1, 1 << 20);
+    bulkTasks = new TaskQueue(MIN_BULK_TASK_COUNT * maxTaskMebibytes, BULK_LEASE);
   }
 
-  <T> T run(Supplier<T> task) {
-    try {
-      permits.acquire();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw WharfException.from(e);
+  /** Runs {@code action} once {@code task} is admitted, unless it is canceled first. */
+  <T> T runTask(RunTask task, Supplier<T> action) {
+    long inputMebibytes = computeInputBytes(task) >> 20;
+    Supplier<T> countedAction = () -> runQueued(allTasks, 1, task, action);
+    if (inputMebibytes < MIN_BULK_INPUT_MEBIBYTES) {
+      return countedAction.get();
     }
-    CompletableFuture<Boolean> end = new CompletableFuture<>();
-    var _ =
-        end.completeOnTimeout(false, lease.toNanos(), TimeUnit.NANOSECONDS)
-            .thenRun(permits::release);
-    try {
-      return task.get();
-    } finally {
-      end.complete(true);
+    int weight = (int) Math.min(MEMORY_PER_INPUT_BYTE * inputMebibytes, maxTaskMebibytes);
+    return runQueued(bulkTasks, weight, task, countedAction);
+  }
+
+  private <T> T runQueued(TaskQueue queue, int weight, RunTask task, Supplier<T> action) {
+    StatementContext statement = task.statement();
+    try (TaskQueue.Ticket ticket =
+        queue.enqueueTask(statement.userName(), statement.statementId(), weight)) {
+      Completions.await(
+          ticket.getAdmission(),
+          () -> {
+            if (attempts.isCanceledBeforeStart(task.getAttemptId())) {
+              throw new CancellationException();
+            }
+          });
+      return action.get();
     }
+  }
+
+  private static long computeInputBytes(RunTask task) {
+    long bytes = 0;
+    for (ExchangePages input : task.inputs().values()) {
+      bytes += Arrays.stream(input.byteCounts()).sum();
+    }
+    for (byte[] keySet : task.keySets().values()) {
+      bytes += (long) KEY_SET_EXPANSION * keySet.length;
+    }
+    return bytes;
   }
 }

@@ -2,12 +2,15 @@ package io.wharf.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.FileAdopter;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
 import io.wharf.exec.copy.RejectedRow;
+import io.wharf.exec.pipeline.CpuAccount;
 import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.exec.pipeline.PlanExecutor;
 import io.wharf.exec.pipeline.Priority;
@@ -62,6 +65,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -92,6 +96,15 @@ public final class TaskService implements AutoCloseable {
   private final ReclaimableMemory reclaimableMemory;
   private final SpillQuotas spillQuotas;
   private final CacheReplicator replicator;
+
+  /**
+   * A node does not learn of a statement's end, so its account expires after its last task starts.
+   */
+  private final Cache<UUID, CpuAccount> cpuAccounts =
+      Caffeine.newBuilder()
+          .expireAfterAccess(Duration.ofSeconds(30))
+          .executor(Runnable::run)
+          .build();
 
   /** Registers the runtime's handlers with {@code rpc}. */
   TaskService(
@@ -131,15 +144,10 @@ public final class TaskService implements AutoCloseable {
         ReleaseSplits.class,
         request -> attempts.get(request.attempt()).releaseSplits(request.helperCount()));
     rpc.register(FetchScanProgress.class, attempts::listProgress);
-    TaskAdmission admission = TaskAdmission.create(configuration.threadCount());
-    BulkTaskQueue bulkTasks = new BulkTaskQueue(operatorMemory.getLimitBytes());
+    TaskAdmission admission =
+        new TaskAdmission(attempts, configuration.threadCount(), operatorMemory.getLimitBytes());
     rpc.register(
-        RunTask.class,
-        task ->
-            bulkTasks.runTask(
-                task,
-                () -> attempts.isCanceledBeforeStart(task.getAttemptId()),
-                () -> admission.run(() -> runTask(task, LocalInputs.NONE))));
+        RunTask.class, task -> admission.runTask(task, () -> runTask(task, LocalInputs.NONE)));
     rpc.register(
         AbandonProducer.class,
         request -> {
@@ -176,8 +184,9 @@ public final class TaskService implements AutoCloseable {
     rpc.register(
         MergeKeyRuns.class,
         request ->
-            scheduler
-                .submit(request.statement().priority(), () -> storedKeySets.mergeRuns(request))
+            CompletableFuture.supplyAsync(
+                    () -> storedKeySets.mergeRuns(request),
+                    scheduler.createExecutor(getCpuAccount(request.statement())))
                 .join());
     rpc.register(
         IndexFiles.class,
@@ -272,7 +281,7 @@ public final class TaskService implements AutoCloseable {
                   attempt,
                   sinks ->
                       executor.execute(
-                          task.fragment().root(), attempt, sinks, task.statement().priority()))
+                          task.fragment().root(), attempt, sinks, getCpuAccount(task.statement())))
               .run(createWriteContext(attempt));
       retainsOutput = output.isRetained();
       return new TaskReply.Succeeded(
@@ -361,7 +370,7 @@ public final class TaskService implements AutoCloseable {
                   attempt,
                   sinks ->
                       executor.mergeStates(
-                          merge.node(), merge, attempt, sinks, template.statement().priority()))
+                          merge.node(), merge, attempt, sinks, getCpuAccount(template.statement())))
               .run(context);
         };
     return CompletableFuture.supplyAsync(
@@ -430,10 +439,18 @@ public final class TaskService implements AutoCloseable {
     }
   }
 
+  private CpuAccount getCpuAccount(StatementContext statement) {
+    return cpuAccounts.get(
+        statement.statementId(), _ -> new CpuAccount(statement.userName(), statement.priority()));
+  }
+
   private WriteContext createWriteContext(Attempt attempt) {
     StatementContext statement = attempt.getStatement();
     return new WriteContext(
-        store, statement.startSequence(), scheduler.createExecutor(statement.priority()), attempt);
+        store,
+        statement.startSequence(),
+        scheduler.createExecutor(getCpuAccount(statement)),
+        attempt);
   }
 
   private BatchSource openImport(

@@ -83,6 +83,12 @@ public interface ClientSession extends AutoCloseable {
   /** Returns how long the client may be idle inside BEGIN, or zero for no limit. */
   Duration getIdleInTransactionTimeout();
 
+  /**
+   * Starts a wait that precedes a statement. The returned check throws 57014 after a cancel request
+   * or the statement timeout.
+   */
+  Runnable beginWait();
+
   int getProcessId();
 
   /** Returns what a cancel request must send with the process id. */

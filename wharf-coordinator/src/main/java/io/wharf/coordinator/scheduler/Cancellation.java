@@ -1,16 +1,13 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /** Ends one statement at a client's request or at its timeout. Waits poll it. Thread-safe. */
 public final class Cancellation {
-  static final long POLL_MILLIS = 50;
 
   private final long timeoutNanos;
   private volatile long startNanos = System.nanoTime();
@@ -60,15 +57,11 @@ public final class Cancellation {
 
   /** Also runs {@code check}, which may throw, at each poll. */
   public <T> T await(Future<T> future, Runnable check) {
-    while (true) {
-      try {
-        return future.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException e) {
-        throwIfRequested();
-        check.run();
-      } catch (ExecutionException | InterruptedException e) {
-        throw WharfException.from(e);
-      }
-    }
+    return Completions.await(
+        future,
+        () -> {
+          throwIfRequested();
+          check.run();
+        });
   }
 }

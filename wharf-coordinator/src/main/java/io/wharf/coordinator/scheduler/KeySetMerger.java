@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.error.Completions;
 import io.wharf.exec.scan.KeyRuns;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetStore;
@@ -64,14 +65,14 @@ final class KeySetMerger {
         : merged;
   }
 
-  private static KeySet uniteResident(List<byte[]> parts) {
+  private KeySet uniteResident(List<byte[]> parts) {
     int permitCount =
         Math.clamp(
             parts.stream().mapToLong(part -> part.length).sum() / SERIALIZED_BYTES_PER_PERMIT,
             0,
             UNION_PERMIT_COUNT);
     if (permitCount > 0) {
-      UNION_PERMITS.acquireUninterruptibly(permitCount);
+      Completions.acquirePermits(UNION_PERMITS, permitCount, cancellation::throwIfRequested);
     }
     try {
       return KeySet.unionSerialized(parts, Runtime.getRuntime().maxMemory() / 2);

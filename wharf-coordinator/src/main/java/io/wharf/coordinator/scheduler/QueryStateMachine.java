@@ -38,6 +38,9 @@ final class QueryStateMachine {
 
   private static final long MAX_LAZY_RELEASE_BYTES = 2 << 20;
 
+  /** Further stages wait, so that a plan of thousands does not fill the workers' queues. */
+  static final int MAX_RUNNING_STAGE_COUNT = 16;
+
   private final List<Stage> stages;
   private final TaskFactory taskFactory;
   private final TaskCommands commands;
@@ -47,6 +50,7 @@ final class QueryStateMachine {
   private final SplitStealer stealer;
   private final Clock clock;
   private int nextAttemptNumber;
+  private long runningStageCount;
 
   QueryStateMachine(
       List<Stage> stages,
@@ -67,6 +71,7 @@ final class QueryStateMachine {
 
   /** Starts the tasks that can run, and returns whether all final stages are complete. */
   boolean advance() {
+    runningStageCount = stages.stream().filter(Stage::isRunning).count();
     Set<Stage> visited = new HashSet<>();
     boolean complete = true;
     for (Stage stage : stages) {
@@ -131,6 +136,10 @@ final class QueryStateMachine {
       return false;
     }
     if (stage.tasks.isEmpty()) {
+      if (runningStageCount >= MAX_RUNNING_STAGE_COUNT) {
+        return false;
+      }
+      runningStageCount++;
       taskFactory.createTasks(stage);
       hedging.recordStart(stage);
     }

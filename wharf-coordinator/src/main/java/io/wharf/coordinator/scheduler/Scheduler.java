@@ -1,6 +1,7 @@
 package io.wharf.coordinator.scheduler;
 
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.CpuAccount;
 import io.wharf.exec.pipeline.Priority;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.Membership;
@@ -110,6 +111,7 @@ public final class Scheduler implements AutoCloseable {
         useResultCache,
         false,
         false,
+        CpuAccount.SYSTEM_USER,
         null,
         Long.MAX_VALUE);
   }

@@ -105,6 +105,10 @@ final class Stage {
     return !tasks.isEmpty();
   }
 
+  boolean isRunning() {
+    return tasks.stream().anyMatch(task -> task.state instanceof Task.Running);
+  }
+
   boolean hasCompleteInput() {
     return producers.stream().allMatch(Stage::isComplete);
   }

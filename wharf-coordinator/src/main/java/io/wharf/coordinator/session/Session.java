@@ -162,6 +162,11 @@ final class Session implements ClientSession, SessionDirectory.Member {
   }
 
   @Override
+  public Runnable beginWait() {
+    return statements.beginSessionCommand()::throwIfRequested;
+  }
+
+  @Override
   public int getCancelSecret() {
     return key.cancelSecret();
   }

@@ -47,7 +47,8 @@ public final class StatementExecutor {
   Execution execute(StatementScope scope, List<Fragment> fragments, PlanInputs inputs) {
     StatementContext context =
         (scope.profilesOperators() ? createContext(scope).withProfiling() : createContext(scope))
-            .withLimits(
+            .withUser(
+                scope.session().user().getRole().name(),
                 RoleLimits.findMemoryQuota(scope.session().user().getRole()),
                 Setting.parseSizeLimit(
                     scope.transactions().getSettings().get(Setting.TEMP_FILE_LIMIT)));

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * it. Short slots go to the query with the fewest preemptions, and then to the newest, so a backlog
  * of heavy queries does not delay a short one. A preempted query tries again, since it may only
  * have been slowed by load. It preempts only a query that has run four times as long for each of
- * its own preemptions, which bounds the repeated work.
+ * its own preemptions, which bounds the repeated work. Writes cannot be preempted, so they may take
+ * only half of the short slots.
  */
 public final class AdmissionQueue {
   static final Duration SHORT_RUN_TIME = Duration.ofSeconds(1);
@@ -141,9 +142,17 @@ public final class AdmissionQueue {
   }
 
   private synchronized @Nullable Ticket findShortCandidate() {
+    boolean admitsWrite =
+        shortTickets.stream().filter(ticket -> !ticket.isQuery).count()
+            < limits.getShortSlotCount() / 2;
     return queuesByUser.values().stream()
-        .filter(user -> !user.shortCandidates.isEmpty() && user.isBelowLimit())
-        .map(user -> user.shortCandidates.getFirst())
+        .filter(UserQueue::isBelowLimit)
+        .flatMap(
+            user ->
+                user.shortCandidates.stream()
+                    .filter(ticket -> ticket.isQuery || admitsWrite)
+                    .findFirst()
+                    .stream())
         .min(
             Comparator.<Ticket>comparingInt(ticket -> ticket.preemptionCount)
                 .thenComparingInt(ticket -> ticket.user.getRunningCount()))
@@ -156,6 +165,9 @@ public final class AdmissionQueue {
     for (Ticket ticket : List.copyOf(shortTickets)) {
       if (clockNanos.getAsLong() - ticket.admissionNanos < minRunNanos) {
         break;
+      }
+      if (!ticket.isQuery) {
+        continue;
       }
       if (ticket.retainedBytes == 0) {
         ticket.preemptionCount++;
@@ -184,7 +196,7 @@ public final class AdmissionQueue {
     ticket.state = next;
     addUsage(ticket, 1);
     setMembership(shortTickets, ticket, next == State.IN_SHORT_SLOT);
-    setMembership(user.shortCandidates, ticket, next == State.QUEUED && ticket.isQuery);
+    setMembership(user.shortCandidates, ticket, next == State.QUEUED);
     setMembership(user.waitingTickets, ticket, next == State.QUEUED || next == State.IN_SHORT_SLOT);
     if (ticket.hasSlot()) {
       ticket.admissionNanos = clockNanos.getAsLong();

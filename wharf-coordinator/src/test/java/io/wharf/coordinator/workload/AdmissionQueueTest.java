@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -78,11 +79,27 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void oneUserLeavesGeneralSlotsToOthers() {
+  void writesOfOneUserLeaveGeneralSlotsToOthersAndHalfOfTheShortSlotsToQueries() {
     createQueue(64);
     assertThat(Stream.generate(() -> enter(ANALYST)).limit(100).filter(Ticket::hasSlot))
-        .hasSize(39);
+        .hasSize(39 + 8);
+    assertThat(Stream.generate(this::enterQuery).limit(100).filter(Ticket::hasSlot)).hasSize(8);
     assertThat(enter(DASHBOARD).hasSlot()).isTrue();
+  }
+
+  @Test
+  void writePreemptsHeavyQueryOfTheSameUserAndIsNeverPreempted() {
+    createQueue(8);
+    IntStream.range(0, 20).forEach(_ -> enterQuery());
+    clockNanos.addAndGet(AdmissionQueue.SHORT_RUN_TIME.toNanos());
+
+    Ticket write = enter(ANALYST);
+    assertThat(write.hasSlot()).isTrue();
+
+    clockNanos.addAndGet(100 * AdmissionQueue.SHORT_RUN_TIME.toNanos());
+    assertThat(enterQuery().hasSlot()).isTrue();
+    assertThat(write.hasSlot()).isTrue();
+    assertThat(write.clearPreemption()).isFalse();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.wharf.exec.expression;
 
 import io.wharf.exec.function.BatchTooLargeException;
+import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
@@ -44,6 +45,7 @@ public final class SlicedEvaluation {
     int count = maxRowCount;
     for (int start = 0; start < batch.rowCount(); ) {
       count = Math.min(count, batch.rowCount() - start);
+      TaskRuntime.checkpointCurrentTask();
       T result;
       try {
         result = evaluation.apply(BatchSplitter.sliceBatch(batch, start, start + count));

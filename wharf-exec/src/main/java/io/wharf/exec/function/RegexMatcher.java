@@ -2,6 +2,7 @@ package io.wharf.exec.function;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import io.wharf.exec.pipeline.TaskRuntime;
 import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RegexMatcher {
   private static final int MAX_READS_PER_CHARACTER = 32;
+
+  private static final int READS_PER_CHECKPOINT = 1 << 14;
 
   /** After this many exhausted budgets, the pattern is left to RE2/J. */
   private static final int MAX_EXHAUSTION_COUNT = 16;
@@ -54,7 +57,7 @@ final class RegexMatcher {
   /** Starts a string. The two libraries agree on letter case and offsets only in ASCII. */
   RegexMatcher reset(String newText, boolean isAscii) {
     text = newText;
-    automaton.reset(newText);
+    automaton.reset(newText.length() < READS_PER_CHECKPOINT ? newText : new CancelableText());
     remainingReadCount =
         isAscii && exhaustionCount < MAX_EXHAUSTION_COUNT
             ? MAX_READS_PER_CHARACTER * (newText.length() + 1L)
@@ -108,7 +111,20 @@ final class RegexMatcher {
   }
 
   /** The current string, whose reads are charged to the budget. */
-  private final class CountedText implements CharSequence {
+  private final class CountedText extends CancelableText {
+    @Override
+    public char charAt(int index) {
+      if (--remainingReadCount < 0) {
+        throw new BudgetExhaustedException();
+      }
+      return super.charAt(index);
+    }
+  }
+
+  /** The current string, whose reader can be canceled or preempted. */
+  private class CancelableText implements CharSequence {
+    private int readCount;
+
     @Override
     public int length() {
       return text.length();
@@ -116,8 +132,8 @@ final class RegexMatcher {
 
     @Override
     public char charAt(int index) {
-      if (--remainingReadCount < 0) {
-        throw new BudgetExhaustedException();
+      if (++readCount % READS_PER_CHECKPOINT == 0) {
+        TaskRuntime.checkpointCurrentTask();
       }
       return text.charAt(index);
     }

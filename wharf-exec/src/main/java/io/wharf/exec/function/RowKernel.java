@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.expression.Expression.Cast;
@@ -12,6 +13,9 @@ import java.util.List;
  * thread-safe.
  */
 public final class RowKernel {
+  /** The cost of a row grows with its strings, and a batch has a bounded number of bytes. */
+  private static final int CHECKPOINTS_PER_BATCH = 16;
+
   private final RowFunction function;
   private final boolean strict;
   private final Invocation invocation;
@@ -43,7 +47,13 @@ public final class RowKernel {
       skipsNulls |= strict && argument.nulls() != null;
     }
     invocation.startBatch(arguments);
+    int checkpointInterval = Math.ceilDiv(rowCount, CHECKPOINTS_PER_BATCH);
+    int checkpointRow = checkpointInterval;
     for (int row = 0; row < rowCount; row++) {
+      if (row == checkpointRow) {
+        TaskRuntime.checkpointCurrentTask();
+        checkpointRow += checkpointInterval;
+      }
       if (invocation.getOutput().getStringBytes() > Batch.MAX_STRING_BYTES) {
         throw new BatchTooLargeException(row);
       }

@@ -34,9 +34,14 @@ final class FeedbackQueue<T> {
     return levels.get(level);
   }
 
+  /** Returns the virtual time that a run of {@code nanos} costs at {@code level}. */
+  static long computeStride(int level, long nanos) {
+    return nanos << (2 * level);
+  }
+
   /** Records that an entry of {@code level} ran for {@code nanos}. */
   void charge(int level, long nanos) {
-    virtualTimes[level] += nanos << (2 * level);
+    virtualTimes[level] += computeStride(level, nanos);
     // A level that ran without competition accumulates no debt.
     int nextLevel = findNextLevel();
     if (nextLevel == NO_LEVEL && virtualTimes[level] - currentVirtualTime > 0) {

@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The node's CPU pool. Thread-safe.
  *
- * <p>Jobs of short tasks and of long tasks have separate slots, so a short query never waits for a
- * long job, not even for one that is slow to reach {@link #yieldIfPreempted}. While short
+ * <p>Jobs of short statements and of long ones have separate slots, so a short query never waits
+ * for a long job, not even for one that is slow to reach {@link #yieldIfPreempted}. While short
  * statements arrive beside long jobs, those get fewer slots, which leaves cores for the network
- * threads, the JIT compiler and the short statements themselves.
+ * threads, the JIT compiler and the short statements themselves. Each lane is shared fairly among
+ * users.
  *
  * <p>Invariant: at most {@code slotCount} threads of each lane compute at a time. A thread that
  * blocks ({@link #callBlocking}) or is preempted passes its slot to another thread and queues to
@@ -46,7 +47,7 @@ public final class MorselScheduler implements AutoCloseable {
   private final Lane shortLane = new Lane();
   private final Lane longLane = new Lane();
   private final ArrayDeque<PoolThread> idleThreads = new ArrayDeque<>();
-  private int suspendedThreadCount;
+
   private int nextThreadId;
   private volatile long contentionEndNanos = System.nanoTime();
 
@@ -55,19 +56,18 @@ public final class MorselScheduler implements AutoCloseable {
 
   private volatile boolean closed;
 
-  private sealed interface Entry {}
+  private record Job(CpuAccount account, Runnable action) {}
 
-  private record Job(CpuAccount account, Runnable action) implements Entry {}
-
-  private record Resumption(PoolThread thread, Job job) implements Entry {}
+  /** {@code thread} is null unless the job has started and is suspended. */
+  private record Entry(Job job, int level, @Nullable PoolThread thread) {}
 
   private record ShortStatement(UUID id, long endNanos) {}
 
   /** Changed only under the lock. */
   private static final class Lane {
-    final FeedbackQueue<Entry> queue = new FeedbackQueue<>();
+    final FairShareQueue<Entry> queue = new FairShareQueue<>();
     final AtomicInteger runningCount = new AtomicInteger();
-    volatile int nextLevel = FeedbackQueue.NO_LEVEL;
+    volatile boolean hasEntries;
   }
 
   /**
@@ -110,9 +110,12 @@ public final class MorselScheduler implements AutoCloseable {
     return CompletableFuture.supplyAsync(job, createExecutor(priority));
   }
 
-  /** Returns an executor whose jobs are charged to one account, as the drivers of a task are. */
+  /** Returns an executor whose jobs are charged to one new account of no user. */
   public Executor createExecutor(Priority priority) {
-    CpuAccount account = new CpuAccount(priority);
+    return createExecutor(new CpuAccount(CpuAccount.SYSTEM_USER, priority));
+  }
+
+  public Executor createExecutor(CpuAccount account) {
     return action -> schedule(account, action);
   }
 
@@ -155,25 +158,25 @@ public final class MorselScheduler implements AutoCloseable {
   }
 
   /**
-   * Returns whether every slot has a waiting job that is served no later than those of {@code
-   * account}.
+   * Returns whether the user of {@code account} has a job for every slot waiting, at its level or a
+   * lower one.
    */
   boolean isSaturated(CpuAccount account) {
     int level = account.getLevel();
     Lane lane = getLane(level);
-    if (lane.nextLevel == FeedbackQueue.NO_LEVEL) {
+    if (!lane.hasEntries) {
       return false;
     }
     lock.lock();
     try {
-      return lane.queue.countEntries(level) >= getSlotLimit(lane);
+      return lane.queue.countEntries(account.getUserName(), level) >= getSlotLimit(lane);
     } finally {
       lock.unlock();
     }
   }
 
   void schedule(CpuAccount account, Runnable action) {
-    enqueue(account.getLevel(), new Job(account, action), false);
+    enqueue(new Job(account, action), null, false);
   }
 
   /** Returns whether a job that has run since {@code startNanos} should return to the queue. */
@@ -192,16 +195,13 @@ public final class MorselScheduler implements AutoCloseable {
         : slotCount;
   }
 
-  private void enqueue(int level, Entry entry, boolean goesFirst) {
+  private void enqueue(Job job, @Nullable PoolThread thread, boolean goesFirst) {
+    int level = job.account().getLevel();
     Lane lane = getLane(level);
     PoolThread assignee;
     lock.lock();
     try {
-      if (goesFirst) {
-        lane.queue.addFirst(level, entry);
-      } else {
-        lane.queue.add(level, entry);
-      }
+      lane.queue.add(job.account().getUserName(), level, new Entry(job, level, thread), goesFirst);
       assignee = assignSlot(lane);
     } finally {
       lock.unlock();
@@ -217,30 +217,21 @@ public final class MorselScheduler implements AutoCloseable {
 
   /** Gives a free slot to the next entry and returns the thread to wake, or else null. */
   private @Nullable PoolThread assignSlot(Lane lane) {
-    int level = lane.queue.findNextLevel();
+
     Entry entry = lane.runningCount.get() < getSlotLimit(lane) ? lane.queue.poll() : null;
-    lane.nextLevel = lane.queue.findNextLevel();
+    lane.hasEntries = !lane.queue.isEmpty();
     if (entry == null) {
       return null;
     }
     lane.runningCount.incrementAndGet();
-    switch (entry) {
-      case Resumption(PoolThread thread, Job job) -> {
-        suspendedThreadCount--;
-        thread.assignJob(job, level);
-        return thread;
-      }
-      case Job job -> {
-        // The most recently used thread has the warmest caches.
-        PoolThread thread = idleThreads.pollFirst();
-        if (thread == null) {
-          thread = new PoolThread(nextThreadId++);
-          thread.start();
-        }
-        thread.assignJob(job, level);
-        return thread;
-      }
+    // The most recently used thread has the warmest caches.
+    PoolThread thread = entry.thread() != null ? entry.thread() : idleThreads.pollFirst();
+    if (thread == null) {
+      thread = new PoolThread(nextThreadId++);
+      thread.start();
     }
+    thread.assignJob(entry.job(), entry.level());
+    return thread;
   }
 
   private final class PoolThread extends Thread {
@@ -252,6 +243,9 @@ public final class MorselScheduler implements AutoCloseable {
     private long checkpointNanos;
     private long chargedNanos;
 
+    /** The time that the job has run since it last queued behind the others of its level. */
+    private long turnNanos;
+
     PoolThread(int id) {
       super(null, null, "wharf-cpu-" + id, STACK_BYTES, false);
       setDaemon(true);
@@ -260,6 +254,7 @@ public final class MorselScheduler implements AutoCloseable {
     @Override
     public void run() {
       for (Job next = awaitJob(); next != null; next = awaitJob()) {
+        turnNanos = 0;
         startSlice();
         try {
           next.action().run();
@@ -299,8 +294,7 @@ public final class MorselScheduler implements AutoCloseable {
 
     boolean hasCompetitors() {
       Lane lane = getLane(level);
-      return lane.nextLevel != FeedbackQueue.NO_LEVEL
-          || lane.runningCount.get() > getSlotLimit(lane);
+      return lane.hasEntries || lane.runningCount.get() > getSlotLimit(lane);
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the kernel scheduler.
@@ -311,43 +305,56 @@ public final class MorselScheduler implements AutoCloseable {
         return;
       }
       chargeAccount(current, nowNanos);
-      if (isDisplaced(current, nowNanos - startNanos)) {
-        resume(suspend(), true);
-      } else if (hasUsedItsTurn(nowNanos - startNanos)) {
+      if (hasUsedItsTurn(current)) {
+        turnNanos = 0;
         resume(suspend(), false);
+      } else if (isDisplaced(current, nowNanos - startNanos)) {
+        resume(suspend(), true);
       } else if (level > 0) {
         Thread.yield();
       }
       checkpointNanos = System.nanoTime();
     }
 
-    /** Returns whether the job has left its lane, lost its slot, or delays a shorter task. */
+    /**
+     * Returns whether the job has left its lane, lost its slot, or delays another user or a shorter
+     * statement.
+     */
     private boolean isDisplaced(Job current, long elapsedNanos) {
       Lane lane = getLane(level);
-      int waitingLevel = lane.nextLevel;
-      return !lane.equals(getLane(current.account().getLevel()))
-          || lane.runningCount.get() > getSlotLimit(lane)
-          || (waitingLevel != FeedbackQueue.NO_LEVEL
-              && waitingLevel < level
-              && elapsedNanos >= TIME_SLICE_NANOS);
+      if (!lane.equals(getLane(current.account().getLevel()))
+          || lane.runningCount.get() > getSlotLimit(lane)) {
+        return true;
+      }
+      if (!lane.hasEntries || elapsedNanos < TIME_SLICE_NANOS) {
+        return false;
+      }
+      lock.lock();
+      try {
+        return elapsedNanos >= MAX_CHARGE_NANOS
+            || lane.queue.hasPreemptingEntry(current.account().getUserName(), level);
+      } finally {
+        lock.unlock();
+      }
     }
 
-    private boolean hasUsedItsTurn(long elapsedNanos) {
-      Lane lane = getLane(level);
-      // The unlocked read of suspendedThreadCount is approximate, which suffices for a soft limit.
-      return lane.nextLevel != FeedbackQueue.NO_LEVEL
-          && elapsedNanos >= MAX_CHARGE_NANOS
-          && (suspendedThreadCount < MAX_PREEMPTED_THREADS_PER_SLOT * slotCount
-              || lane.runningCount.get() < getSlotLimit(lane));
+    /** Each job that takes turns needs a thread, so a statement's other jobs wait above a limit. */
+    private boolean hasUsedItsTurn(Job current) {
+      return getLane(level).hasEntries
+          && turnNanos >= MAX_CHARGE_NANOS
+          && current.account().suspendedThreadCount.get()
+              < MAX_PREEMPTED_THREADS_PER_SLOT * slotCount;
     }
 
     private void chargeAccount(Job current, long nowNanos) {
+      turnNanos += nowNanos - chargedNanos;
       current.account().charge(nowNanos - chargedNanos);
       chargedNanos = nowNanos;
     }
 
     Job suspend() {
       Job current = requireNonNull(job);
+      current.account().suspendedThreadCount.incrementAndGet();
       releaseSlot(false);
       return current;
     }
@@ -357,10 +364,11 @@ public final class MorselScheduler implements AutoCloseable {
      * threads, and the wait of a query for a cache entry that the job is loading.
      */
     void resume(Job suspendedJob, boolean goesFirst) {
-      enqueue(suspendedJob.account().getLevel(), new Resumption(this, suspendedJob), goesFirst);
+      enqueue(suspendedJob, this, goesFirst);
       while (job == null) {
         LockSupport.park(this);
       }
+      suspendedJob.account().suspendedThreadCount.decrementAndGet();
       startSlice();
     }
 
@@ -372,19 +380,21 @@ public final class MorselScheduler implements AutoCloseable {
 
     private void releaseSlot(boolean finished) {
       long nowNanos = System.nanoTime();
-      chargeAccount(requireNonNull(job), nowNanos);
+      Job current = requireNonNull(job);
+      chargeAccount(current, nowNanos);
       job = null;
       Lane lane = getLane(level);
       PoolThread assignee;
       PoolThread secondAssignee;
       lock.lock();
       try {
-        lane.queue.charge(level, Math.min(nowNanos - startNanos, MAX_CHARGE_NANOS));
+        lane.queue.charge(
+            current.account().getUserName(),
+            level,
+            Math.min(nowNanos - startNanos, MAX_CHARGE_NANOS));
         lane.runningCount.decrementAndGet();
         if (finished) {
           idleThreads.addFirst(this);
-        } else {
-          suspendedThreadCount++;
         }
         assignee = assignSlot(lane);
         // The end of a contention frees slots without an event of its own.

@@ -96,7 +96,7 @@ final class PipelineRun {
     @Override
     public void run() {
       try {
-        if (!readMorsels()) {
+        if (!runtime.callAsDriver(this::readMorsels)) {
           runtime.schedule(this);
           return;
         }

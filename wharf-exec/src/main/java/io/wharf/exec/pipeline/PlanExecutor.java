@@ -21,9 +21,9 @@ public final class PlanExecutor {
   }
 
   /**
-   * Runs {@code root}. An INTERACTIVE task that only merges rows starts on the calling thread,
-   * which may block in its sources and sinks, and moves to the pool after one time slice; a small
-   * one is complete on return.
+   * Runs {@code root}. A task of a short statement that only merges rows starts on the calling
+   * thread, which may block in its sources and sinks, and moves to the pool after one time slice; a
+   * small one is complete on return.
    *
    * @param outputs gives one sink for each driver that produces rows: none for no rows, and only
    *     one, which receives the rows in order, for an ordered root. Each sink is finished unless
@@ -32,13 +32,12 @@ public final class PlanExecutor {
    *     released. To cancel, make {@link TaskContext#checkCanceled} throw.
    */
   public CompletableFuture<Void> execute(
-      PlanNode root, TaskContext context, Supplier<BatchSink> outputs, Priority priority) {
+      PlanNode root, TaskContext context, Supplier<BatchSink> outputs, CpuAccount account) {
     boolean startsOnCaller =
-        priority == Priority.INTERACTIVE
-            && !PlanNodes.containsMatch(root, PlanExecutor::mayRunLong);
+        account.getLevel() == 0 && !PlanNodes.containsMatch(root, PlanExecutor::mayRunLong);
     return run(
         context,
-        priority,
+        account,
         startsOnCaller,
         outputs,
         runtime -> new PlanCompiler(runtime).compile(root));
@@ -52,10 +51,10 @@ public final class PlanExecutor {
       BatchSource states,
       TaskContext context,
       Supplier<BatchSink> outputs,
-      Priority priority) {
+      CpuAccount account) {
     return run(
         context,
-        priority,
+        account,
         true,
         outputs,
         runtime -> {
@@ -68,11 +67,11 @@ public final class PlanExecutor {
 
   private CompletableFuture<Void> run(
       TaskContext context,
-      Priority priority,
+      CpuAccount account,
       boolean startsOnCaller,
       Supplier<BatchSink> outputs,
       Function<TaskRuntime, Producer> compiler) {
-    TaskRuntime runtime = new TaskRuntime(scheduler, priority, context);
+    TaskRuntime runtime = new TaskRuntime(scheduler, account, context);
     Executor firstThread = startsOnCaller ? Runnable::run : runtime::schedule;
     return TaskRuntime.complete()
         .thenComposeAsync(

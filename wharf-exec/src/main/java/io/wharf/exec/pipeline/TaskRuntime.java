@@ -23,6 +23,8 @@ import java.util.function.UnaryOperator;
  * failure, is released when the task ends.
  */
 public final class TaskRuntime {
+  private static final ScopedValue<TaskRuntime> CURRENT = ScopedValue.newInstance();
+
   private final MorselScheduler scheduler;
   private final CpuAccount account;
   private final TaskContext context;
@@ -31,9 +33,9 @@ public final class TaskRuntime {
 
   private final Map<Integer, BatchSource> scansById;
 
-  TaskRuntime(MorselScheduler scheduler, Priority priority, TaskContext context) {
+  TaskRuntime(MorselScheduler scheduler, CpuAccount account, TaskContext context) {
     this.scheduler = scheduler;
-    this.account = new CpuAccount(priority);
+    this.account = account;
     this.context = context;
     this.releaseActions = new ConcurrentLinkedQueue<>();
     this.scansById = new ConcurrentHashMap<>();
@@ -98,6 +100,18 @@ public final class TaskRuntime {
     MorselScheduler.yieldIfPreempted();
   }
 
+  /**
+   * Calls {@link #checkpoint} of the task whose driver is the caller. Outside a driver it only
+   * yields.
+   */
+  public static void checkpointCurrentTask() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().checkpoint();
+    } else {
+      MorselScheduler.yieldIfPreempted();
+    }
+  }
+
   public MemoryBudget createMemoryBudget(String operatorName) {
     MemoryBudget budget = new MemoryBudget(operatorName, context.getMemoryPool());
     releaseActions.add(budget::close);
@@ -109,6 +123,10 @@ public final class TaskRuntime {
     SpillFile file = new SpillFile(context::getSpillDirectory, context::getSpillQuota);
     releaseActions.add(file::close);
     return file;
+  }
+
+  <T> T callAsDriver(Supplier<T> action) {
+    return ScopedValue.where(CURRENT, this).call(action::get);
   }
 
   boolean isSaturated() {

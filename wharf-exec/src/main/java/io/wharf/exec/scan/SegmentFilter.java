@@ -6,7 +6,7 @@ import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.exec.cache.RowSelection;
 import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.expression.RowFilter;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.type.PhysicalType;
@@ -90,7 +90,7 @@ final class SegmentFilter {
       for (selection.start(workspace.mask); selection.advance(workspace.mask); ) {
         int count = selectRows(columns.read(columnIndexes, selection), workspace);
         workspace.mask.retain(selection, workspace.selectedRows, count);
-        MorselScheduler.yieldIfPreempted();
+        TaskRuntime.checkpointCurrentTask();
       }
     }
 

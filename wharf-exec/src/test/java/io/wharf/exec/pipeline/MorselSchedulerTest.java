@@ -92,7 +92,7 @@ class MorselSchedulerTest {
       assertThat(wide.submit(Priority.BACKGROUND, () -> true).join()).isTrue();
 
       // Each attempt holds only until the contention expires.
-      CpuAccount account = new CpuAccount(Priority.BACKGROUND);
+      CpuAccount account = new CpuAccount(CpuAccount.SYSTEM_USER, Priority.BACKGROUND);
       while (!wide.isSaturated(account)) {
         wide.recordShortTask(UUID.randomUUID());
         wide.recordShortTask(UUID.randomUUID());
@@ -161,6 +161,44 @@ class MorselSchedulerTest {
         CompletableFuture.supplyAsync(firstResumed::isDone, executor);
     thirdQueued.countDown();
     assertThat(third.join()).isTrue();
+  }
+
+  @Test
+  void queueGivesUsersEqualTimeWhateverTheirEntryCounts() {
+    FairShareQueue<String> queue = new FairShareQueue<>();
+    IntStream.range(0, 100).forEach(_ -> queue.add("analyst", 0, "analyst", false));
+    queue.add("dashboard", 0, "dashboard", false);
+    List<String> served = new ArrayList<>();
+
+    for (int i = 0; i < 20; i++) {
+      String userName = requireNonNull(queue.poll());
+      served.add(userName);
+      queue.charge(userName, 0, 1000);
+      queue.add(userName, 0, userName, false);
+    }
+
+    assertThat(served).filteredOn("dashboard"::equals).hasSize(10);
+  }
+
+  @Test
+  void statementGetsItsTurnBesideManyThatNeverEnd() {
+    AtomicBoolean lastRan = new AtomicBoolean();
+    List<CompletableFuture<Boolean>> jobs = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      jobs.add(
+          scheduler.submit(
+              Priority.BACKGROUND,
+              () -> {
+                while (!lastRan.get()) {
+                  MorselScheduler.yieldIfPreempted();
+                }
+                return true;
+              }));
+    }
+
+    scheduler.createExecutor(Priority.BACKGROUND).execute(() -> lastRan.set(true));
+
+    assertThat(jobs).allMatch(CompletableFuture::join);
   }
 
   @Test

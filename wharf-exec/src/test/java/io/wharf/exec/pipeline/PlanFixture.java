@@ -128,7 +128,8 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
         };
     try {
       Completions.join(
-          new PlanExecutor(scheduler).execute(root, this, outputs, Priority.INTERACTIVE));
+          new PlanExecutor(scheduler)
+              .execute(root, this, outputs, new CpuAccount("analyst", Priority.INTERACTIVE)));
     } finally {
       assertThat(pool.getReservedBytes()).isZero();
       assertThat(spillDirectory).isEmptyDirectory();

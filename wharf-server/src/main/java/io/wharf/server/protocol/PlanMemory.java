@@ -1,10 +1,11 @@
 package io.wharf.server.protocol;
 
+import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Bounds the syntax trees and plans of long statements, whose size follows that of their text.
@@ -33,8 +34,11 @@ final class PlanMemory {
 
   /**
    * Runs {@code action} once a statement of {@code textLength} characters fits, or throws 53200.
+   *
+   * @param cancellationChecks gives a long statement the check that throws if it is canceled while
+   *     it waits
    */
-  void runStatement(int textLength, Runnable action) {
+  void runStatement(int textLength, Supplier<Runnable> cancellationChecks, Runnable action) {
     if (textLength < MIN_COUNTED_TEXT_LENGTH) {
       action.run();
       return;
@@ -48,18 +52,21 @@ final class PlanMemory {
           maxTextLength);
     }
     int permitCount = Math.min(textLength, sharedTextLength);
-    try {
-      if (!characters.tryAcquire(permitCount, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-        throw WharfException.format(
-            SqlState.OUT_OF_MEMORY,
-            "out of memory: a statement of %d characters waited %d s for other long statements to end",
-            textLength,
-            timeout.toSeconds());
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw WharfException.from(e);
-    }
+    Runnable cancellationCheck = cancellationChecks.get();
+    long startNanos = System.nanoTime();
+    Completions.acquirePermits(
+        characters,
+        permitCount,
+        () -> {
+          cancellationCheck.run();
+          if (System.nanoTime() - startNanos > timeout.toNanos()) {
+            throw WharfException.format(
+                SqlState.OUT_OF_MEMORY,
+                "out of memory: a statement of %d characters waited %d s for other long statements to end",
+                textLength,
+                timeout.toSeconds());
+          }
+        });
     try {
       action.run();
     } finally {

@@ -107,9 +107,11 @@ final class QueryProcessor implements AutoCloseable {
   private void dispatch(FrontendMessage message) {
     switch (message.getType()) {
       case 'Q' ->
-          PlanMemory.INSTANCE.runStatement(message.getBody().length, () -> runSimpleQuery(message));
+          PlanMemory.INSTANCE.runStatement(
+              message.getBody().length, session::beginWait, () -> runSimpleQuery(message));
       case 'P' ->
-          PlanMemory.INSTANCE.runStatement(message.getBody().length, () -> parseStatement(message));
+          PlanMemory.INSTANCE.runStatement(
+              message.getBody().length, session::beginWait, () -> parseStatement(message));
       case 'B' -> bindPortal(message);
       case 'D' -> describeTarget(message);
       case 'E' -> executePortal(message);
@@ -253,6 +255,7 @@ final class QueryProcessor implements AutoCloseable {
       Prepared prepared = portal.getStatement().prepared();
       PlanMemory.INSTANCE.runStatement(
           prepared == null ? 0 : prepared.text().length(),
+          session::beginWait,
           () ->
               portal.execute(
                   session, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, getCodec(), writer));

@@ -249,6 +249,11 @@ final class FakeSession implements ClientSession {
   }
 
   @Override
+  public Runnable beginWait() {
+    return () -> {};
+  }
+
+  @Override
   public Duration getIdleInTransactionTimeout() {
     return Duration.ZERO;
   }

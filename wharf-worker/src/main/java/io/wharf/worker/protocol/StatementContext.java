@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param useResultCache whether scans may use cached partial results
  * @param profilesOperators whether tasks measure their operators, and discard the client's rows
  * @param modifiesRows whether the statement writes rows or markers
+ * @param userName whose share of each node the tasks use
  * @param quota null if the user has no memory limit
  * @param tempFileLimitBytes the most bytes in the statement's spill files on each node
  */
@@ -26,9 +27,11 @@ public record StatementContext(
     boolean useResultCache,
     boolean profilesOperators,
     boolean modifiesRows,
+    String userName,
     @Nullable MemoryQuota quota,
     long tempFileLimitBytes) {
-  public StatementContext withLimits(@Nullable MemoryQuota newQuota, long newTempFileLimitBytes) {
+  public StatementContext withUser(
+      String newUserName, @Nullable MemoryQuota newQuota, long newTempFileLimitBytes) {
     return new StatementContext(
         statementId,
         coordinator,
@@ -38,6 +41,7 @@ public record StatementContext(
         useResultCache,
         profilesOperators,
         modifiesRows,
+        newUserName,
         newQuota,
         newTempFileLimitBytes);
   }
@@ -53,6 +57,7 @@ public record StatementContext(
         useResultCache,
         true,
         modifiesRows,
+        userName,
         quota,
         tempFileLimitBytes);
   }
@@ -67,6 +72,7 @@ public record StatementContext(
         useResultCache,
         profilesOperators,
         true,
+        userName,
         quota,
         tempFileLimitBytes);
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32;
 
 /**
  * Executes S3 requests on an object store. Unlike S3, every bucket exists, a listing has one page,
@@ -83,7 +84,7 @@ final class S3Service {
       if (content == null) {
         throw new NoSuchFileException(request.key());
       }
-      return S3Reply.ofBytes(200, content);
+      return new S3Reply(200, Map.of("ETag", computeEntityTag(content)), ByteBuffer.wrap(content));
     }
     Matcher bounds = RANGE.matcher(range);
     if (!bounds.matches()) {
@@ -100,12 +101,26 @@ final class S3Service {
   }
 
   private S3Reply putObject(S3Request request) throws IOException {
-    if (!request.headers().containsKey("If-None-Match")) {
+    String expectedTag = request.headers().getFirst("If-Match");
+    if (expectedTag != null) {
+      String name = getObjectName.apply(request);
+      byte[] current = store.getExisting(name);
+      if (!computeEntityTag(current).equals(expectedTag)
+          || !store.replaceIfEqual(name, current, request.body().array())) {
+        return S3Reply.ofError(412, "PreconditionFailed", request.key());
+      }
+    } else if (!request.headers().containsKey("If-None-Match")) {
       store.put(getObjectName.apply(request), List.of(request.body()));
     } else if (!store.putIfAbsent(getObjectName.apply(request), request.body().array())) {
       return S3Reply.ofError(412, "PreconditionFailed", request.key());
     }
     return S3Reply.ofStatus(200);
+  }
+
+  private static String computeEntityTag(byte[] content) {
+    CRC32 checksum = new CRC32();
+    checksum.update(content);
+    return "\"%x-%d\"".formatted(checksum.getValue(), content.length);
   }
 
   private S3Reply listObjects(S3Request request) throws IOException {

@@ -19,6 +19,11 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
   }
 
   @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+    return getShard(name).replaceIfEqual(name, expected, content);
+  }
+
+  @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     return getShard(name).putIfAbsent(name, content);
   }

@@ -6,6 +6,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -29,9 +31,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a name appears only when its content is complete and synced. The name itself is
  * visible before it is durable, so writers and readers of whole objects both sync its directory.
+ *
+ * <p>A conditional replacement takes no lock, which a paused process could hold. A write first
+ * stages its file, and then deletes the staged files of the writes that it conflicts with, so that
+ * their renames fail. Of two such writes, the later to stage either aborts the other or sees its
+ * result.
  */
 public final class DirectoryObjectStore implements ObjectStore {
   private static final String TEMPORARY_DIRECTORY = ".temporary";
+  private static final String REPLACEMENT_TAG = "replace-";
   private static final Pattern NETWORK_FILE_SYSTEM =
       Pattern.compile("nfs\\d*|cifs|smb.*|9p|virtiofs|fuse(\\.(?!fuse-overlayfs).*)?");
   private static final Pattern DISK_FULL_MESSAGE =
@@ -76,20 +84,61 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public void put(String name, List<ByteBuffer> parts) throws IOException {
     Path path = resolve(name);
-    Path temporaryFile = stage(path, parts);
+    Path temporaryFile;
+    do {
+      temporaryFile = stage(getStagingPrefix(name) + "put-", path, parts);
+      abortStagedWrites(getStagingPrefix(name) + REPLACEMENT_TAG, null);
+    } while (!publish(temporaryFile, path));
+  }
+
+  @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+    Path path = resolve(name);
+    Path temporaryFile =
+        stage(getStagingPrefix(name) + REPLACEMENT_TAG, path, List.of(ByteBuffer.wrap(content)));
     try {
-      Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
+      abortStagedWrites(getStagingPrefix(name), temporaryFile);
+      return Arrays.equals(get(name), expected) && publish(temporaryFile, path);
+    } finally {
       Files.deleteIfExists(temporaryFile);
-      throw e;
     }
-    LocalFiles.syncDirectory(getParent(path));
+  }
+
+  /** Returns false if {@code temporaryFile} has been deleted. */
+  private static boolean publish(Path temporaryFile, Path destination) throws IOException {
+    try {
+      Files.move(temporaryFile, destination, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      if (Files.deleteIfExists(temporaryFile)) {
+        throw e;
+      }
+      return false;
+    }
+    LocalFiles.syncDirectory(getParent(destination));
+    return true;
+  }
+
+  /**
+   * Deletes the staged files that start with {@code prefix}, except {@code ownFile} if not null.
+   */
+  private void abortStagedWrites(String prefix, @Nullable Path ownFile) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(temporaryDirectory, prefix + "*")) {
+      for (Path file : files) {
+        if (!file.equals(ownFile)) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
+  }
+
+  private static String getStagingPrefix(String name) {
+    return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)) + "-";
   }
 
   @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     Path path = resolve(name);
-    Path temporaryFile = stage(path, List.of(ByteBuffer.wrap(content)));
+    Path temporaryFile = stage("", path, List.of(ByteBuffer.wrap(content)));
     try {
       Files.createLink(path, temporaryFile);
     } catch (FileAlreadyExistsException _) {
@@ -102,8 +151,8 @@ public final class DirectoryObjectStore implements ObjectStore {
   }
 
   /** Writes a temporary file. Nothing is visible yet, so a full disk is a definite failure. */
-  private Path stage(Path destination, List<ByteBuffer> parts) throws IOException {
-    Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
+  private Path stage(String prefix, Path destination, List<ByteBuffer> parts) throws IOException {
+    Path temporaryFile = temporaryDirectory.resolve(prefix + UUID.randomUUID());
     try {
       LocalFiles.writeSynced(temporaryFile, parts);
       createDurableDirectory(getParent(destination));
@@ -194,7 +243,10 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public void delete(String name) throws IOException {
     Path path = resolve(name);
-    Files.deleteIfExists(path);
+    // A replacement that compared the object before its deletion must not restore it.
+    while (Files.deleteIfExists(path)) {
+      abortStagedWrites(getStagingPrefix(name) + REPLACEMENT_TAG, null);
+    }
     // A purge is logged after its deletions. An earlier caller may have failed before its sync.
     if (Files.isDirectory(getParent(path))) {
       LocalFiles.syncDirectory(getParent(path));

@@ -20,6 +20,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+    return delegate.replaceIfEqual(name, expected, content);
+  }
+
+  @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     return delegate.putIfAbsent(name, content);
   }

@@ -3,6 +3,7 @@ package io.wharf.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -15,6 +16,12 @@ public final class MemoryObjectStore implements ObjectStore {
   @Override
   public void put(String name, List<ByteBuffer> parts) {
     objects.put(name, Ranges.concatenate(parts));
+  }
+
+  @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) {
+    byte[] current = objects.get(name);
+    return Arrays.equals(current, expected) && objects.replace(name, current, content.clone());
   }
 
   @Override

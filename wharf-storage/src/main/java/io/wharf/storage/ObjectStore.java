@@ -28,6 +28,12 @@ public interface ObjectStore extends AutoCloseable {
   boolean putIfAbsent(String name, byte[] content) throws IOException;
 
   /**
+   * Atomically replaces an object that holds {@code expected}. Returns false if it is absent or
+   * differs, possibly from an earlier attempt of this call, or if a concurrent write interfered.
+   */
+  boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException;
+
+  /**
    * Returns the whole object, or null if it is absent. The result is durable and never from a
    * cache.
    */

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -24,6 +25,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
@@ -150,6 +152,26 @@ public final class S3ObjectStore implements ObjectStore {
         e.addSuppressed(abortFailure);
       }
       throw e;
+    }
+  }
+
+  @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+    try {
+      ResponseBytes<GetObjectResponse> current = client.getObjectAsBytes(describeGet(name).build());
+      if (!Arrays.equals(current.asByteArrayUnsafe(), expected)) {
+        return false;
+      }
+      client.putObject(
+          describePut(name).ifMatch(current.response().eTag()).build(), toBody(content));
+      return true;
+    } catch (SdkException e) {
+      if (e instanceof NoSuchKeyException
+          || hasStatus(e, PRECONDITION_FAILED)
+          || hasStatus(e, CONFLICT)) {
+        return false;
+      }
+      throw createFailure("replace", name, e);
     }
   }
 

@@ -52,6 +52,45 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void replacesOnlyTheExpectedContent() throws IOException {
+    byte[] first = "first".getBytes(UTF_8);
+    byte[] second = "second".getBytes(UTF_8);
+    assertThat(store.replaceIfEqual("log/1", first, second)).isFalse();
+    assertThat(store.get("log/1")).isNull();
+    putText("log/1", "first");
+    assertThat(store.replaceIfEqual("log/1", first, second)).isTrue();
+    assertThat(store.replaceIfEqual("log/1", first, first)).isFalse();
+    assertThat(store.get("log/1")).isEqualTo(second);
+  }
+
+  @Test
+  void racingReplacementsLoseNoUpdate() throws Exception {
+    int writerCount = 24;
+    putText("log/1", "x".repeat(writerCount));
+    List<Callable<Void>> writers = new ArrayList<>();
+    for (int writer = 0; writer < writerCount; writer++) {
+      int index = writer;
+      writers.add(
+          () -> {
+            byte[] current;
+            byte[] updated;
+            do {
+              current = store.getExisting("log/1");
+              updated = current.clone();
+              updated[index] = '-';
+            } while (!store.replaceIfEqual("log/1", current, updated));
+            return null;
+          });
+    }
+    try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
+      for (Future<Void> result : executor.invokeAll(writers)) {
+        result.get();
+      }
+    }
+    assertThat(store.get("log/1")).asString(UTF_8).isEqualTo("-".repeat(writerCount));
+  }
+
+  @Test
   void racingCreatorsHaveOneWinnerWhoseContentAllOfThemRead() throws Exception {
     int writerCount = 8;
     try (ExecutorService executor = Executors.newFixedThreadPool(writerCount)) {

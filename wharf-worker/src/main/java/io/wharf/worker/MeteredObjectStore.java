@@ -72,6 +72,11 @@ final class MeteredObjectStore extends ForwardingObjectStore {
   }
 
   @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+    return writes.measure(content.length, () -> super.replaceIfEqual(name, expected, content));
+  }
+
+  @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     return writes.measure(content.length, () -> super.putIfAbsent(name, content));
   }

@@ -131,6 +131,12 @@ final class RelayingObjectStore implements ObjectStore {
     return execute(new RelayStoreCall(Operation.LIST, prefix, 0, 0, new byte[0])).objects();
   }
 
+  /** Not relayed: only a purge needs it, which is retried later. */
+  @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+    return delegate.replaceIfEqual(name, expected, content);
+  }
+
   @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     return execute(new RelayStoreCall(Operation.PUT_IF_ABSENT, name, 0, 0, content)).created();

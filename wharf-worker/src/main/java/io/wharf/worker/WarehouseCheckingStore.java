@@ -28,6 +28,12 @@ final class WarehouseCheckingStore extends ForwardingObjectStore {
   }
 
   @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+    requireWarehouse();
+    return super.replaceIfEqual(name, expected, content);
+  }
+
+  @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     requireWarehouse();
     boolean isCreated = super.putIfAbsent(name, content);

@@ -147,6 +147,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
+    public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+      return connect().replaceIfEqual(name, expected, content);
+    }
+
+    @Override
     public boolean putIfAbsent(String name, byte[] content) throws IOException {
       return connect().putIfAbsent(name, content);
     }

@@ -3,7 +3,9 @@ package io.wharf.table.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -27,7 +29,8 @@ import java.util.UUID;
  * other tables: the bounds and partition values of files, and the read sets of reservations.
  *
  * <p>Invariant: it changes only files and reservations that ended by a table's fence, so replay
- * through redacted objects reaches the same state at that fence, and at every readable version.
+ * through redacted objects reaches the same state at that fence, and at every readable version. It
+ * replaces only the content that it has read, so a stale redactor never restores a value.
  */
 public final class LogRedactor {
   private static final String PROGRESS_NAME = "gc/redaction";
@@ -55,32 +58,16 @@ public final class LogRedactor {
     }
   }
 
-  /**
-   * Redacts the log up to the fences of all tables with erasures. A concurrent collector raises its
-   * fence before it writes, so repeating until the fences are stable restores what this run
-   * overwrote.
-   */
+  /** Redacts the log up to the fences of all tables with erasures. */
   public static void redact(CommitLog log, LogSummaries summaries) throws IOException {
     byte[] bytes = log.getEnvironment().store().get(PROGRESS_NAME);
     RedactionProgress progress =
         bytes == null
             ? RedactionProgress.getDefaultInstance()
             : Envelope.REDACTION_PROGRESS.unwrap(PROGRESS_NAME, bytes, RedactionProgress.parser());
-    Snapshot fenced = log.readToTail();
-    long firstSequence = fenced.getWarehouseFence().snapshotSequence();
-    while (true) {
-      LogRedactor redactor = new LogRedactor(log, summaries, fenced);
-      redactor.expireEntries(firstSequence);
-      progress = redactor.redactObjects(progress);
-      Snapshot latest = log.readToTail();
-      if (!redactor.horizonSequences.entrySet().containsAll(listHorizons(latest).entrySet())) {
-        // This pass may have overwritten objects that another redactor has recorded as complete.
-        progress = redactor.writeProgress(RedactionProgress.newBuilder());
-      } else if (latest.getWarehouseFence().equals(fenced.getWarehouseFence())) {
-        return;
-      }
-      fenced = latest;
-    }
+    LogRedactor redactor = new LogRedactor(log, summaries, log.readToTail());
+    redactor.expireEntries();
+    redactor.redactObjects(progress);
   }
 
   /** Leaves out the tables whose history before their fence has expired with the warehouse's. */
@@ -95,18 +82,16 @@ public final class LogRedactor {
     return sequences;
   }
 
-  /** An earlier pass may have overwritten the stubs after {@code firstSequence}. */
-  private void expireEntries(long firstSequence) throws IOException {
+  private void expireEntries() throws IOException {
     if (warehouseHorizon > 0) {
       logStore.ensureCheckpoint(warehouseHorizon);
       logStore.expireEntries(warehouseHorizon);
-      logStore.writeStubs(firstSequence + 1, warehouseHorizon);
       logStore.deleteCheckpointsBefore(warehouseHorizon);
     }
   }
 
-  /** Redacts what {@code progress} does not cover, in log order, and returns the new progress. */
-  private RedactionProgress redactObjects(RedactionProgress progress) throws IOException {
+  /** Redacts what {@code progress} does not cover, in log order. */
+  private void redactObjects(RedactionProgress progress) throws IOException {
     long redactedSequence =
         progress.getRunningHorizonsMap().equals(horizonSequences)
             ? progress.getRedactedSequence()
@@ -148,7 +133,7 @@ public final class LogRedactor {
               .putAllRunningHorizons(horizonSequences)
               .setRedactedSequence(redactedSequence));
     }
-    return writeProgress(RedactionProgress.newBuilder().putAllCompletedHorizons(horizonSequences));
+    writeProgress(RedactionProgress.newBuilder().putAllCompletedHorizons(horizonSequences));
   }
 
   /**
@@ -191,26 +176,27 @@ public final class LogRedactor {
     return table == null || table.findFile(fileId) == null;
   }
 
-  private RedactionProgress writeProgress(RedactionProgress.Builder builder) throws IOException {
+  private void writeProgress(RedactionProgress.Builder builder) throws IOException {
     RedactionProgress progress = builder.build();
     environment
         .store()
         .put(PROGRESS_NAME, List.of(ByteBuffer.wrap(Envelope.REDACTION_PROGRESS.wrap(progress))));
-    return progress;
   }
 
   private void redactEntry(long sequence) throws IOException {
-    String name = LogStore.getSlotName(sequence);
-    Stored.Entry entry =
-        Envelope.ENTRY.unwrap(
-            name, requireNonNull(logStore.readSlot(sequence)), Stored.Entry.parser());
-    Stored.Entry.Builder redacted = entry.toBuilder();
-    for (Stored.Statement.Builder statement : redacted.getStatementsBuilderList()) {
-      for (Stored.Change.Builder change : statement.getChangesBuilderList()) {
-        redactChange(sequence, change);
-      }
-    }
-    replaceIfChanged(name, Envelope.ENTRY, entry, redacted.build());
+    updateObject(
+        LogStore.getSlotName(sequence),
+        Envelope.ENTRY,
+        Stored.Entry.parser(),
+        entry -> {
+          Stored.Entry.Builder redacted = entry.toBuilder();
+          for (Stored.Statement.Builder statement : redacted.getStatementsBuilderList()) {
+            for (Stored.Change.Builder change : statement.getChangesBuilderList()) {
+              redactChange(sequence, change);
+            }
+          }
+          return redacted.build();
+        });
   }
 
   private void redactChange(long sequence, Stored.Change.Builder change) throws IOException {
@@ -233,40 +219,42 @@ public final class LogRedactor {
   }
 
   private void redactManifest(long sequence, String name) throws IOException {
-    byte[] bytes =
-        horizons.containsKey(requireNonNull(ObjectNames.parse(name)).tableId())
-            ? environment.store().get(name)
-            : null;
-    if (bytes != null) {
-      Stored.Change change = Envelope.MANIFEST.unwrap(name, bytes, Stored.Change.parser());
-      Stored.Change.Builder redacted = change.toBuilder();
-      redactChange(sequence, redacted);
-      replaceIfChanged(name, Envelope.MANIFEST, change, redacted.build());
+    if (horizons.containsKey(requireNonNull(ObjectNames.parse(name)).tableId())) {
+      updateObject(
+          name,
+          Envelope.MANIFEST,
+          Stored.Change.parser(),
+          change -> {
+            Stored.Change.Builder redacted = change.toBuilder();
+            redactChange(sequence, redacted);
+            return redacted.build();
+          });
     }
   }
 
   private void redactCheckpoint(long sequence) throws IOException {
-    String name = LogStore.getCheckpointName(sequence);
-    byte[] bytes = environment.store().get(name);
-    if (bytes != null) {
-      Stored.Checkpoint checkpoint =
-          Envelope.CHECKPOINT.unwrap(name, bytes, Stored.Checkpoint.parser());
-      Stored.Checkpoint.Builder redacted = checkpoint.toBuilder();
-      for (Stored.Checkpoint.Table.Builder table : redacted.getTablesBuilderList()) {
-        // The table may have got its erase key after this checkpoint.
-        if (horizons.containsKey(table.getDefinition().getId())) {
-          table.clearDistinctSketches();
-        }
-        table
-            .getFilesBuilderList()
-            .forEach(
-                file -> redactFile(sequence, table.getDefinition().getId(), file.getFileBuilder()));
-      }
-      redacted
-          .getReservationsBuilderList()
-          .forEach(reservation -> redactReservation(sequence, reservation));
-      replaceIfChanged(name, Envelope.CHECKPOINT, checkpoint, redacted.build());
-    }
+    updateObject(
+        LogStore.getCheckpointName(sequence),
+        Envelope.CHECKPOINT,
+        Stored.Checkpoint.parser(),
+        checkpoint -> {
+          Stored.Checkpoint.Builder redacted = checkpoint.toBuilder();
+          for (Stored.Checkpoint.Table.Builder table : redacted.getTablesBuilderList()) {
+            // The table may have got its erase key after this checkpoint.
+            if (horizons.containsKey(table.getDefinition().getId())) {
+              table.clearDistinctSketches();
+            }
+            table
+                .getFilesBuilderList()
+                .forEach(
+                    file ->
+                        redactFile(sequence, table.getDefinition().getId(), file.getFileBuilder()));
+          }
+          redacted
+              .getReservationsBuilderList()
+              .forEach(reservation -> redactReservation(sequence, reservation));
+          return redacted.build();
+        });
   }
 
   private void redactFile(long sequence, long tableId, Stored.DataFile.Builder file) {
@@ -286,11 +274,20 @@ public final class LogRedactor {
     }
   }
 
-  private void replaceIfChanged(
-      String name, Envelope envelope, MessageLite original, MessageLite redacted)
-      throws IOException {
-    if (!redacted.equals(original)) {
-      environment.store().put(name, List.of(ByteBuffer.wrap(envelope.wrap(redacted))));
+  private interface Redaction<M> {
+    M apply(M original) throws IOException;
+  }
+
+  /** Does nothing if the object has been deleted. */
+  private <M extends MessageLite> void updateObject(
+      String name, Envelope envelope, Parser<M> parser, Redaction<M> redaction) throws IOException {
+    ObjectStore store = environment.store();
+    for (byte[] bytes = store.get(name); bytes != null; bytes = store.get(name)) {
+      M original = envelope.unwrap(name, bytes, parser);
+      M redacted = redaction.apply(original);
+      if (redacted.equals(original) || store.replaceIfEqual(name, bytes, envelope.wrap(redacted))) {
+        return;
+      }
     }
   }
 }

@@ -301,7 +301,7 @@ public final class LogStore {
     return bytes != null && isStub(sequence + 1, bytes);
   }
 
-  void writeStubs(long firstSequence, long lastSequence) {
+  private void writeStubs(long firstSequence, long lastSequence) {
     environment.runInParallel(
         LongStream.rangeClosed(Math.max(baseSequence + 1, firstSequence), lastSequence)
             .boxed()

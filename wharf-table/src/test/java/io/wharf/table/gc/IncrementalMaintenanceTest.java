@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,14 +81,31 @@ class IncrementalMaintenanceTest {
   }
 
   @Test
+  void staleRedactorThatCrashesRestoresNothing() throws IOException {
+    eraseAndRaiseFence();
+    String slotName = LogStore.getSlotName(5);
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    List<byte[]> stubs = new ArrayList<>();
+    node.store.setInterceptor(
+        (operation, name, call) -> {
+          if (operation == Operation.PUT && name.equals(slotName) && !hasPaused.getAndSet(true)) {
+            node.startPeer().collect(Duration.ZERO, false);
+            stubs.add(node.store.get(slotName));
+            call.run();
+            throw new IOException("crashed");
+          }
+          return call.run();
+        });
+
+    assertThatThrownBy(() -> LogRedactor.redact(node.log, node.summaries))
+        .hasMessageContaining("crashed");
+
+    assertThat(node.store.get(slotName)).isEqualTo(stubs.getFirst());
+  }
+
+  @Test
   void redactionResumesAndLaterRewritesOnlyNewlyEndedFiles() throws IOException {
-    node.commitOrThrow(
-        node.prepareChanges(
-            new Change.AlterTable(
-                FakeEngine.defineTable(TABLE_ID, "t", 2)
-                    .withProperties(Map.of(TableKeys.ERASE_FIELD_ID, "1")))));
-    node.commitOrThrow(node.prepareChanges(new Change.Erase(TABLE_ID, 1)));
-    node.commitOrThrow(node.prepareChanges(new Change.RaiseFence(TABLE_ID, new Fence(901, 901))));
+    eraseAndRaiseFence();
     List<String> written = new ArrayList<>();
     node.store.setInterceptor(
         (operation, name, call) -> {
@@ -113,5 +131,15 @@ class IncrementalMaintenanceTest {
     node.commitOrThrow(node.prepareChanges(new Change.RaiseFence(TABLE_ID, new Fence(905, 905))));
     LogRedactor.redact(node.log, node.summaries);
     assertThat(written).containsExactly(LogStore.getSlotName(901), LogStore.getSlotName(903));
+  }
+
+  private void eraseAndRaiseFence() throws IOException {
+    node.commitOrThrow(
+        node.prepareChanges(
+            new Change.AlterTable(
+                FakeEngine.defineTable(TABLE_ID, "t", 2)
+                    .withProperties(Map.of(TableKeys.ERASE_FIELD_ID, "1")))));
+    node.commitOrThrow(node.prepareChanges(new Change.Erase(TABLE_ID, 1)));
+    node.commitOrThrow(node.prepareChanges(new Change.RaiseFence(TABLE_ID, new Fence(901, 901))));
   }
 }

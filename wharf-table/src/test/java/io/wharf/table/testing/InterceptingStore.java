@@ -81,6 +81,13 @@ public final class InterceptingStore implements ObjectStore {
   }
 
   @Override
+  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
+    return (Boolean)
+        interceptor.intercept(
+            Operation.PUT, name, () -> delegate.replaceIfEqual(name, expected, content));
+  }
+
+  @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     return (Boolean)
         interceptor.intercept(

@@ -10,6 +10,7 @@ import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.SessionService;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.erasure.Purger;
+import io.wharf.coordinator.maintenance.AdoptedFileVerifier;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.DroppedTableEvictor;
 import io.wharf.coordinator.maintenance.Indexer;
@@ -94,7 +95,11 @@ public final class Coordinator implements SessionService, AutoCloseable {
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
     this.maintenance =
         Stream.of(
-                MaintenanceLoop.start(commits, compactor, indexer),
+                MaintenanceLoop.start(
+                    commits,
+                    compactor,
+                    indexer,
+                    new AdoptedFileVerifier(commits, scheduler, compactor)),
                 purger.startTasks(),
                 List.of(DroppedTableEvictor.start(commits, node.rpc(), membership)))
             .flatMap(List::stream)

@@ -17,7 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param widenedColumnIndexes the decimal columns of up to 18 digits whose field has more
  */
 public record Adoption(
-    List<Integer> fieldIds, Map<Integer, Value> constants, List<Integer> widenedColumnIndexes) {
+    List<Integer> fieldIds,
+    Map<Integer, Value> constants,
+    List<Integer> widenedColumnIndexes,
+    Verification verification) {
+  /** The outcome of comparing the file's statistics with its values. */
+  public enum Verification {
+    PENDING,
+    PASSED,
+    FAILED
+  }
+
   private static final Interner<Adoption> INSTANCES = Interner.newWeakInterner();
 
   /** Returns the column of a file, adopted or not, that holds a field; null if there is none. */

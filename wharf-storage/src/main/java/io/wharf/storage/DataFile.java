@@ -1,5 +1,7 @@
 package io.wharf.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.parquet.ParquetFooter;
@@ -63,6 +65,26 @@ public record DataFile(
         adoption);
   }
 
+  /** Returns this adopted file with the outcome of its verification. */
+  public DataFile withVerification(
+      Adoption.Verification outcome, List<ColumnStatistics> newStatistics) {
+    Adoption old = requireNonNull(adoption);
+    return new DataFile(
+        id,
+        objectName,
+        rowCount,
+        byteSize,
+        partitionValues,
+        newStatistics,
+        indexedFieldIds,
+        new Adoption(old.fieldIds(), old.constants(), old.widenedColumnIndexes(), outcome));
+  }
+
+  /** Returns false if the statistics in the file's footer may be wrong, and so are ignored. */
+  public boolean hasTrustedStatistics() {
+    return adoption == null || adoption.verification() == Adoption.Verification.PASSED;
+  }
+
   public static long createId() {
     return ID_GENERATOR.nextLong(1, Long.MAX_VALUE);
   }
@@ -70,7 +92,10 @@ public record DataFile(
   /** Reads the footer of {@code content}, and checks that it has this file's row count. */
   public ParquetFooter readFooter(RangeReader content) {
     ParquetFooter footer =
-        ParquetFooter.read(content, adoption == null ? List.of() : adoption.widenedColumnIndexes());
+        ParquetFooter.read(
+            content,
+            adoption == null ? List.of() : adoption.widenedColumnIndexes(),
+            hasTrustedStatistics());
     if (footer.getRowCount() != rowCount) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,

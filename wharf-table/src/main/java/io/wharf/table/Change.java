@@ -110,6 +110,12 @@ public sealed interface Change {
       implements TableChange {}
 
   /**
+   * Replaces the descriptors of adopted files by {@code files}, which differ only in their
+   * verification and statistics. It has no effect on a file that is gone.
+   */
+  record RecordVerification(long tableId, List<DataFile> files) implements TableChange {}
+
+  /**
    * Removes spanning indexes and adds one. It has no effect if one of {@code removedIds} is gone,
    * or if another index covers a live file of {@code added}.
    *

@@ -409,6 +409,24 @@ final class FileIndex {
       return previous;
     }
 
+    /**
+     * Replaces the descriptor that has the id of {@code file}, or returns false if none is live.
+     */
+    boolean replaceDescriptor(DataFile file) {
+      int slot = findSlot(slots, file.id());
+      if (slot < 0) {
+        return false;
+      }
+      grownChunks.set(slot / CHUNK_SLOTS);
+      update(
+          file.id(),
+          0,
+          old ->
+              new FileVersion(
+                  file, old.firstRowId(), old.dataSequence(), old.deleted(), old.committed()));
+      return true;
+    }
+
     void remove(long fileId) {
       update(fileId, 0, _ -> VACANT);
     }

@@ -84,6 +84,7 @@ public final class HeapSizes {
           estimateDescriptors(write.addedFiles()) + estimateMarkers(write.markers());
       case Change.Rewrite rewrite ->
           estimateDescriptors(rewrite.outputs()) + estimateMarkers(rewrite.carriedMarkers());
+      case Change.RecordVerification verification -> estimateDescriptors(verification.files());
       case Change.Fold fold -> VECTOR_REFERENCE_BYTES + estimatePositions(fold.replaced());
       case Change.ReplaceIndexes(_, _, var added) ->
           added == null ? 0 : (long) Long.BYTES * added.fileIds().length;

@@ -68,6 +68,7 @@ public final class ObjectReferences {
           Change.Grant _,
           Change.DropView _,
           Change.Truncate _,
+          Change.RecordVerification _,
           Change.Release _,
           Change.RaiseFence _,
           Change.Erase _,

@@ -159,6 +159,8 @@ public final class SnapshotEditor {
       case Change.WriteRows write ->
           putTable(editTable(write, dataSequence).writeRows(write, markedFiles));
       case Change.Rewrite rewrite -> putTable(editTable(rewrite, dataSequence).rewrite(rewrite));
+      case Change.RecordVerification verification ->
+          putTable(editTable(verification, dataSequence).recordVerification(verification));
       case Change.Fold fold -> putTable(editTable(fold, dataSequence).fold(fold));
       case Change.ReplaceIndexes replace ->
           putTable(getTable(replace.tableId()).replaceIndexes(replace));

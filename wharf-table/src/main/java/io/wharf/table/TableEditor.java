@@ -79,6 +79,15 @@ final class TableEditor {
     return build();
   }
 
+  TableState recordVerification(Change.RecordVerification verification) {
+    for (DataFile file : verification.files()) {
+      if (files.replaceDescriptor(FileCodec.compactFile(file))) {
+        boolean _ = mergeStatistics(file, true);
+      }
+    }
+    return build();
+  }
+
   void restoreFile(FileVersion version, long firstDeleteMillis) {
     index(version, firstDeleteMillis, true);
   }
@@ -124,13 +133,13 @@ final class TableEditor {
     }
   }
 
-  private void index(FileVersion version, long firstDeleteMillis, boolean hasNewRows) {
+  /** Adds the statistics of {@code file} to the table's, and returns whether they have sketches. */
+  private boolean mergeStatistics(DataFile file, boolean hasNewRows) {
     if (types.length == 0) {
       types = new Type[definition.lastFieldId() + 1];
       definition.fields().forEach(field -> types[field.id()] = field.type());
       columnStatistics = new HashMap<>(columnStatistics);
     }
-    DataFile file = version.file();
     boolean hasSketches = false;
     for (ColumnStatistics column : file.statistics()) {
       hasSketches |= column.distinctSketch() != null;
@@ -139,6 +148,12 @@ final class TableEditor {
         columnStatistics.merge(column.fieldId(), column, (left, right) -> widen(type, left, right));
       }
     }
+    return hasSketches;
+  }
+
+  private void index(FileVersion version, long firstDeleteMillis, boolean hasNewRows) {
+    DataFile file = version.file();
+    boolean hasSketches = mergeStatistics(file, hasNewRows);
     // Only the table's union of the sketches is kept, so that a file costs no more heap.
     files.add(
         new FileVersion(

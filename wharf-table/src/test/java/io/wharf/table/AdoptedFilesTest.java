@@ -17,7 +17,9 @@ class AdoptedFilesTest {
   @Test
   void remembersAdoptionsInCheckpointsUntilTruncate() throws IOException {
     TestNode node = TestNode.create(2);
-    Adoption adoption = new Adoption(List.of(0, 1), Map.of(2, Value.of(9)), List.of(1));
+    Adoption adoption =
+        new Adoption(
+            List.of(0, 1), Map.of(2, Value.of(9)), List.of(1), Adoption.Verification.PASSED);
     List<DataFile> files =
         List.of(
             new DataFile(

@@ -176,6 +176,9 @@ final class FileDirectory {
     FileVersion other = newest.version();
     FileVersion version =
         new FileVersion(other.file(), other.firstRowId(), other.dataSequence(), deleted, true);
+    if (FileList.computeVersionTag(version) != list.versionTags()[index]) {
+      return null;
+    }
     addVersion(version, newest.byteCount());
     return version;
   }
@@ -226,14 +229,16 @@ final class FileDirectory {
   }
 
   private void addVersion(FileVersion version, int byteCount) {
-    Entry added =
-        new Entry(FileList.computeVersionTag(version.deleted()), version, byteCount, null);
+    Entry added = new Entry(FileList.computeVersionTag(version), version, byteCount, null);
     entriesByFileId.asMap().merge(version.file().id(), added, FileDirectory::mergeVersions);
   }
 
   /** Keeps the versions with the most deleted rows, which all share the known file's descriptor. */
   private static Entry mergeVersions(Entry known, Entry added) {
     FileVersion version = added.version();
+    if (version.file().hasTrustedStatistics() != known.version().file().hasTrustedStatistics()) {
+      return added;
+    }
     FileVersion shared =
         new FileVersion(
             known.version().file(),

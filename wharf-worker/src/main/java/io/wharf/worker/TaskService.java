@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.FileAdopter;
+import io.wharf.exec.adopt.StatisticsVerifier;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
@@ -33,6 +34,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.format.FileCodec;
 import io.wharf.vector.BatchSource;
 import io.wharf.worker.protocol.AbandonProducer;
 import io.wharf.worker.protocol.AdoptFiles;
@@ -57,6 +59,7 @@ import io.wharf.worker.protocol.RunTaskGroup;
 import io.wharf.worker.protocol.StatementContext;
 import io.wharf.worker.protocol.TaskOutput;
 import io.wharf.worker.protocol.TaskReply;
+import io.wharf.worker.protocol.VerifyFile;
 import io.wharf.worker.protocol.WarmFiles;
 import java.io.Reader;
 import java.nio.file.Path;
@@ -210,6 +213,17 @@ public final class TaskService implements AutoCloseable {
                     new SpanningIndexBuilder(request.table(), request.index(), context)
                         .mergePart(request.inputs(), request.partIndex())
                         .join()));
+    rpc.register(
+        VerifyFile.class,
+        request ->
+            runMaintenance(
+                request.statement(),
+                0,
+                context ->
+                    FileCodec.encodeFile(
+                            StatisticsVerifier.verifyFile(
+                                request.table(), request.file().toVersion().file(), context))
+                        .toByteArray()));
     rpc.register(
         AdoptFiles.class,
         request ->

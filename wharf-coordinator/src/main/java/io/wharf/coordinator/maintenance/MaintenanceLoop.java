@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Starts each table's folding, compaction and indexing, on whichever coordinator is the committer.
+ * Starts each table's folding, compaction, indexing and verification, on whichever coordinator is
+ * the committer.
  */
 public final class MaintenanceLoop {
 
@@ -57,8 +58,10 @@ public final class MaintenanceLoop {
    * Folds have their own loop, so that deleted sets stay bounded during a long round of rewrites.
    */
   public static List<PeriodicTask> start(
-      CommitService commits, Compactor compactor, Indexer indexer) {
+      CommitService commits, Compactor compactor, Indexer indexer, AdoptedFileVerifier verifier) {
     return List.of(
+        startLoop(
+            "verification", commits, FILES_PER_ROUND, (_, table, _) -> verifier.verifyTable(table)),
         startLoop(
             "indexing",
             commits,

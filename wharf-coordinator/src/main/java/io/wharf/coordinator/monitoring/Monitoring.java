@@ -99,6 +99,7 @@ public record Monitoring(
     return switch (change) {
       case Change.Rewrite _,
           Change.Fold _,
+          Change.RecordVerification _,
           Change.ReplaceIndexes _,
           Change.Reserve _,
           Change.Release _,

@@ -44,7 +44,7 @@ final class SentFiles {
     Map<Long, DeletedSet> newDeletedSets = new HashMap<>();
     // Short loops let the cache misses of many files overlap.
     Arrays.setAll(fileIds, i -> files.get(i).file().id());
-    Arrays.setAll(versionTags, i -> FileList.computeVersionTag(files.get(i).deleted()));
+    Arrays.setAll(versionTags, i -> FileList.computeVersionTag(files.get(i)));
     for (int i = 0; i < fileIds.length; i++) {
       FileVersion version = files.get(i);
       if (version.committed() && fileIds.length > MAX_HINTED_LIST_SIZE) {

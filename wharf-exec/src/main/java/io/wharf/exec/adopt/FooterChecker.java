@@ -107,7 +107,11 @@ final class FooterChecker {
                         field.type(), requireNonNull(statistics.get(field.id()))))
             .toList(),
         List.of(),
-        new Adoption(fieldIds, Map.copyOf(constants), List.copyOf(widenedColumnIndexes)));
+        new Adoption(
+            fieldIds,
+            Map.copyOf(constants),
+            List.copyOf(widenedColumnIndexes),
+            Adoption.Verification.PASSED));
   }
 
   private ColumnStatistics checkField(Field field) {

@@ -96,7 +96,8 @@ public final class DataCache {
     }
   }
 
-  private record FileKey(long fileId) implements ByteBoundedCache.Key<CachedFile> {
+  private record FileKey(long fileId, boolean hasStatistics)
+      implements ByteBoundedCache.Key<CachedFile> {
     @Override
     public boolean belongsToFile(LongPredicate isLive) {
       return isLive.test(fileId);
@@ -263,13 +264,14 @@ public final class DataCache {
 
   /** Like {@link #getFile}, but reads a missing footer from {@code input} and does not cache it. */
   public CachedFile readFile(DataFile file, RangeReader input) {
-    CachedFile cached = cache.find(new FileKey(file.id()));
+    CachedFile cached = cache.find(new FileKey(file.id(), file.hasTrustedStatistics()));
     return cached != null ? cached : CachedFile.read(file, input);
   }
 
   public CachedFile getFile(DataFile file, LongAdder storeBytes) {
     return cache.get(
-        new FileKey(file.id()), () -> CachedFile.read(file, openFile(file, storeBytes)));
+        new FileKey(file.id(), file.hasTrustedStatistics()),
+        () -> CachedFile.read(file, openFile(file, storeBytes)));
   }
 
   /** Returns the rows of a file that {@link TinyFile#isTiny} accepts. */
@@ -302,8 +304,9 @@ public final class DataCache {
   }
 
   /** Returns the cached bytes of one field of a file. The call does not count as a use. */
-  public long measureColumn(long fileId, int fieldId) {
-    CachedFile file = cache.peek(new FileKey(fileId));
+  public long measureColumn(DataFile dataFile, int fieldId) {
+    long fileId = dataFile.id();
+    CachedFile file = cache.peek(new FileKey(fileId, dataFile.hasTrustedStatistics()));
     long byteCount = 0;
     if (file != null) {
       for (CachedFile.Segment segment : file.segments()) {

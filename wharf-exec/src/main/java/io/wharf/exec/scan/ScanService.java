@@ -135,7 +135,7 @@ public final class ScanService {
   public Map<Field, Long> measureCachedFields(long tableId, DataFile file) {
     Map<Field, Long> byteCounts = new HashMap<>();
     for (Field field : getHotFields(tableId)) {
-      long byteCount = cache.measureColumn(file.id(), field.id());
+      long byteCount = cache.measureColumn(file, field.id());
       if (byteCount > 0) {
         byteCounts.put(field, byteCount);
       }

@@ -12,8 +12,10 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
@@ -110,15 +112,34 @@ public final class ParquetFooter {
 
   /** Reads the footer, usually with one range read. It does not retain {@code input}. */
   public static ParquetFooter read(RangeReader input) {
-    return read(input, List.of());
+    return read(input, List.of(), true);
   }
 
-  /** Reads a footer whose decimal columns at {@code widenedColumnIndexes} decode to 128 bits. */
-  public static ParquetFooter read(RangeReader input, List<Integer> widenedColumnIndexes) {
+  /**
+   * Reads a footer whose decimal columns at {@code widenedColumnIndexes} decode to 128 bits.
+   *
+   * @param keepsStatistics false to treat the file as if it had none
+   */
+  public static ParquetFooter read(
+      RangeReader input, List<Integer> widenedColumnIndexes, boolean keepsStatistics) {
     return readMetadata(
         input,
         (metadata, writtenByWharf) ->
-            new ParquetFooter(metadata, input.getSize(), writtenByWharf, widenedColumnIndexes));
+            new ParquetFooter(
+                keepsStatistics ? metadata : removeStatistics(metadata),
+                input.getSize(),
+                writtenByWharf,
+                widenedColumnIndexes));
+  }
+
+  private static FileMetaData removeStatistics(FileMetaData metadata) {
+    for (var group : requireNonNull(metadata.getRow_groups())) {
+      for (var chunk : requireNonNull(group.getColumns())) {
+        chunk.setColumn_index_length(0);
+        Optional.ofNullable(chunk.getMeta_data()).ifPresent(ColumnMetaData::unsetStatistics);
+      }
+    }
+    return metadata;
   }
 
   /** Passes the file's metadata, and whether Wharf wrote it, to {@code decoder}. */

@@ -100,7 +100,7 @@ final class Rebase {
         switch (other) {
           case Change.WriteRows write -> passWrite(commit, write, loader);
           case Change.Rewrite rewrite -> passRewrite(otherId, rewrite, loader);
-          case Change.Fold _, Change.ReplaceIndexes _ -> {}
+          case Change.Fold _, Change.RecordVerification _, Change.ReplaceIndexes _ -> {}
           case Change.Truncate _ -> passTruncate(otherId, other.tableId());
           case Change.AlterTable _, Change.DropTable _ ->
               throw createConflict(otherId, "altered or dropped a table that it uses");

@@ -188,7 +188,10 @@ public final class Submission {
       case Change.AlterTable _, Change.DropTable _, Change.Truncate _ ->
           checks.add(
               new RowCheck(ScanRead.ofWholeTable(table.getDefinition()), ownerId, List.of()));
-      case Change.Rewrite _, Change.Fold _, Change.ReplaceIndexes _ -> {}
+      case Change.Rewrite _,
+          Change.Fold _,
+          Change.RecordVerification _,
+          Change.ReplaceIndexes _ -> {}
     }
   }
 }

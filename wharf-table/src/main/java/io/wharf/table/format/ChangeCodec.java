@@ -54,6 +54,11 @@ public final class ChangeCodec {
                       .addAllOutputs(convertAll(rewrite.outputs(), FileCodec::encodeFile))
                       .setPositionMapName(rewrite.positionMapName())
                       .addAllCarriedMarkers(FileCodec.encodeMarkers(rewrite.carriedMarkers())));
+          case Change.RecordVerification verification ->
+              stored.setRecordVerification(
+                  Stored.Change.RecordVerification.newBuilder()
+                      .setTableId(verification.tableId())
+                      .addAllFiles(convertAll(verification.files(), FileCodec::encodeFile)));
           case Change.Fold fold ->
               stored.setFold(
                   Stored.Change.Fold.newBuilder()
@@ -117,6 +122,10 @@ public final class ChangeCodec {
             rewrite.getPositionMapName(),
             FileCodec.decodeMarkers(rewrite.getCarriedMarkersList()));
       }
+      case RECORD_VERIFICATION ->
+          new Change.RecordVerification(
+              stored.getRecordVerification().getTableId(),
+              convertAll(stored.getRecordVerification().getFilesList(), FileCodec::decodeFile));
       case FOLD -> {
         Stored.Change.Fold fold = stored.getFold();
         yield new Change.Fold(

@@ -1,6 +1,7 @@
 package io.wharf.table.format;
 
 import static io.wharf.table.format.ValueCodec.convertAll;
+import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,6 +11,7 @@ import io.wharf.storage.Adoption;
 import io.wharf.storage.DataFile;
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
+import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Value;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +42,7 @@ public final class FileCodec {
           stored
               .getAdoptionBuilder()
               .addAllFieldIds(adoption.fieldIds())
+              .setVerification(Stored.Adoption.Verification.valueOf(adoption.verification().name()))
               .addAllWidenedColumnIndexes(adoption.widenedColumnIndexes());
       new TreeMap<>(adoption.constants())
           .forEach(
@@ -67,15 +70,37 @@ public final class FileCodec {
   }
 
   public static DataFile decodeFile(Stored.DataFile file) {
-    return new DataFile(
-        file.getId(),
-        file.getObjectName(),
-        file.getRowCount(),
-        file.getByteSize(),
-        PARTITION_VALUES.intern(convertAll(file.getPartitionValuesList(), ValueCodec::decodeValue)),
-        new PackedStatistics(file.getStatistics().toByteArray()),
-        FIELD_IDS.intern(List.copyOf(file.getIndexedFieldIdsList())),
-        file.hasAdoption() ? decodeAdoption(file.getAdoption()) : null);
+    DataFile decoded =
+        new DataFile(
+            file.getId(),
+            file.getObjectName(),
+            file.getRowCount(),
+            file.getByteSize(),
+            PARTITION_VALUES.intern(
+                convertAll(file.getPartitionValuesList(), ValueCodec::decodeValue)),
+            new PackedStatistics(file.getStatistics().toByteArray()),
+            FIELD_IDS.intern(List.copyOf(file.getIndexedFieldIdsList())),
+            file.hasAdoption() ? decodeAdoption(file.getAdoption()) : null);
+    return decoded.hasTrustedStatistics() ? decoded : removeFooterStatistics(decoded);
+  }
+
+  /** Keeps the statistics of the fields that an adopted file has no column for. */
+  private static DataFile removeFooterStatistics(DataFile file) {
+    Adoption adoption = requireNonNull(file.adoption());
+    return file.withVerification(
+        adoption.verification(),
+        PackedStatistics.pack(
+            convertAll(
+                file.statistics(),
+                column ->
+                    adoption.fieldIds().contains(column.fieldId())
+                        ? new ColumnStatistics(
+                            column.fieldId(),
+                            Value.NULL,
+                            Value.NULL,
+                            ColumnStatistics.UNKNOWN_COUNT,
+                            ColumnStatistics.UNKNOWN_COUNT)
+                        : column)));
   }
 
   private static Adoption decodeAdoption(Stored.Adoption stored) {
@@ -86,7 +111,12 @@ public final class FileCodec {
     return new Adoption(
             List.copyOf(stored.getFieldIdsList()),
             Map.copyOf(constants),
-            List.copyOf(stored.getWidenedColumnIndexesList()))
+            List.copyOf(stored.getWidenedColumnIndexesList()),
+            switch (stored.getVerification()) {
+              case PENDING, UNRECOGNIZED -> Adoption.Verification.PENDING;
+              case PASSED -> Adoption.Verification.PASSED;
+              case FAILED -> Adoption.Verification.FAILED;
+            })
         .intern();
   }
 

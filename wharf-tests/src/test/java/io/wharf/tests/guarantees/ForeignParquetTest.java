@@ -3,6 +3,17 @@ package io.wharf.tests.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.maintenance.MaintenanceCommits;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.Adoption;
+import io.wharf.storage.DataFile;
+import io.wharf.storage.FileVersion;
+import io.wharf.table.Change;
+import io.wharf.table.TableState;
+import io.wharf.table.format.FileCodec;
+import io.wharf.type.ColumnStatistics;
+import io.wharf.type.Value;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,8 +24,11 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalTypes;
@@ -240,6 +254,78 @@ class ForeignParquetTest {
     }
 
     assertThat(client.query("SELECT count(*), sum(id) FROM t")).isEqualTo("700000 244999650000");
+  }
+
+  @Test
+  void ignoresStatisticsOfEarlierAdoptionsUntilTheyPassVerification() throws Exception {
+    Path wrongFile =
+        writeFile("a.parquet", "SELECT i AS id, 1.5 AS price FROM range(1, 20001) r(i)");
+    writeFile("b.parquet", "SELECT i AS id, 2.5 AS price FROM range(20001, 40001) r(i)");
+    client.execute(
+        "CREATE TABLE t (id bigint, price numeric(30, 1)) WITH (auto_compaction = false)",
+        formatAddFiles(""));
+    CommitService commits = cluster.getCommits();
+    TableState table = commits.getFreshSnapshot().findTable("public", "t");
+    client.execute("TRUNCATE t");
+    editFooter(
+        wrongFile,
+        footer -> {
+          var bounds =
+              footer
+                  .getRow_groups()
+                  .getFirst()
+                  .getColumns()
+                  .getFirst()
+                  .getMeta_data()
+                  .getStatistics();
+          bounds.setMax_value(bounds.getMin_value());
+        });
+    List<DataFile> files = new ArrayList<>();
+    for (FileVersion version : table.getFiles()) {
+      DataFile file = version.file();
+      if (file.objectName().equals(wrongFile.toString())) {
+        file =
+            file.withVerification(
+                Adoption.Verification.PASSED,
+                List.of(ColumnStatistics.ofConstant(1, Value.of(1), file.rowCount())));
+      }
+      var stored =
+          FileCodec.encodeFile(file).toBuilder()
+              .setByteSize(Files.size(Path.of(file.objectName())));
+      stored.getAdoptionBuilder().clearVerification();
+      files.add(FileCodec.decodeFile(stored.build()));
+    }
+    TableDefinition definition = table.getDefinition();
+    assertThat(
+            MaintenanceCommits.tryCommit(
+                commits,
+                commits.getFreshSnapshot(),
+                "ALTER TABLE",
+                new Change.WriteRows(definition.id(), definition.schemaVersion(), files, Map.of())))
+        .isTrue();
+    String query = "SELECT count(*), sum(id) FROM t WHERE id IN (1, 7, 30000)";
+    assertThat(client.query(query)).isEqualTo("3 30008");
+
+    Supplier<TableState> currentTable = () -> commits.getFreshSnapshot().findTable(definition.id());
+    Concurrency.waitUntil(
+        "both files are verified",
+        () ->
+            currentTable.get().getFiles().stream()
+                .noneMatch(
+                    version ->
+                        version.file().adoption().verification() == Adoption.Verification.PENDING));
+
+    assertThat(client.query(query)).isEqualTo("3 30008");
+    assertThat(client.queryLong("SELECT count(*) FROM t WHERE price > 2")).isEqualTo(20000);
+    for (FileVersion version : currentTable.get().getFiles()) {
+      DataFile file = version.file();
+      if (file.objectName().equals(wrongFile.toString())) {
+        assertThat(file.adoption().verification()).isEqualTo(Adoption.Verification.FAILED);
+      } else {
+        assertThat(file).isEqualTo(table.findFile(file.id()).file());
+      }
+    }
+    assertThat(client.execute("DELETE FROM t WHERE id = 7")).isEqualTo(1);
   }
 
   private String formatAddFiles(String pattern) {

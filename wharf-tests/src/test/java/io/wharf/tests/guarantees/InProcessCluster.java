@@ -3,6 +3,7 @@ package io.wharf.tests.guarantees;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.Coordinator;
+import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.workload.AdmissionLimits;
@@ -165,6 +166,10 @@ final class InProcessCluster implements AutoCloseable {
 
   Monitoring getMonitoring(int coordinatorIndex) {
     return coordinators[coordinatorIndex].getMonitoring();
+  }
+
+  CommitService getCommits() {
+    return coordinators[0].getCommits();
   }
 
   Purger getPurger() {

@@ -2,6 +2,7 @@ package io.wharf.worker.protocol;
 
 import io.wharf.storage.DeletedSet;
 import io.wharf.storage.DeletionVectorReference;
+import io.wharf.storage.FileVersion;
 import java.util.List;
 import java.util.Map;
 
@@ -45,6 +46,11 @@ public record FileList(
       end++;
     }
     return end;
+  }
+
+  /** Identifies a committed version of one file, whose descriptor changes when it is verified. */
+  public static long computeVersionTag(FileVersion version) {
+    return computeVersionTag(version.deleted()) ^ (version.file().hasTrustedStatistics() ? 0 : 1);
   }
 
   /** Identifies a committed deleted set of one file, and the objects that store it. */

@@ -16,6 +16,7 @@ import io.wharf.coordinator.maintenance.DroppedTableEvictor;
 import io.wharf.coordinator.maintenance.Indexer;
 import io.wharf.coordinator.maintenance.MaintenanceLoop;
 import io.wharf.coordinator.monitoring.Monitoring;
+import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.session.SessionFactory;
@@ -59,6 +60,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
   private final List<PeriodicTask> maintenance;
   private final PeriodicTask temporaryTableSweep;
   private final Monitoring monitoring;
+  private final RollupCache rollups;
   private final Purger purger;
   private final SessionDirectory sessions;
   private final SessionFactory sessionFactory;
@@ -90,7 +92,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
             readPredicates);
     Compactor compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(configuration.coordinators(), node, membership, commits);
-    this.purger = new Purger(commits, compactor, node, membership, monitoring);
+    this.rollups = new RollupCache(commits, scheduler, monitoring.metrics());
+    this.purger = new Purger(commits, compactor, node, membership, monitoring, rollups);
     FileFinder fileFinder = new FileFinder(node.storeReader());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
     this.maintenance =
@@ -123,6 +126,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
         new StatementRunner(
             new QueryRunner(
                 executor,
+                rollups,
                 new ExportFiles(node.externalFiles(), configuration.storeUri()),
                 node.tasks().getMemoryPool()),
             modifications,
@@ -210,6 +214,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
   public void close() {
     temporaryTableSweep.close();
     maintenance.forEach(PeriodicTask::close);
+    rollups.close();
     commits.close();
     scheduler.close();
     membership.close();

@@ -62,14 +62,15 @@ class ResultCacheTest {
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean rollsBack = random.nextInt(5) == 0;
       if (rollsBack) {
-        execute("BEGIN");
+        connection.setAutoCommit(false);
       } else if (random.nextInt(6) == 0) {
         execute("OPTIMIZE events");
       }
       execute(drawWrite(random));
       assertSameAnswers("events", random);
       if (rollsBack) {
-        execute("ROLLBACK");
+        connection.rollback();
+        connection.setAutoCommit(true);
         continue;
       }
       versions.add(queryRows("SELECT max(sequence) FROM system.commits").getFirst());
@@ -97,7 +98,7 @@ class ResultCacheTest {
         execute(write.replace("events", "bundled"));
       }
       for (String query : QUERIES.subList(0, 4)) {
-        assertThat(queryRows(query.formatted("bundled WHERE day >= 1")))
+        assertThat(queryWithoutRollups(query.formatted("bundled WHERE day >= 1")))
             .as(query)
             .isEqualTo(queryRows(query.formatted("plain WHERE day >= 1")));
       }
@@ -222,7 +223,7 @@ class ResultCacheTest {
           queryRows(query.formatted(rows, "(SELECT * FROM sites WHERE random() < 2) s"));
       execute("SET wharf.result_cache = on");
       String cachedQuery = query.formatted(rows, "sites");
-      assertThat(queryRows(cachedQuery)).as(cachedQuery).isEqualTo(expected);
+      assertThat(queryWithoutRollups(cachedQuery)).as(cachedQuery).isEqualTo(expected);
     }
   }
 
@@ -234,7 +235,18 @@ class ResultCacheTest {
   }
 
   private static String explain(String query) throws SQLException {
-    return String.join("\n", queryRows("EXPLAIN ANALYZE " + query));
+    return String.join("\n", queryWithoutRollups("EXPLAIN ANALYZE " + query));
+  }
+
+  /** An uncommitted change keeps the coordinator's rollup cache from answering instead. */
+  private static List<String> queryWithoutRollups(String query) throws SQLException {
+    boolean autoCommit = connection.getAutoCommit();
+    connection.setAutoCommit(false);
+    execute("SAVEPOINT unchanged; CREATE TABLE uncommitted (id int)");
+    List<String> rows = queryRows(query);
+    execute("ROLLBACK TO unchanged");
+    connection.setAutoCommit(autoCommit);
+    return rows;
   }
 
   private static void execute(String sql) throws SQLException {

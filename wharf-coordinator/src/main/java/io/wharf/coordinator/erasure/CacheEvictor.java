@@ -2,6 +2,7 @@ package io.wharf.coordinator.erasure;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.QueryRegistry;
+import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DiskCache;
@@ -39,14 +40,22 @@ final class CacheEvictor {
       CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class);
 
-  /** Makes a coordinator drop its statement history, and its commits up to {@code sequence}. */
+  /**
+   * Makes a coordinator drop its statement history, its rollups, and its commits up to {@code
+   * sequence}.
+   */
   record ForgetHistory(long sequence) implements Request<Acknowledgement> {}
 
   private final CommitService commits;
   private final RpcNode rpc;
   private final Membership membership;
 
-  CacheEvictor(CommitService commits, RpcNode rpc, Membership membership, QueryRegistry queries) {
+  CacheEvictor(
+      CommitService commits,
+      RpcNode rpc,
+      Membership membership,
+      QueryRegistry queries,
+      RollupCache rollups) {
     this.commits = commits;
     this.rpc = rpc;
     this.membership = membership;
@@ -55,6 +64,7 @@ final class CacheEvictor {
         request -> {
           commits.forgetHistory(request.sequence());
           queries.clearHistory();
+          rollups.clear();
           return Acknowledgement.INSTANCE;
         });
   }

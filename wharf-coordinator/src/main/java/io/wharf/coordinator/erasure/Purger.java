@@ -5,6 +5,7 @@ import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.MaintenanceCommits;
 import io.wharf.coordinator.maintenance.TableJobs;
 import io.wharf.coordinator.monitoring.Monitoring;
+import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -70,11 +71,12 @@ public final class Purger {
       Compactor compactor,
       Node node,
       Membership membership,
-      Monitoring monitoring) {
+      Monitoring monitoring,
+      RollupCache rollups) {
     this.commits = commits;
     this.compactor = compactor;
     store = node.store();
-    evictor = new CacheEvictor(commits, node.rpc(), membership, monitoring.registry());
+    evictor = new CacheEvictor(commits, node.rpc(), membership, monitoring.registry(), rollups);
     monitoring
         .metrics()
         .addGauge(

@@ -3,6 +3,7 @@ package io.wharf.coordinator.monitoring;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -56,6 +58,13 @@ public final class Metrics {
   /** Adds a gauge whose {@code value} is read at each scrape. */
   public void addGauge(String name, String description, Supplier<Number> value) {
     Gauge.builder(name, value).description(description).register(registry);
+  }
+
+  /** Adds a counter whose {@code value} is read at each scrape. */
+  public void addCounter(String name, String description, LongSupplier value) {
+    FunctionCounter.builder(name, this, _ -> (double) value.getAsLong())
+        .description(description)
+        .register(registry);
   }
 
   /** Returns all metrics, with the current figures of nodes and tables. */

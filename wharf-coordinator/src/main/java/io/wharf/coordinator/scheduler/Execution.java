@@ -11,9 +11,11 @@ import io.wharf.worker.protocol.StatementContext;
 import io.wharf.worker.protocol.TaskOutput;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * One run of a plan: drives its {@link QueryStateMachine}, and then holds its results. Confined to
@@ -100,6 +102,15 @@ public final class Execution implements AutoCloseable {
         .findFirst()
         .map(stage -> stage.getKeySet(filterId, keySetMerger))
         .orElseGet(() -> requireNonNull(knownKeySets.get(filterId)));
+  }
+
+  /** Returns the bytes that were written to an exchange, unless its producer is incomplete. */
+  public OptionalLong findExchangeBytes(int exchangeId) {
+    return stages.stream()
+        .flatMap(stage -> Stream.ofNullable(stage.exchangeProducers.get(exchangeId)))
+        .filter(Stage::isComplete)
+        .mapToLong(producer -> producer.sumOutputBytes(exchangeId, 0, producer.bucketCount))
+        .findFirst();
   }
 
   /** Describes the accepted attempts of {@code fragment}, for EXPLAIN ANALYZE. */

@@ -1,5 +1,8 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.rollup.CachedQuery;
+import io.wharf.coordinator.rollup.RollupCache;
+import io.wharf.coordinator.rollup.RollupStatement;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.exec.copy.CopyOptions;
@@ -8,7 +11,9 @@ import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.ExportFiles;
 import io.wharf.table.commit.Transaction;
 import io.wharf.type.Value;
@@ -19,15 +24,23 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /** Runs the statements that only read: SELECT, COPY TO and calls of set_config. Thread-safe. */
 public final class QueryRunner {
+  /** A running query, and the figures of its fragments for EXPLAIN ANALYZE. */
+  record StartedQuery(
+      Execution execution, Function<Fragment, PlanPrinter.RuntimeFigures> figures) {}
+
   private final StatementExecutor executor;
+  private final RollupCache rollups;
   private final ExportFiles exportFiles;
   private final MemoryPool memory;
 
-  public QueryRunner(StatementExecutor executor, ExportFiles exportFiles, MemoryPool memory) {
+  public QueryRunner(
+      StatementExecutor executor, RollupCache rollups, ExportFiles exportFiles, MemoryPool memory) {
     this.executor = executor;
+    this.rollups = rollups;
     this.exportFiles = exportFiles;
     this.memory = memory;
   }
@@ -35,17 +48,34 @@ public final class QueryRunner {
   Results runSelect(StatementScope scope, BoundStatement.Select select) {
     return Results.ofExecution(
         select.resultColumns(),
-        startQuery(scope, scope.plan(select.query())),
+        startQuery(scope, scope.plan(select.query())).execution(),
         rowCount -> "SELECT " + rowCount);
   }
 
   /** A transaction that pins its snapshot has its queries validated too, if it goes on to write. */
-  Execution startQuery(StatementScope scope, DistributedPlan plan) {
+  StartedQuery startQuery(StatementScope scope, DistributedPlan plan) {
     Transaction transaction = scope.transactions().getTransaction();
     if (transaction.pinsSnapshot()) {
       transaction.record(executor.describeReads(scope, plan, null), List.of());
     }
-    return executor.executeQuery(scope, plan);
+    if (transaction.hasChanges()
+        || !scope.transactions().getSettings().isOn(Setting.RESULT_CACHE)) {
+      Execution execution = executor.executeQuery(scope, plan);
+      return new StartedQuery(execution, execution::describeRun);
+    }
+    CachedQuery query =
+        rollups.prepareQuery(
+            plan.fragments(),
+            new RollupStatement(
+                scope.catalog().getSnapshot(),
+                scope.transactions().getEvaluationContext().getConventions(),
+                executor.createInputs(scope),
+                (fragments, inputs) ->
+                    executor.execute(scope.withoutProfiling(), fragments, inputs),
+                scope.cancellation()));
+    Execution execution =
+        query.execute((fragments, inputs) -> executor.execute(scope, fragments, inputs));
+    return new StartedQuery(execution, fragment -> query.describeRun(execution, fragment));
   }
 
   Results runCopyTo(StatementScope scope, BoundStatement.CopyTo copy) {

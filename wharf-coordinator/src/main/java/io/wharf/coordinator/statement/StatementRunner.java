@@ -1,7 +1,6 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.PrivilegeCommands;
-import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
@@ -150,10 +149,10 @@ public final class StatementRunner {
     WriteResult write = null;
     if (statement instanceof BoundStatement.Select select) {
       DistributedPlan plan = scope.plan(select.query());
-      Execution execution = queries.startQuery(scope, plan);
-      try (Results rows = Results.ofExecution(select.resultColumns(), execution, _ -> "")) {
+      QueryRunner.StartedQuery query = queries.startQuery(scope, plan);
+      try (Results rows = Results.ofExecution(select.resultColumns(), query.execution(), _ -> "")) {
         rows.drain(_ -> {});
-        lines.addAll(PlanPrinter.print(plan, execution::describeRun));
+        lines.addAll(PlanPrinter.print(plan, query.figures()));
       }
     } else {
       try (Results results =

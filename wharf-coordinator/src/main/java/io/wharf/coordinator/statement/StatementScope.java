@@ -36,6 +36,10 @@ record StatementScope(
     return new StatementScope(binding, parameters, cancellation, true);
   }
 
+  StatementScope withoutProfiling() {
+    return new StatementScope(binding, parameters, cancellation, false);
+  }
+
   StatementScope withParameters(List<Value> values) {
     return new StatementScope(binding, values, cancellation, profilesOperators);
   }

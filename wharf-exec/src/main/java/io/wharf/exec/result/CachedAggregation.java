@@ -50,7 +50,7 @@ public final class CachedAggregation implements Producer {
   private record Candidate(FileVersion version, CachedPipeline pipeline) {}
 
   /** The states of a file without the rows of {@code deleted}, a subset of its deleted rows. */
-  private record Hit(Candidate candidate, DeletedSet deleted, FileStates states) {
+  private record Hit(Candidate candidate, DeletedSet deleted, GroupStates states) {
     int getNewlyDeletedCount() {
       return candidate.version().deleted().cardinality() - deleted.cardinality();
     }
@@ -78,7 +78,7 @@ public final class CachedAggregation implements Producer {
       List<UnaryOperator<BatchSink>> operators) {
     this.runtime = runtime;
     this.node = node;
-    this.extendedNode = FileStates.extendAggregate(node);
+    this.extendedNode = GroupStates.extendAggregate(node);
     this.scan = scan;
     this.operators = operators;
   }
@@ -118,7 +118,8 @@ public final class CachedAggregation implements Producer {
     return aggregation.candidates.isEmpty() ? null : aggregation;
   }
 
-  private static PlanNode removeScanFilter(PlanNode plan, PlanNode.Scan scan) {
+  /** Returns {@code plan} in which {@code scan} has no filter. */
+  public static PlanNode removeScanFilter(PlanNode plan, PlanNode.Scan scan) {
     return plan instanceof PlanNode.Scan leaf && leaf.scanId() == scan.scanId()
         ? leaf.withFilter(Expression.TRUE)
         : PlanNodes.mapChildren(plan, child -> removeScanFilter(child, scan));
@@ -174,7 +175,7 @@ public final class CachedAggregation implements Producer {
     for (Candidate candidate : candidates) {
       FileVersion version = candidate.version();
       CachedPipeline.Entry entry = candidate.pipeline().findEntry(version.file());
-      FileStates states = entry == null ? null : entry.states();
+      GroupStates states = entry == null ? null : entry.states();
       if (entry == null) {
         misses.add(candidate);
       } else if (states == null
@@ -254,7 +255,7 @@ public final class CachedAggregation implements Producer {
     public boolean read(int morselIndex, BatchSink sink) {
       for (Hit hit : morsels.get(morselIndex)) {
         boolean isOutdated = hit.getNewlyDeletedCount() > 0;
-        FileStates states = isOutdated ? updateEntry(hit) : hit.states();
+        GroupStates states = isOutdated ? updateEntry(hit) : hit.states();
         if (states == null) {
           misses.add(hit.candidate());
           continue;
@@ -268,10 +269,10 @@ public final class CachedAggregation implements Producer {
     }
 
     /** Returns null if the states must be recomputed. */
-    private @Nullable FileStates updateEntry(Hit hit) {
+    private @Nullable GroupStates updateEntry(Hit hit) {
       FileVersion version = hit.candidate().version();
       aggregator = aggregator == null ? createFileAggregator() : aggregator;
-      FileStates states = aggregator.subtractDeletedRows(hit.states(), hit.deleted(), version);
+      GroupStates states = aggregator.subtractDeletedRows(hit.states(), hit.deleted(), version);
       if (states != null) {
         hit.candidate().pipeline().putEntry(version, states);
       }

@@ -48,7 +48,7 @@ final class CachedPipeline {
    *
    * @param states null if they were too large, so that they are not built again
    */
-  record Entry(DeletedSet deleted, @Nullable FileStates states) {}
+  record Entry(DeletedSet deleted, @Nullable GroupStates states) {}
 
   private record EntryKey(CachedPipeline pipeline, long fileId)
       implements ByteBoundedCache.Key<Entry> {
@@ -59,7 +59,7 @@ final class CachedPipeline {
 
     @Override
     public long computeRetainedBytes(Entry entry) {
-      FileStates states = entry.states();
+      GroupStates states = entry.states();
       return (states == null ? 0 : states.retainedBytes())
           + entry.deleted().inlinePositions().getLongSizeInBytes();
     }
@@ -92,7 +92,7 @@ final class CachedPipeline {
   }
 
   /** Stores the states of {@code version}, unless those of a later version are cached. */
-  void putEntry(FileVersion version, @Nullable FileStates states) {
+  void putEntry(FileVersion version, @Nullable GroupStates states) {
     cache.merge(
         new EntryKey(this, version.file().id()),
         new Entry(version.deleted(), states),
@@ -101,7 +101,7 @@ final class CachedPipeline {
   }
 
   /** Stores newly built states, or records that they were too large if {@code states} is null. */
-  void admitEntry(FileVersion version, @Nullable FileStates states) {
+  void admitEntry(FileVersion version, @Nullable GroupStates states) {
     admissionBalance.addAndGet(
         states != null ? version.file().rowCount() : -version.file().rowCount());
     putEntry(version, states);

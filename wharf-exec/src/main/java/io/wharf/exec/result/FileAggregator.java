@@ -25,7 +25,7 @@ final class FileAggregator {
   /** The sink of the current morsel. */
   private BatchSink target = _ -> true;
 
-  /** Creates an aggregator for a {@code node} of {@link FileStates#extendAggregate}. */
+  /** Creates an aggregator for a {@code node} of {@link GroupStates#extendAggregate}. */
   FileAggregator(PlanNode.Aggregate node, TableScan scan, UnaryOperator<BatchSink> operators) {
     this.node = node;
     this.scan = scan;
@@ -50,8 +50,8 @@ final class FileAggregator {
    * Returns the states of {@code version} from those of an earlier one, or null if they must be
    * recomputed.
    */
-  @Nullable FileStates subtractDeletedRows(
-      FileStates states, DeletedSet earlier, FileVersion version) {
+  @Nullable GroupStates subtractDeletedRows(
+      GroupStates states, DeletedSet earlier, FileVersion version) {
     int deletedCount = version.deleted().cardinality() - earlier.cardinality();
     if (deletedCount > version.getLiveRowCount() / MIN_LIVE_ROWS_PER_DELETED_ROW) {
       return null;
@@ -71,12 +71,7 @@ final class FileAggregator {
     if (!isExact) {
       return null;
     }
-    if (difference.getGroupCount() == 0) {
-      return states;
-    }
-    difference.negateStates();
-    states.batches().forEach(difference::addStates);
-    return FileStates.copyOf(difference);
+    return difference.getGroupCount() == 0 ? states : states.applyChanges(difference, null);
   }
 
   private boolean read(TableScan.Morsel morsel, BatchSink sink) {

@@ -17,11 +17,6 @@ final class FileStatesBuilder {
   /** An entry must be much smaller than the columns that it stands for. */
   private static final int MAX_BYTES_PER_FILE_ROW = 2;
 
-  /** Beyond this many groups, merging an entry saves time only if its groups have several rows. */
-  private static final int FEW_GROUP_COUNT = 64;
-
-  private static final int MIN_ROWS_PER_GROUP = 4;
-
   private final CachedPipeline pipeline;
   private final FileVersion version;
   private int remainingMorselCount;
@@ -63,7 +58,7 @@ final class FileStatesBuilder {
       reject();
     } else if (--remainingMorselCount == 0) {
       total = null;
-      offerStates(FileStates.copyOf(merged));
+      offerStates(GroupStates.copyOf(merged));
     }
   }
 
@@ -75,10 +70,9 @@ final class FileStatesBuilder {
     }
   }
 
-  private void offerStates(FileStates states) {
+  private void offerStates(GroupStates states) {
     if (states.retainedBytes() > (long) MAX_BYTES_PER_FILE_ROW * version.file().rowCount()
-        || states.groupCount()
-            > Math.max(FEW_GROUP_COUNT, states.rowCount() / MIN_ROWS_PER_GROUP)) {
+        || !GroupStates.reducesRows(states.groupCount(), states.rowCount())) {
       reject();
     } else {
       pipeline.admitEntry(version, states);

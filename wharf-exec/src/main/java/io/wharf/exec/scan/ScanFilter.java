@@ -28,11 +28,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A scan's filter and key sets, analyzed once for all of its readers. Immutable. */
-final class ScanFilter {
+public final class ScanFilter {
   /** A probe of a cached index costs about as much as scanning this many cached rows. */
   private static final int ROWS_PER_INDEX_PROBE = 1024;
 
   private static final int MAX_INDEX_KEYS = 4096;
+
+  /** Describes a set of rows. */
+  public interface StatisticsSource {
+    /** Returns null if nothing is known about the field. */
+    @Nullable ColumnStatistics findStatistics(int fieldId);
+  }
 
   /** A condition that every output row satisfies. */
   sealed interface Conjunct {
@@ -88,7 +94,7 @@ final class ScanFilter {
   private final List<Restriction> restrictions = new ArrayList<>();
   private final List<IndexProbe> indexProbes = new ArrayList<>();
 
-  ScanFilter(PlanNode.Scan scan, Map<Integer, KeySet> keySets) {
+  public ScanFilter(PlanNode.Scan scan, Map<Integer, KeySet> keySets) {
     for (PlanNode.ScanColumn column : scan.columns()) {
       variables.add(column.variable());
       fields.add(column.field());
@@ -162,10 +168,15 @@ final class ScanFilter {
    * Returns false only if no row of {@code file} is output. A field without statistics is unknown.
    */
   boolean mayMatch(DataFile file) {
+    return mayMatch(fieldId -> PackedStatistics.findAndRetain(file, fieldId), file.rowCount());
+  }
+
+  /** Returns false only if none of the {@code rowCount} rows of {@code source} is output. */
+  public boolean mayMatch(StatisticsSource source, long rowCount) {
     for (Restriction restriction : restrictions) {
-      int fieldId = fields.get(restriction.columnIndex()).id();
-      ColumnStatistics statistics = PackedStatistics.findAndRetain(file, fieldId);
-      if (statistics != null && !restriction.mayMatch(statistics, file.rowCount())) {
+      ColumnStatistics statistics =
+          source.findStatistics(fields.get(restriction.columnIndex()).id());
+      if (statistics != null && !restriction.mayMatch(statistics, rowCount)) {
         return false;
       }
     }
@@ -173,21 +184,25 @@ final class ScanFilter {
   }
 
   List<Expression> listUnprovenConjuncts(DataFile file) {
+    return listUnprovenConjuncts(
+        fieldId -> PackedStatistics.findAndRetain(file, fieldId), file.rowCount());
+  }
+
+  /** Returns the conjuncts that may fail for one of the {@code rowCount} rows of {@code source}. */
+  public List<Expression> listUnprovenConjuncts(StatisticsSource source, long rowCount) {
     List<Expression> predicates = new ArrayList<>();
     for (Conjunct conjunct : conjuncts) {
       if (conjunct instanceof ResidualConjunct residual) {
         predicates.add(residual.predicate());
-      } else if (conjunct instanceof DomainConjunct exact && !isProven(exact, file)) {
-        predicates.add(exact.predicate());
+      } else if (conjunct instanceof DomainConjunct exact) {
+        ColumnStatistics statistics =
+            source.findStatistics(fields.get(exact.columnIndexes()[0]).id());
+        if (statistics == null || !covers(exact.domain(), statistics, rowCount)) {
+          predicates.add(exact.predicate());
+        }
       }
     }
     return predicates;
-  }
-
-  private boolean isProven(DomainConjunct conjunct, DataFile file) {
-    int fieldId = fields.get(conjunct.columnIndexes()[0]).id();
-    ColumnStatistics statistics = PackedStatistics.findAndRetain(file, fieldId);
-    return statistics != null && covers(conjunct.domain(), statistics, file.rowCount());
   }
 
   /** Returns null if scanning {@code file} is cheaper than any probe of its key index. */

@@ -7,10 +7,10 @@ import io.wharf.storage.FileVersion;
  * The system fields of {@link Field}. A row that stores no value for one has the value {@code base
  * + step * position}.
  */
-final class SystemColumns {
+public final class SystemColumns {
   private SystemColumns() {}
 
-  static boolean isSystemField(Field field) {
+  public static boolean isSystemField(Field field) {
     return field.id() >= Field.LAST_UPDATED_SEQUENCE.id();
   }
 

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Groups the rows of batches by their partition values. Not thread-safe. */
-final class PartitionSplitter {
+public final class PartitionSplitter {
   /**
    * Receives the rows {@code rows[offset, offset + count)} of one partition, in their original
    * order.
    */
-  interface GroupConsumer {
+  public interface GroupConsumer {
     void accept(List<Value> partitionValues, int[] rows, int offset, int count);
   }
 
@@ -26,13 +26,13 @@ final class PartitionSplitter {
 
   private final List<SortColumn> keys = new ArrayList<>();
 
-  PartitionSplitter(List<Variable> partitionValues, List<Variable> inputs) {
+  public PartitionSplitter(List<Variable> partitionValues, List<Variable> inputs) {
     for (Variable value : partitionValues) {
       keys.add(SortColumn.ascending(inputs.indexOf(value), value.type()));
     }
   }
 
-  void split(Batch batch, GroupConsumer consumer) {
+  public void split(Batch batch, GroupConsumer consumer) {
     if (findGroupEnd(batch, ALL_ROWS, 0) == batch.rowCount()) {
       consumer.accept(getValues(batch, 0), ALL_ROWS, 0, batch.rowCount());
       return;

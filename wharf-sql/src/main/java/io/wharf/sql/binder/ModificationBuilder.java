@@ -9,9 +9,6 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
 import io.wharf.sql.plan.LogicalStatement.Modification;
@@ -19,12 +16,9 @@ import io.wharf.sql.plan.LogicalStatement.RowColumns;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.ScanVersion;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -215,22 +209,8 @@ final class ModificationBuilder {
         resolved);
   }
 
-  /** A time transform gives the first date of the period, in UTC. */
   private Expression applyTransform(PartitionField partition) {
     Expression value = row.get(table.fields().indexOf(table.getField(partition.fieldId())));
-    if (partition.transform() == PartitionField.Transform.IDENTITY) {
-      return value;
-    }
-    if (value.type().kind() == TypeKind.TIMESTAMPTZ) {
-      value = FunctionCatalog.resolveFunction("timezone", List.of(Plans.createText("UTC"), value));
-    }
-    if (partition.transform() != PartitionField.Transform.DAY) {
-      Expression unit = Plans.createText(partition.transform().name().toLowerCase(Locale.ROOT));
-      value =
-          FunctionCatalog.resolveFunction(
-              "date_trunc",
-              List.of(unit, Coercions.coerce(value, Type.TIMESTAMP, CastContext.IMPLICIT)));
-    }
-    return Coercions.coerce(value, Type.DATE, CastContext.ASSIGNMENT);
+    return PartitionTransforms.applyTransform(partition, value);
   }
 }

@@ -15,21 +15,35 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of one file: their keys, a state for each call, and last their row counts. Immutable.
+ * The groups of one file or partition: their keys, a state for each call, and last their row
+ * counts. Immutable.
  *
  * @param rowCount the aggregated rows of all groups
  */
-record FileStates(List<Batch> batches, int groupCount, long rowCount, long retainedBytes) {
+public record GroupStates(List<Batch> batches, int groupCount, long rowCount, long retainedBytes) {
+  public static final GroupStates EMPTY = new GroupStates(List.of(), 0, 0, 0);
+
   private static final int BYTES_PER_COLUMN = 100;
+
+  /** Beyond this many groups, merging an entry saves time only if its groups have several rows. */
+  private static final int FEW_GROUP_COUNT = 64;
+
+  private static final int MIN_ROWS_PER_GROUP = 4;
+
+  /** Returns whether merging {@code groupCount} states is faster than aggregating their rows. */
+  public static boolean reducesRows(long groupCount, long rowCount) {
+    return groupCount <= Math.max(FEW_GROUP_COUNT, rowCount / MIN_ROWS_PER_GROUP);
+  }
 
   /**
    * Returns {@code node} with the states that allow removing rows. A last call counts each group's
    * rows. An exact sum becomes an average, whose state also tells when no value is left, and which
-   * the sum's accumulator merges like its own.
+   * the sum's accumulator merges like its own. Extending a node again does not change it.
    */
-  static PlanNode.Aggregate extendAggregate(PlanNode.Aggregate node) {
+  public static PlanNode.Aggregate extendAggregate(PlanNode.Aggregate node) {
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateCall call : node.calls()) {
       boolean isExactSum =
@@ -50,14 +64,16 @@ record FileStates(List<Batch> batches, int groupCount, long rowCount, long retai
               : call);
     }
     Variable rowCount = new Variable(-1, "row_count", Type.BIGINT);
-    calls.add(
-        new AggregateCall(
-            rowCount, AggregateFunction.COUNT, List.of(), List.of(), false, null, List.of()));
+    if (!node.outputs().contains(rowCount)) {
+      calls.add(
+          new AggregateCall(
+              rowCount, AggregateFunction.COUNT, List.of(), List.of(), false, null, List.of()));
+    }
     return new PlanNode.Aggregate(node.input(), node.keys(), calls, node.step());
   }
 
   /** Copies the groups that have rows from an aggregator of {@link #extendAggregate}. */
-  static FileStates copyOf(GroupedAggregator aggregator) {
+  public static GroupStates copyOf(GroupedAggregator aggregator) {
     List<Batch> batches = new ArrayList<>();
     aggregator.prepareOutput();
     aggregator
@@ -82,7 +98,30 @@ record FileStates(List<Batch> batches, int groupCount, long rowCount, long retai
       rowCount += Arrays.stream(getRowCounts(batch)).sum();
       bytes += Batches.getRetainedBytes(batch) + (long) BYTES_PER_COLUMN * batch.columns().length;
     }
-    return new FileStates(List.copyOf(batches), groupCount, rowCount, bytes);
+    return new GroupStates(List.copyOf(batches), groupCount, rowCount, bytes);
+  }
+
+  /**
+   * Returns these states without the rows of {@code removed} and with those of {@code added}, or
+   * null if that would be inexact. It consumes both aggregators; null stands for no rows.
+   */
+  public @Nullable GroupStates applyChanges(
+      @Nullable GroupedAggregator removed, @Nullable GroupedAggregator added) {
+    GroupedAggregator total = removed != null ? removed : added;
+    if (total == null) {
+      return this;
+    }
+    if (removed != null) {
+      if (!removed.isInvertible()) {
+        return null;
+      }
+      total.negateStates();
+      if (added != null) {
+        total.addStatesOf(added);
+      }
+    }
+    batches.forEach(total::addStates);
+    return copyOf(total);
   }
 
   /** Returns false if {@code sink} needs no more input. */

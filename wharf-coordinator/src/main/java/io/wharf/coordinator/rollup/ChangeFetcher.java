@@ -1,0 +1,170 @@
+package io.wharf.coordinator.rollup;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the rows of changes in the background, and bounds the heap of those that are kept. A
+ * change that exceeds a budget is discarded, which only makes queries scan its partition.
+ * Thread-safe.
+ */
+final class ChangeFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChangeFetcher.class);
+
+  /** A query waits only for the fetches of its partitions, and so for few workers. */
+  private static final int FILES_PER_FETCH = 32;
+
+  private static final int ROWS_PER_FETCH = 32_768;
+  private static final int MAX_CONCURRENT_FETCHES = 4;
+  private static final int MAX_QUEUED_REQUESTS = 4096;
+
+  /** The budget, in files a second. So many rows count as one more file. */
+  private static final int FILES_PER_SECOND = 2000;
+
+  private static final int ROWS_PER_FILE = 256;
+  private static final int BURST_SECONDS = 2;
+
+  /** A change whose partition was last used {@code idleNanos} before its commit. */
+  record Request(PartitionChange change, List<FileChange> files, long idleNanos) {}
+
+  private record Fetched(TrackedTable table, List<PartitionChange> changes, long retainedBytes) {}
+
+  private final ChangeScanner scanner;
+  private final long maxRetainedBytes;
+  private final LongAdder discardedCount = new LongAdder();
+
+  @GuardedBy("this")
+  private final ArrayDeque<Request> queue = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private final ArrayDeque<Fetched> retained = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private long retainedBytes;
+
+  @GuardedBy("this")
+  private int runningCount;
+
+  @GuardedBy("this")
+  private double availableFileCount = FILES_PER_SECOND * BURST_SECONDS;
+
+  @GuardedBy("this")
+  private long refillNanos = System.nanoTime();
+
+  ChangeFetcher(ChangeScanner scanner, long maxRetainedBytes) {
+    this.scanner = scanner;
+    this.maxRetainedBytes = maxRetainedBytes;
+  }
+
+  /** Queues or discards each of {@code requests}, those of recently used partitions first. */
+  synchronized void submit(List<Request> requests) {
+    long nowNanos = System.nanoTime();
+    availableFileCount =
+        Math.min(
+            FILES_PER_SECOND * BURST_SECONDS,
+            availableFileCount + FILES_PER_SECOND * ((nowNanos - refillNanos) / 1e9));
+    refillNanos = nowNanos;
+    for (Request request :
+        requests.stream().sorted(Comparator.comparingLong(Request::idleNanos)).toList()) {
+      double cost = request.files().size() + (double) request.change().rowCount / ROWS_PER_FILE;
+      if (cost <= availableFileCount && queue.size() < MAX_QUEUED_REQUESTS) {
+        availableFileCount -= cost;
+        queue.addLast(request);
+      } else {
+        discard(request);
+      }
+    }
+    startFetches();
+  }
+
+  synchronized int getRunningCount() {
+    return runningCount;
+  }
+
+  synchronized long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Returns the number of changes that exceeded the budget, or whose fetch failed. */
+  long getDiscardedCount() {
+    return discardedCount.sum();
+  }
+
+  synchronized void releaseClosedTables() {
+    retained.removeIf(fetched -> fetched.table().isClosed());
+    retainedBytes = retained.stream().mapToLong(Fetched::retainedBytes).sum();
+  }
+
+  @GuardedBy("this")
+  private void startFetches() {
+    while (runningCount < MAX_CONCURRENT_FETCHES && !queue.isEmpty()) {
+      TrackedTable table = queue.getFirst().change().partition.table;
+      List<Request> requests = new ArrayList<>();
+      int fileCount = 0;
+      int rowCount = 0;
+      while (fileCount < FILES_PER_FETCH
+          && rowCount < ROWS_PER_FETCH
+          && !queue.isEmpty()
+          && queue.getFirst().change().partition.table.equals(table)) {
+        Request request = queue.removeFirst();
+        requests.add(request);
+        fileCount += request.files().size();
+        rowCount += request.change().rowCount;
+      }
+      runningCount++;
+      Thread.startVirtualThread(() -> fetchRows(table, requests));
+    }
+  }
+
+  private void fetchRows(TrackedTable table, List<Request> requests) {
+    try {
+      if (!table.isClosed()) {
+        long bytes = scanner.readChanges(table, requests);
+        retainRows(
+            new Fetched(
+                table,
+                requests.stream().map(Request::change).toList(),
+                bytes + (long) PartitionChange.OVERHEAD_BYTES * requests.size()));
+      }
+    } catch (RuntimeException e) {
+      WharfException failure = WharfException.from(e);
+      LOGGER.info(
+          "could not fetch changed rows of table {} for the rollup cache: {}",
+          table.definition.name(),
+          failure.getMessage(),
+          failure.getSqlState() == SqlState.INTERNAL_ERROR ? e : null);
+    } finally {
+      requests.stream().filter(request -> !request.change().rows.isDone()).forEach(this::discard);
+      synchronized (this) {
+        runningCount--;
+        startFetches();
+      }
+    }
+  }
+
+  private synchronized void retainRows(Fetched fetched) {
+    if (fetched.table().isClosed()) {
+      return;
+    }
+    retained.addLast(fetched);
+    retainedBytes += fetched.retainedBytes();
+    while (retainedBytes > maxRetainedBytes) {
+      Fetched oldest = retained.removeFirst();
+      retainedBytes -= oldest.retainedBytes();
+      oldest.changes().forEach(PartitionChange::discard);
+    }
+  }
+
+  private void discard(Request request) {
+    request.change().discard();
+    discardedCount.increment();
+  }
+}

@@ -1,0 +1,116 @@
+package io.wharf.coordinator.rollup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.exec.result.CachedAggregation;
+import io.wharf.exec.scan.ScanFilter;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.collection.Lists;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that one fragment of a query reads, by the key of their states.
+ *
+ * @param partitionCount of all keys together
+ */
+record RollupSelection(
+    RollupPlan plan,
+    TrackedTable table,
+    Map<RollupStore.Key, List<Partition>> partitionsByKey,
+    int partitionCount) {
+  /** A smaller table is scanned about as fast as its changes are fetched and applied. */
+  private static final int MIN_TABLE_ROW_COUNT = 10_000;
+
+  /** The most bytes that workers may send for one partition of an admitted rollup. */
+  private static final long MAX_SCAN_BYTES = 512 << 10;
+
+  /** Returns null if the cache cannot serve {@code fragment} in the statement's snapshot. */
+  static @Nullable RollupSelection tryCreate(
+      Fragment fragment, RollupStatement statement, ChangeLog log) {
+    RollupPlan plan = RollupPlan.tryCreate(fragment);
+    if (plan == null) {
+      return null;
+    }
+    long tableId = plan.scan().tableId();
+    long sequence = statement.snapshot().getSequence();
+    TrackedTable table =
+        requireNonNull(statement.snapshot().findTable(tableId)).getLiveRowCount()
+                < MIN_TABLE_ROW_COUNT
+            ? null
+            : log.trackTable(tableId, sequence);
+    if (table == null || hasAmbiguousPartitions(table.definition)) {
+      return null;
+    }
+    List<Long> joinedVersions =
+        Lists.mapAll(plan.listJoinedScans(), scan -> log.getVersion(scan.tableId()));
+    Collection<Partition> partitions = table.listPartitions();
+    if (partitions == null || joinedVersions.stream().anyMatch(version -> version > sequence)) {
+      return null;
+    }
+    ScanFilter filter = new ScanFilter(plan.scan(), Map.of());
+    List<Partition> selected =
+        partitions.stream().filter(partition -> filter.mayMatch(partition, 1)).toList();
+    PlanNode shape = CachedAggregation.removeScanFilter(plan.aggregate(), plan.scan());
+    Map<RollupStore.Key, List<Partition>> partitionsByKey = new HashMap<>();
+    List<Expression> lastConjuncts = null;
+    List<Partition> group = new ArrayList<>();
+    for (Partition partition : selected) {
+      List<Expression> conjuncts = filter.listUnprovenConjuncts(partition, 1);
+      if (!conjuncts.equals(lastConjuncts)) {
+        lastConjuncts = conjuncts;
+        group =
+            partitionsByKey.computeIfAbsent(
+                new RollupStore.Key(
+                    table, shape, conjuncts, joinedVersions, statement.conventions()),
+                _ -> new ArrayList<>());
+      }
+      group.add(partition);
+    }
+    return selected.isEmpty()
+        ? null
+        : new RollupSelection(plan, table, partitionsByKey, selected.size());
+  }
+
+  /** Values such as 0 and -0 are one group, but may be the values of two partitions. */
+  private static boolean hasAmbiguousPartitions(TableDefinition table) {
+    return table.partitioning().stream()
+        .anyMatch(field -> table.getField(field.fieldId()).type().hasUnequalEquivalents());
+  }
+
+  /** Admits the keys for their next use, if the fragment's {@code outputBytes} were few. */
+  void offerKeys(RollupStore store, long outputBytes) {
+    long scanBytes =
+        plan.groupsByPartition(table.definition) ? outputBytes / partitionCount : outputBytes;
+    if (scanBytes <= MAX_SCAN_BYTES) {
+      partitionsByKey.keySet().forEach(key -> store.admitRollup(key, Math.max(1, scanBytes)));
+    }
+  }
+
+  /** Returns a slot for each partition, or none if no key is admitted or one is rejected. */
+  List<RollupStore.Slot> listSlots(RollupStore store) {
+    long scanBytes = 0;
+    for (RollupStore.Key key : partitionsByKey.keySet()) {
+      RollupStore.Rollup rollup = store.findRollup(key);
+      if (rollup != null && rollup.isRejected) {
+        return List.of();
+      }
+      scanBytes = Math.max(scanBytes, rollup == null ? 0 : rollup.scanBytes);
+    }
+    List<RollupStore.Slot> slots = new ArrayList<>();
+    if (scanBytes > 0) {
+      for (Map.Entry<RollupStore.Key, List<Partition>> group : partitionsByKey.entrySet()) {
+        RollupStore.Rollup rollup = store.admitRollup(group.getKey(), scanBytes);
+        group.getValue().forEach(partition -> slots.add(new RollupStore.Slot(rollup, partition)));
+      }
+    }
+    return slots;
+  }
+}

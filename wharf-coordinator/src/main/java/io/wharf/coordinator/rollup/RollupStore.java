@@ -1,0 +1,137 @@
+package io.wharf.coordinator.rollup;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.exec.cache.PlanKeys;
+import io.wharf.exec.result.GroupStates;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.PlanNode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The admitted rollups and their entries, bounded in bytes. Thread-safe. */
+final class RollupStore {
+  private static final long MAX_KEY_BYTES = 8 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
+
+  /**
+   * Everything besides a partition's rows that determines its states.
+   *
+   * @param plan the aggregation and its input, without the filter of the scan
+   * @param conjuncts those of the scan's filter that the partition's values do not prove
+   * @param joinedVersions the {@link ChangeLog#getVersion} of each joined table
+   */
+  record Key(
+      TrackedTable table,
+      PlanNode plan,
+      List<Expression> conjuncts,
+      List<Long> joinedVersions,
+      EvaluationContext.Conventions conventions) {}
+
+  /** Stands for a key that a query has used, and whose states were small. */
+  static final class Rollup {
+    /** Estimates the bytes that workers send for one partition. */
+    final long scanBytes;
+
+    /** Whether entries turned out not to be worth their size. */
+    volatile boolean isRejected;
+
+    private Rollup(long scanBytes) {
+      this.scanBytes = scanBytes;
+    }
+  }
+
+  record Slot(Rollup rollup, Partition partition) {}
+
+  /** The states of a partition in the snapshot {@code sequence}. */
+  record Entry(long sequence, GroupStates states) {}
+
+  private final Cache<Key, Rollup> rollups;
+  private final Cache<Slot, Entry> entries;
+  private final Map<Slot, CompletableFuture<Void>> runningScans = new ConcurrentHashMap<>();
+
+  RollupStore(long maxBytes) {
+    long keyBytes = Math.min(MAX_KEY_BYTES, maxBytes / 8);
+    rollups =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(keyBytes)
+            .weigher(
+                (Key key, Rollup _) ->
+                    Math.clamp(
+                        PlanKeys.estimateBytes(key.plan())
+                            + PlanKeys.estimateBytes(key.conjuncts()),
+                        0,
+                        Integer.MAX_VALUE))
+            .build();
+    entries =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxBytes - keyBytes)
+            .weigher(
+                (Slot _, Entry entry) ->
+                    Math.toIntExact(ENTRY_OVERHEAD_BYTES + entry.states().retainedBytes()))
+            .build();
+  }
+
+  @Nullable Rollup findRollup(Key key) {
+    return rollups.getIfPresent(key);
+  }
+
+  Rollup admitRollup(Key key, long scanBytes) {
+    Rollup rollup = rollups.get(key, _ -> new Rollup(scanBytes));
+    if (key.table().isClosed()) {
+      rollups.invalidate(key);
+    }
+    return rollup;
+  }
+
+  @Nullable Entry findEntry(Slot slot) {
+    return entries.getIfPresent(slot);
+  }
+
+  /** Stores {@code entry}, unless a later one is cached or its table is closed. */
+  void putEntry(Slot slot, Entry entry) {
+    entries
+        .asMap()
+        .merge(
+            slot, entry, (cached, added) -> cached.sequence() > added.sequence() ? cached : added);
+    if (slot.partition().table.isClosed()) {
+      entries.invalidate(slot);
+    }
+  }
+
+  /** Returns what completes when a query has scanned {@code slot}, or null if none is. */
+  @Nullable CompletableFuture<Void> findRunningScan(Slot slot) {
+    return runningScans.get(slot);
+  }
+
+  /** Runs {@code scan}, which other queries that miss one of {@code slots} may wait for. */
+  boolean runScan(List<Slot> slots, BooleanSupplier scan) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    try {
+      slots.forEach(slot -> runningScans.putIfAbsent(slot, completion));
+      return scan.getAsBoolean();
+    } finally {
+      slots.forEach(slot -> runningScans.remove(slot, completion));
+      completion.complete(null);
+    }
+  }
+
+  void releaseClosedTables() {
+    rollups.asMap().keySet().removeIf(key -> key.table().isClosed());
+    entries.asMap().keySet().removeIf(slot -> slot.partition().table.isClosed());
+  }
+
+  long getRetainedBytes() {
+    return Stream.of(rollups, entries)
+        .mapToLong(cache -> cache.policy().eviction().orElseThrow().weightedSize().orElseThrow())
+        .sum();
+  }
+}

@@ -1,0 +1,35 @@
+package io.wharf.sql.binder;
+
+import io.wharf.schema.PartitionField;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import java.util.List;
+import java.util.Locale;
+
+/** Computes partition values from rows. */
+public final class PartitionTransforms {
+  private PartitionTransforms() {}
+
+  /** A time transform gives the first date of the period of {@code column}, in UTC. */
+  public static Expression applyTransform(PartitionField partition, Expression column) {
+    Expression value = column;
+    if (partition.transform() == PartitionField.Transform.IDENTITY) {
+      return value;
+    }
+    if (value.type().kind() == TypeKind.TIMESTAMPTZ) {
+      value = FunctionCatalog.resolveFunction("timezone", List.of(Plans.createText("UTC"), value));
+    }
+    if (partition.transform() != PartitionField.Transform.DAY) {
+      Expression unit = Plans.createText(partition.transform().name().toLowerCase(Locale.ROOT));
+      value =
+          FunctionCatalog.resolveFunction(
+              "date_trunc",
+              List.of(unit, Coercions.coerce(value, Type.TIMESTAMP, CastContext.IMPLICIT)));
+    }
+    return Coercions.coerce(value, Type.DATE, CastContext.ASSIGNMENT);
+  }
+}

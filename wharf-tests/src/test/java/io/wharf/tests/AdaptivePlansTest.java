@@ -48,6 +48,26 @@ final class AdaptivePlansTest {
         .contains("hash by token");
   }
 
+  /** The values do not fit in the statement memory of any one node. */
+  @Test
+  void countsManyDistinctStringsBesideAnotherAggregate() throws SQLException {
+    try (Connection connection = cluster.connect(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE codes AS SELECT md5(n::text) AS code FROM generate_series(1, 2000000) g(n)");
+    }
+    assertThat(queryNumbers("SELECT count(DISTINCT code), count(*) FROM codes"))
+        .containsExactly(2_000_000L, 2_000_000L);
+  }
+
+  @Test
+  void mergesManySketchesOnWorkers() throws SQLException {
+    String query =
+        "SELECT count(*), sum(n) FROM (SELECT approx_count_distinct(token) AS n FROM visits WHERE id <= 40000 GROUP BY id) g";
+    assertThat(runQuery("EXPLAIN " + query)).contains("hash by id");
+    assertThat(queryNumbers(query)).containsExactly(40_000L, 40_000L);
+  }
+
   @Test
   void aggregatesBeforeRepeatingGroupingSets() throws SQLException {
     String query =

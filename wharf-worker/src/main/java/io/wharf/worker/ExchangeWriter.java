@@ -16,6 +16,7 @@ import io.wharf.vector.Hashing;
 import io.wharf.worker.protocol.RunTask;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Filters, projects and partitions one thread's rows for one exchange. */
@@ -39,29 +40,49 @@ final class ExchangeWriter implements BatchSink {
   private long[] hashes = {};
   private long rowCount;
 
-  ExchangeWriter(Exchange exchange, RunTask task, PageStore store) {
-    List<Variable> inputs = task.fragment().root().outputs();
+  /** {@code pages} takes each page with the index of its bucket. */
+  private ExchangeWriter(
+      Exchange exchange,
+      List<Variable> inputs,
+      int taskIndex,
+      @Nullable RowFilter filter,
+      int bucketCount,
+      ObjIntConsumer<byte[]> pages) {
     this.exchange = exchange;
-    this.taskIndex = task.taskIndex();
+    this.taskIndex = taskIndex;
     this.columnIndexes = exchange.columns().stream().mapToInt(inputs::indexOf).toArray();
     this.keyIndexes = exchange.keys().stream().mapToInt(inputs::indexOf).toArray();
     this.keyTypes = Expressions.getTypes(exchange.keys());
-    this.filter =
-        exchange.filter().equals(Expression.TRUE)
-            ? null
-            : ExpressionCompiler.compileFilter(
-                exchange.filter(), inputs, task.statement().evaluation());
-    this.buckets = new PageWriter[getBucketCount(exchange, task)];
+    this.filter = filter;
+    this.buckets = new PageWriter[bucketCount];
     this.bucketEnds = new int[buckets.length];
     List<Type> types = Expressions.getTypes(exchange.columns());
     BatchCodec codec = BatchCodec.createKeepingDictionaries();
     Arrays.setAll(
-        buckets,
-        bucket -> new PageWriter(types, codec, page -> store.addPage(exchange.id(), bucket, page)));
+        buckets, bucket -> new PageWriter(types, codec, page -> pages.accept(page, bucket)));
   }
 
-  static int getBucketCount(Exchange exchange, RunTask task) {
-    return exchange.kind() == Exchange.Kind.BROADCAST ? 1 : task.bucketCount();
+  /** Returns a writer of the rows of the task's root. */
+  static ExchangeWriter create(Exchange exchange, RunTask task, int bucketCount, PageStore store) {
+    List<Variable> inputs = task.fragment().root().outputs();
+    RowFilter filter =
+        exchange.filter().equals(Expression.TRUE)
+            ? null
+            : ExpressionCompiler.compileFilter(
+                exchange.filter(), inputs, task.statement().evaluation());
+    return new ExchangeWriter(
+        exchange,
+        inputs,
+        task.taskIndex(),
+        filter,
+        bucketCount,
+        (page, bucket) -> store.addPage(exchange.id(), bucket, page));
+  }
+
+  /** Returns a writer of rows that another writer of the HASH {@code exchange} has written. */
+  static ExchangeWriter createDivider(
+      Exchange exchange, int bucketCount, ObjIntConsumer<byte[]> pages) {
+    return new ExchangeWriter(exchange, exchange.columns(), 0, null, bucketCount, pages);
   }
 
   @Override

@@ -72,6 +72,11 @@ final class FragmentRunner {
 
   private TaskOutput writeExchanges(Fragment.ToExchanges destination, KeySetStore keySetStore) {
     Map<Integer, KeySetOutput> builders = new HashMap<>();
+    Map<Integer, ExchangeOutputBuilder> exchanges = new HashMap<>();
+    for (Exchange exchange : destination.exchanges()) {
+      exchanges.put(
+          exchange.id(), new ExchangeOutputBuilder(exchange, task, attempt.getPageStore()));
+    }
     try {
       destination
           .keySources()
@@ -83,25 +88,12 @@ final class FragmentRunner {
       execute(
           () -> {
             List<BatchSink> sinks = new ArrayList<>();
-            destination
-                .exchanges()
-                .forEach(
-                    exchange ->
-                        sinks.add(new ExchangeWriter(exchange, task, attempt.getPageStore())));
+            exchanges.values().forEach(builder -> sinks.add(builder.createSink()));
             builders.values().forEach(builder -> sinks.add(builder.createSink()));
             return sinks;
           });
       Map<Integer, ExchangeOutput> outputs = new HashMap<>();
-      for (Exchange exchange : destination.exchanges()) {
-        outputs.put(
-            exchange.id(),
-            attempt
-                .getPageStore()
-                .describe(
-                    exchange.id(),
-                    ExchangeWriter.getBucketCount(exchange, task),
-                    task.inlineBytes()));
-      }
+      exchanges.forEach((exchangeId, builder) -> outputs.put(exchangeId, builder.build()));
       Map<Integer, List<byte[]>> keySets = new HashMap<>();
       builders.forEach((filterId, builder) -> keySets.put(filterId, builder.finish()));
       return new TaskOutput.Exchanged(outputs, keySets, rowCount.sum());

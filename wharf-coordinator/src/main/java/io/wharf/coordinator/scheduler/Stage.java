@@ -9,11 +9,13 @@ import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.FileVersion;
+import io.wharf.worker.ExchangeOutputBuilder;
 import io.wharf.worker.protocol.ExchangeOutput;
 import io.wharf.worker.protocol.ExchangePages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,8 @@ final class Stage {
   int bucketCount;
 
   private final Map<Integer, MergedKeySet> keySets = new HashMap<>();
+  private final IdentityHashMap<ExchangeOutput, List<List<byte[]>>> dividedOutputs =
+      new IdentityHashMap<>();
 
   private Stage(Fragment fragment) {
     this.fragment = fragment;
@@ -205,8 +209,15 @@ final class Stage {
     boolean broadcast = isBroadcast(exchangeId);
     long byteCount = 0;
     for (Task task : tasks) {
-      long[] offsets = task.getOutput(exchangeId).byteOffsets();
-      byteCount += broadcast ? offsets[1] : offsets[endBucket] - offsets[firstBucket];
+      ExchangeOutput output = task.getOutput(exchangeId);
+      long[] offsets = output.byteOffsets();
+      if (broadcast) {
+        byteCount += offsets[1];
+      } else if (output.getBucketCount() < bucketCount) {
+        byteCount += offsets[1] * (endBucket - firstBucket) / bucketCount;
+      } else {
+        byteCount += offsets[endBucket] - offsets[firstBucket];
+      }
     }
     return byteCount;
   }
@@ -229,6 +240,10 @@ final class Stage {
         continue;
       }
       ExchangeOutput output = task.getOutput(exchangeId);
+      if (!broadcast && output.getBucketCount() < bucketCount) {
+        inlinePages.addAll(selectUndividedPages(exchangeId, output, first, end));
+        continue;
+      }
       int firstPage = output.pageOffsets()[first];
       int endPage = output.pageOffsets()[end];
       if (!output.isRetained()) {
@@ -252,11 +267,27 @@ final class Stage {
         Arrays.copyOf(byteCounts, nodes.size()));
   }
 
+  private List<byte[]> selectUndividedPages(
+      int exchangeId, ExchangeOutput output, int firstBucket, int endBucket) {
+    if (endBucket - firstBucket == bucketCount) {
+      return output.inlinePages();
+    }
+    List<List<byte[]>> buckets =
+        dividedOutputs.computeIfAbsent(
+            output,
+            _ -> ExchangeOutputBuilder.divideOutput(output, getExchange(exchangeId), bucketCount));
+    return buckets.subList(firstBucket, endBucket).stream().flatMap(List::stream).toList();
+  }
+
   boolean isBroadcast(int exchangeId) {
-    return ((Fragment.ToExchanges) fragment.destination())
-        .exchanges().stream()
-            .anyMatch(
-                exchange ->
-                    exchange.id() == exchangeId && exchange.kind() == Exchange.Kind.BROADCAST);
+    return getExchange(exchangeId).kind() == Exchange.Kind.BROADCAST;
+  }
+
+  private Exchange getExchange(int exchangeId) {
+    List<Exchange> exchanges = ((Fragment.ToExchanges) fragment.destination()).exchanges();
+    return exchanges.stream()
+        .filter(exchange -> exchange.id() == exchangeId)
+        .findFirst()
+        .orElseThrow();
   }
 }

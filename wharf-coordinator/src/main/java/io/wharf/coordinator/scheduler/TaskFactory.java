@@ -39,12 +39,15 @@ final class TaskFactory {
   private static final int MAX_LOCAL_INLINE_BYTES = 2 << 20;
 
   /** Each producer costs a consumer one fetch, which takes as long as this much input. */
-  private static final int MIN_BYTES_PER_PRODUCER = 8 << 10;
+  private static final int FETCH_COST_BYTES = 8 << 10;
+
+  /** Smaller fetches would cost the cluster much more than they save the query. */
+  private static final int MIN_FETCH_BYTES = 4 << 10;
 
   /** Replies bring about this much to the coordinator, which then has no reason to send it on. */
   private static final int LOCAL_BYTES_PER_PRODUCER = 32 << 10;
 
-  private static final int MIN_SCANNED_ROWS_PER_BUCKET = 1 << 14;
+  private static final int MIN_SCANNED_ROWS_PER_BUCKET = 6 << 10;
   private static final int MIN_BUCKET_COUNT = 32;
 
   /** Output for the coordinator may be larger: it would have to fetch all of it anyway. */
@@ -227,9 +230,7 @@ final class TaskFactory {
   private int chooseBucketCount(Stage stage, List<Task> tasks) {
     if (stage.fragment.distribution() != Fragment.Distribution.SOURCE
         || stage.scans.isEmpty()
-        || (!stage.exchangeProducers.isEmpty()
-            && PlanNodes.collect(stage.fragment.root(), PlanNode.Join.class).stream()
-                .anyMatch(join -> join.kind() != PlanNode.JoinKind.MARK))
+        || (!stage.exchangeProducers.isEmpty() && mayMultiplyRows(stage))
         || stage.consumers.size() != 1
         || stage.consumers.iterator().next().exchangeProducers.size() != 1) {
       return maxBucketCount;
@@ -239,6 +240,12 @@ final class TaskFactory {
         Math.min(
             maxBucketCount,
             Math.max(MIN_BUCKET_COUNT, rowCount / tasks.size() / MIN_SCANNED_ROWS_PER_BUCKET));
+  }
+
+  private static boolean mayMultiplyRows(Stage stage) {
+    return PlanNodes.containsMatch(
+        stage.fragment.root(),
+        node -> node instanceof PlanNode.Join join && join.kind() != PlanNode.JoinKind.MARK);
   }
 
   /** Returns the bucket count of the exchanges that {@code stage} reads, other than broadcasts. */
@@ -264,6 +271,21 @@ final class TaskFactory {
             .noneMatch(task -> task.getResult().reply().output().isRetained());
   }
 
+  /**
+   * Each further consumer takes input off the others, and costs every producer a fetch. The sum of
+   * the two times is least at the square root of the input's size in fetch costs.
+   */
+  static int chooseConsumerCount(long inputBytes, long producerCount, int bucketCount) {
+    long costInFetches = inputBytes / FETCH_COST_BYTES;
+    // Consumers also compute, so fetches that are large anyway are divided further.
+    long fastestCount =
+        Math.max((long) Math.sqrt((double) costInFetches), costInFetches / producerCount);
+    long minTaskBytes = Math.max(MIN_TASK_BYTES, producerCount * MIN_FETCH_BYTES);
+    int count = Math.clamp(Math.min(fastestCount, inputBytes / minTaskBytes), 1, bucketCount);
+    // The consumer with the most buckets sets the time, so all get about equally many.
+    return Math.ceilDiv(bucketCount, Math.max(1, Math.round((float) bucketCount / count)));
+  }
+
   private List<Share> divideBuckets(Stage stage, Map<Integer, List<FileVersion>> files) {
     int bucketCount = getInputBucketCount(stage);
     long inputBytes = stage.sumInputBytes(0, bucketCount);
@@ -276,10 +298,8 @@ final class TaskFactory {
     if (inputBytes < Math.max(MIN_TASK_BYTES, producerCount * LOCAL_BYTES_PER_PRODUCER)) {
       return List.of();
     }
-    long minTaskBytes = Math.max(MIN_TASK_BYTES, producerCount * MIN_BYTES_PER_PRODUCER);
     int shareCount =
-        (int)
-            Math.min(Math.max(inputBytes / minTaskBytes, 1), Math.min(bucketCount, workers.size()));
+        Math.min(chooseConsumerCount(inputBytes, producerCount, bucketCount), workers.size());
     List<Share> shares = new ArrayList<>();
     for (int index = 0; index < shareCount; index++) {
       NodeAddress worker =

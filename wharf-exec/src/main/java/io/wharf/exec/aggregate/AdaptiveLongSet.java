@@ -17,7 +17,14 @@ final class AdaptiveLongSet {
   private static final long[] EMPTY = {};
   private static final int MAX_PENDING_COUNT = 1024;
   private static final int MAX_WORD_COUNT = 1 << 26;
-  private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
+  private static final byte PLAIN_TAG = 0;
+
+  /** The window over one range of {@link RangeSetCodec}, with its margins, is smaller than this. */
+  private static final int MAX_RANGE_WORD_COUNT = 2 << (RangeSetCodec.RANGE_BITS - 6);
+
+  /** Up to this density, gaps take about a third of the bytes of the window, or less. */
+  private static final int MAX_SPARSE_VALUES_PER_WORD = 4;
 
   private final int maxWordsPerValue;
   private long firstWord;
@@ -107,62 +114,66 @@ final class AdaptiveLongSet {
   }
 
   /**
-   * Returns the window, if it is smaller than a list of its values, and a list of the others. If
-   * these share their high 48 bits, the list has those once, and 16 bits for each value.
+   * Returns the set in the format of {@link RangeSetCodec} if it is a sparse subset of one of its
+   * ranges. Otherwise returns the window, if it is smaller than a list of its values, and a list of
+   * the others.
    */
   byte[] serialize() {
-    long valueCount = countFlushedValues() + pendingCount;
-    int tableCount = slotValueCount + (hasZero ? 1 : 0) + pendingCount;
-    boolean keepsWindow = valueCount - tableCount >= words.length;
-    int wordCount = keepsWindow ? words.length : 0;
-    int listCount = keepsWindow ? tableCount : (int) valueCount;
-    LongBuffer list = LongBuffer.allocate(listCount);
-    for (int i = 0; !keepsWindow && i < words.length; i++) {
+    long windowCount = countFlushedValues() - slotValueCount - (hasZero ? 1 : 0);
+    if (words.length <= MAX_RANGE_WORD_COUNT
+        && windowCount <= (long) MAX_SPARSE_VALUES_PER_WORD * words.length) {
+      long[] values = listValues((int) windowCount);
+      if (isOneRange(values)) {
+        return RangeSetCodec.encode(values);
+      }
+    }
+    int wordCount = windowCount >= words.length ? words.length : 0;
+    long[] values = listValues(wordCount > 0 ? 0 : (int) windowCount);
+    int length = States.computeCapacity(0, HEADER_BYTES + 8L * wordCount + 8L * values.length);
+    ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    output.put(PLAIN_TAG).putLong(firstWord).putInt(wordCount);
+    output.asLongBuffer().put(words, 0, wordCount).put(values);
+    return output.array();
+  }
+
+  /** Lists the values outside the window, and its own unless {@code windowCount} is 0. */
+  private long[] listValues(int windowCount) {
+    LongBuffer list =
+        LongBuffer.allocate(windowCount + slotValueCount + (hasZero ? 1 : 0) + pendingCount);
+    for (int i = 0; windowCount > 0 && i < words.length; i++) {
       forEachBit(firstWord + i, words[i], list::put);
     }
     forEachTableValue(slots, hasZero, list::put);
-    long[] values = list.put(pending, 0, pendingCount).array();
+    return list.put(pending, 0, pendingCount).array();
+  }
+
+  private static boolean isOneRange(long[] values) {
     long differingBits = 0;
     for (long value : values) {
       differingBits |= value ^ values[0];
     }
-    boolean isShort = listCount > 1 && differingBits <= Character.MAX_VALUE && differingBits >= 0;
-    long listBytes = isShort ? Long.BYTES + 2L * listCount : 8L * listCount;
-    int length = States.computeCapacity(0, HEADER_BYTES + 8L * wordCount + listBytes);
-    ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-    output.putLong(firstWord).putInt(wordCount).putInt(isShort ? -listCount : listCount);
-    output.asLongBuffer().put(words, 0, wordCount);
-    output.position(HEADER_BYTES + Long.BYTES * wordCount);
-    if (isShort) {
-      output.putLong(values[0] & ~Character.MAX_VALUE);
-      for (long value : values) {
-        output.putChar((char) value);
-      }
-    } else {
-      output.asLongBuffer().put(values);
-    }
-    return output.array();
+    return values.length > 0 && differingBits >>> RangeSetCodec.RANGE_BITS == 0;
   }
 
   /** Adds the values of a result of {@link #serialize}. */
   void addSerialized(byte[] data, int start, int end) {
-    ByteBuffer input = ByteBuffer.wrap(data, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
+    if (data[start] == RangeSetCodec.TAG) {
+      for (long value : RangeSetCodec.decode(data, start, end)) {
+        add(value);
+      }
+      return;
+    }
+    ByteBuffer input =
+        ByteBuffer.wrap(data, start + 1, end - start - 1).order(ByteOrder.LITTLE_ENDIAN);
     long otherFirstWord = input.getLong();
     int wordCount = input.getInt();
-    int listCount = input.getInt();
     if (wordCount > 0) {
       long[] otherWords = new long[wordCount];
       input.asLongBuffer().get(otherWords);
       addWords(otherFirstWord, otherWords, 0, wordCount);
       input.position(input.position() + Long.BYTES * wordCount);
     }
-    if (listCount < 0) {
-      long highBits = input.getLong();
-      for (int i = listCount; i < 0; i++) {
-        add(highBits | input.getChar());
-      }
-    }
-    for (int i = 0; i < listCount; i++) {
+    while (input.hasRemaining()) {
       add(input.getLong());
     }
   }

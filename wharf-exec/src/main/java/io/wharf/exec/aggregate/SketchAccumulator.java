@@ -1,6 +1,5 @@
 package io.wharf.exec.aggregate;
 
-import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
@@ -13,14 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code approx_count_distinct}, with a standard error of about 1.2%. */
 final class SketchAccumulator implements Accumulator {
-  private static final int PRECISION = 12;
 
   private final List<Type> types;
 
   /** Null for an empty group. */
-  private @Nullable UltraLogLog[] sketches = {};
+  private @Nullable SparseSketch[] sketches = {};
 
-  private long sketchCount;
+  private long sketchBytes;
   private long[] hashes = {};
 
   SketchAccumulator(List<Type> types) {
@@ -29,7 +27,7 @@ final class SketchAccumulator implements Accumulator {
 
   @Override
   public void reserveGroups(int groupCount) {
-    sketches = States.<@Nullable UltraLogLog>grow(sketches, groupCount);
+    sketches = States.<@Nullable SparseSketch>grow(sketches, groupCount);
   }
 
   @Override
@@ -39,7 +37,10 @@ final class SketchAccumulator implements Accumulator {
     Hashing.hashRows(types, arguments, hashes);
     for (int row = 0; row < groups.getRowCount(); row++) {
       // Mixing again removes the bias of rows that an exchange selected by this hash.
-      getSketch(ids[row]).add(Hashing.mix(~hashes[row]));
+      SparseSketch sketch = getSketch(ids[row]);
+      sketchBytes -= sketch.getRetainedBytes();
+      sketch.addHash(Hashing.mix(~hashes[row]));
+      sketchBytes += sketch.getRetainedBytes();
     }
   }
 
@@ -47,37 +48,40 @@ final class SketchAccumulator implements Accumulator {
   public void addStates(GroupIds groups, ColumnVector states) {
     int[] ids = groups.getIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
-      getSketch(ids[row]).add(UltraLogLog.wrap(States.copyBytes((BytesColumn) states, row)));
+      SparseSketch sketch = getSketch(ids[row]);
+      sketchBytes -= sketch.getRetainedBytes();
+      sketch.addState((BytesColumn) states, row);
+      sketchBytes += sketch.getRetainedBytes();
     }
   }
 
   @Override
   public void appendState(int group, ColumnBuilder output) {
-    UltraLogLog sketch = sketches[group];
+    SparseSketch sketch = sketches[group];
     if (sketch == null) {
       output.appendNull();
     } else {
-      output.appendBytes(sketch.getState(), 0, sketch.getState().length);
+      sketch.appendState(output);
     }
   }
 
   @Override
   public void appendResult(int group, ColumnBuilder output) {
-    UltraLogLog sketch = sketches[group];
-    output.appendLong(sketch == null ? 0 : Math.round(sketch.getDistinctCountEstimate()));
+    SparseSketch sketch = sketches[group];
+    output.appendLong(sketch == null ? 0 : sketch.estimateCount());
   }
 
   @Override
   public long getRetainedBytes() {
-    return 8L * sketches.length + (sketchCount << PRECISION);
+    return 8L * sketches.length + sketchBytes;
   }
 
-  private UltraLogLog getSketch(int group) {
-    UltraLogLog sketch = sketches[group];
+  private SparseSketch getSketch(int group) {
+    SparseSketch sketch = sketches[group];
     if (sketch == null) {
-      sketch = UltraLogLog.create(PRECISION);
+      sketch = new SparseSketch();
       sketches[group] = sketch;
-      sketchCount++;
+      sketchBytes += sketch.getRetainedBytes();
     }
     return sketch;
   }

@@ -61,10 +61,7 @@ final class DistinctSplitter {
         || !aggregate.calls().stream().allMatch(DistinctSplitter::hasResultAsState)) {
       return null;
     }
-    // Adopted files have no distinct counts of strings, so those are taken to be few.
-    List<Variable> countedKeys =
-        aggregate.keys().stream().filter(key -> !key.type().isString()).toList();
-    if (estimateGroupCount(aggregate, countedKeys, context.getEstimator()) > MAX_GROUP_COUNT) {
+    if (!hasFewGroups(aggregate, context.getEstimator())) {
       return null;
     }
     Variable argument = arguments.getFirst();
@@ -111,6 +108,14 @@ final class DistinctSplitter {
         new Aggregate(
             input, concatenate(aggregate.keys(), List.of(range)), rangeCalls, Step.SINGLE);
     return new Split(byRange, new Aggregate(byRange, aggregate.keys(), totalCalls, Step.FINAL));
+  }
+
+  /** Adopted files have no distinct counts of strings, so those are taken to be few. */
+  static boolean hasFewGroups(Aggregate aggregate, CardinalityEstimator estimator) {
+    double _ = estimator.estimateRowCount(aggregate.input());
+    List<Variable> countedKeys =
+        aggregate.keys().stream().filter(estimator::hasDistinctCount).toList();
+    return estimateGroupCount(aggregate, countedKeys, estimator) <= MAX_GROUP_COUNT;
   }
 
   /** A worker sends its values as a list, or as a bitset of all that occur. */

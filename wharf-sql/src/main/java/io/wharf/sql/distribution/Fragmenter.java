@@ -4,6 +4,7 @@ import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.optimizer.ProjectionMerger;
@@ -48,6 +49,9 @@ final class Fragmenter {
 
   /** Relays merge the partial groups of more workers into at most this many outputs. */
   private static final int MAX_GATHERED_OUTPUT_COUNT = 32;
+
+  /** A group with a sketch has the bytes of this many others. */
+  private static final int GROUPS_PER_SKETCH = 100;
 
   private static final double MIN_PARTITIONED_SERIES_LENGTH = 100_000;
 
@@ -97,8 +101,12 @@ final class Fragmenter {
           appendToAll(distributeFiltered(filter.input(), filter.predicate()), filter);
       case Series _, Project _, Expand _ ->
           appendToAll(distribute(PlanNodes.getChildren(node).getFirst()), node);
-      case Aggregate aggregate ->
-          List.of(distributeAggregate(aggregate, distribute(aggregate.input())));
+      case Aggregate aggregate -> {
+        PlanNode expanded = DistinctExpander.tryExpand(aggregate, context);
+        yield expanded != null
+            ? distribute(expanded)
+            : List.of(distributeAggregate(aggregate, distribute(aggregate.input())));
+      }
       case Join join -> List.of(joins.distribute(join));
       case Sort sort -> List.of(graph.gather(distribute(sort.input())).append(sort));
       case Limit limit -> List.of(distributeLimit(limit));
@@ -139,14 +147,16 @@ final class Fragmenter {
   private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
     List<Variable> keys = aggregate.keys();
     if (isGroupedBy(inputs, keys)
-        || !aggregate.calls().stream()
-            .allMatch(
-                call -> call.function().isDecomposable(call.argumentTypes(), call.distinct()))) {
+        || !aggregate.calls().stream().allMatch(DistinctExpander::isDecomposable)) {
       return groupRows(inputs, keys).append(aggregate);
     }
+    boolean hasSketch =
+        aggregate.calls().stream()
+            .anyMatch(call -> call.function() == AggregateFunction.APPROX_COUNT_DISTINCT);
     boolean gathers =
         keys.isEmpty()
             || context.getEstimator().estimateRowCount(aggregate)
+                    * (hasSketch ? GROUPS_PER_SKETCH : 1)
                     * Math.min(workerCount, MAX_GATHERED_OUTPUT_COUNT)
                 <= MAX_GATHERED_GROUP_COUNT;
     DistinctSplitter.Split split = DistinctSplitter.trySplit(aggregate, context, workerCount);

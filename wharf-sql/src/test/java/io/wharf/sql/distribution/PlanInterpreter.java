@@ -184,7 +184,7 @@ final class PlanInterpreter {
         switch (call.function()) {
           case COUNT -> OptionalLong.of(step == Step.FINAL ? stream.sum() : values.length);
           case SUM -> stream.reduce(Long::sum);
-          case MIN, BOOL_AND -> stream.min();
+          case MIN, ANY_VALUE, BOOL_AND -> stream.min();
           case MAX, BOOL_OR -> stream.max();
           default -> throw new IllegalArgumentException("unsupported " + call);
         };

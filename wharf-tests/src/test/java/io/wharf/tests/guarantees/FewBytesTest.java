@@ -68,6 +68,50 @@ class FewBytesTest {
     }
   }
 
+  /** An ordered-set aggregate has no partial step, and so keeps all calls in one aggregation. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "WHERE id % 7 <> id % 7",
+        "GROUP BY part ORDER BY part",
+        "GROUP BY k > 9 ORDER BY k > 9"
+      })
+  void computesDistinctCallsBesideOthersInPartialSteps(String clauses) {
+    String template =
+        """
+        SELECT count(DISTINCT name), count(DISTINCT name) FILTER (WHERE v > 5), sum(DISTINCT v), count(DISTINCT k),
+          count(*), count(k) FILTER (WHERE v < 1), max(name), avg(v), var_pop(v), approx_count_distinct(k), %s
+        FROM (SELECT * FROM t WHERE part < 20) t %s
+        """;
+    String sql = template.formatted("min(id)", clauses);
+    assertThat(client.query("EXPLAIN " + sql)).contains("Expand").doesNotContain("DISTINCT");
+    assertThat(client.query(sql))
+        .isEqualTo(
+            client.query(
+                template.formatted("percentile_disc(0) WITHIN GROUP (ORDER BY id)", clauses)));
+  }
+
+  /** Most tasks have 50 groups and leave them undivided, while others need several consumers. */
+  @Test
+  void mergesSmallAndLargeOutputsOfOneStage() {
+    assertThat(
+            client.query(
+                """
+            SELECT count(*), max(n), sum(n) FROM (
+              SELECT md5((CASE WHEN part < 20 THEN id ELSE id % 50 END)::text), count(*) AS n FROM t GROUP BY 1) g
+            """))
+        .isEqualTo("120000 9601 600000");
+  }
+
+  @Test
+  void countsDistinctIntegersByRanges() {
+    String sql =
+        "SELECT count(DISTINCT id % 450000 * 61 - 9000000), max(id) FROM generate_series(1::bigint, 2000000) id";
+    assertThat(client.query("EXPLAIN " + sql)).contains("_range");
+    assertThat(client.query(sql)).isEqualTo("450000 2000000");
+  }
+
   @Test
   void findsNoTopGroupInNoRows() {
     assertThat(

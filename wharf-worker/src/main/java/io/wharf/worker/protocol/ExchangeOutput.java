@@ -11,6 +11,11 @@ import java.util.List;
  * @param inlinePages all pages if they travel in the reply, else none
  */
 public record ExchangeOutput(int[] pageOffsets, long[] byteOffsets, List<byte[]> inlinePages) {
+  /** Returns the bucket count of the stage, or 1 for a small inline output that is undivided. */
+  public int getBucketCount() {
+    return pageOffsets.length - 1;
+  }
+
   /** Returns whether the pages stay on the attempt's node, where {@link FetchPages} reads them. */
   public boolean isRetained() {
     return inlinePages.size() < pageOffsets[pageOffsets.length - 1];

@@ -76,8 +76,12 @@ public final class ByteBoundedCache {
     return Math.max(0, retainedBytes - getRetainedBytes());
   }
 
+  long getLimitBytes() {
+    return entries.policy().eviction().orElseThrow().getMaximum();
+  }
+
   void growLimit(long bytes) {
-    setLimit(entries.policy().eviction().orElseThrow().getMaximum() + bytes);
+    setLimit(getLimitBytes() + bytes);
   }
 
   private void setLimit(long bytes) {

@@ -14,6 +14,7 @@ public final class ColumnBuffers {
 
   private final Gatherer gatherer = new Gatherer();
   private long[] longs = {};
+  private long[] highWords = {};
   private double[] doubles = {};
   private int[] starts = {};
   private int[] ends = {};
@@ -27,6 +28,11 @@ public final class ColumnBuffers {
   public int[] getStarts() {
     starts = starts.length == 0 ? new int[CAPACITY] : starts;
     return starts;
+  }
+
+  long[] getHighWords() {
+    highWords = highWords.length == 0 ? new long[CAPACITY] : highWords;
+    return highWords;
   }
 
   int[] getEnds() {

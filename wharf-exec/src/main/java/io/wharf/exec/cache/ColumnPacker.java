@@ -1,9 +1,7 @@
 package io.wharf.exec.cache;
 
 import io.wharf.memory.HeapGuard;
-import io.wharf.type.Type;
 import io.wharf.vector.BytesColumn;
-import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
@@ -22,15 +20,11 @@ public final class ColumnPacker {
    * Returns a packed copy of rows [0, rowCount) of {@code column}, where {@code rowCount} is
    * positive.
    */
-  public PackedColumn pack(Type type, ColumnVector column, int rowCount) {
+  public PackedColumn pack(ColumnVector column, int rowCount) {
     long[] nullWords = packNulls(column.nulls(), rowCount);
     return switch (column) {
-      case LongColumn longs when nullWords == null ->
-          new PackedColumn.Longs(new PackedIntegers(longs.values(), rowCount, null));
-      case LongColumn longs -> {
-        System.arraycopy(longs.values(), 0, getScratch(rowCount), 0, rowCount);
-        yield new PackedColumn.Longs(packScratch(rowCount, nullWords));
-      }
+      case LongColumn longs ->
+          new PackedColumn.Longs(packLongs(longs.values(), rowCount, nullWords));
       case DoubleColumn doubles -> {
         encodeDoubles(doubles.values(), rowCount, getScratch(rowCount));
         yield new PackedColumn.Doubles(packScratch(rowCount, nullWords));
@@ -41,12 +35,19 @@ public final class ColumnPacker {
       }
       case BytesColumn strings ->
           new PackedColumn.Strings(concatenateStrings(strings, rowCount), nullWords);
-      case Int128Column _ -> {
-        ColumnBuilder copy = new ColumnBuilder(type);
-        copy.appendRange(column, 0, rowCount);
-        yield new PackedColumn.Plain(copy);
-      }
+      case Int128Column words ->
+          new PackedColumn.Int128s(
+              packLongs(words.high(), rowCount, nullWords),
+              packLongs(words.low(), rowCount, nullWords));
     };
+  }
+
+  private PackedIntegers packLongs(long[] values, int rowCount, long @Nullable [] nullWords) {
+    if (nullWords == null) {
+      return new PackedIntegers(values, rowCount, null);
+    }
+    System.arraycopy(values, 0, getScratch(rowCount), 0, rowCount);
+    return packScratch(rowCount, nullWords);
   }
 
   private long[] getScratch(int rowCount) {

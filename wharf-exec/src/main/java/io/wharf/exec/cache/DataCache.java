@@ -41,6 +41,10 @@ public final class DataCache {
   private static final int ADMISSION_COST_WITH_FREE_SPACE = 4;
   private static final int ADMISSION_COST_WHEN_FULL = 2 * FULL_READ_COST;
   private static final int READS_PER_INDEX_PROBE = 2;
+
+  /** Building a block filter costs about this many scans of its column. */
+  private static final int LOOKUPS_PER_FILTER_BUILD = 3;
+
   private static final int MAX_TRACKED_KEYS = 200_000;
   private static final Duration COST_RETENTION = Duration.ofMinutes(10);
 
@@ -65,6 +69,7 @@ public final class DataCache {
   private static final double MAX_PREFETCH_FILL = 0.9;
 
   private final StoreReader store;
+  private final @Nullable DiskColumns diskColumns;
   private final ByteBoundedCache contents;
   private final FileBundler bundler;
   private final ByteBoundedCache cache;
@@ -93,6 +98,23 @@ public final class DataCache {
     @Override
     public long computeRetainedBytes(PackedColumn column) {
       return column.getRetainedBytes();
+    }
+  }
+
+  private record BlockFilterKey(ColumnKey column) implements ByteBoundedCache.Key<BlockFilter> {
+    @Override
+    public boolean belongsToFile(LongPredicate isLive) {
+      return column.belongsToFile(isLive);
+    }
+
+    @Override
+    public Class<BlockFilter> getValueClass() {
+      return BlockFilter.class;
+    }
+
+    @Override
+    public long computeRetainedBytes(BlockFilter filter) {
+      return filter.getRetainedBytes();
     }
   }
 
@@ -170,6 +192,7 @@ public final class DataCache {
 
   public DataCache(StoreReader store, long maxBytes) {
     this.store = store;
+    this.diskColumns = store.createDiskColumns();
     this.results = new ByteBoundedCache(maxBytes / RESULT_SHARE_RATIO);
     this.contents = new ByteBoundedCache(maxBytes / CONTENT_SHARE_RATIO);
     this.packedTables = new ByteBoundedCache(maxBytes / PACKED_TABLE_SHARE_RATIO);
@@ -328,6 +351,35 @@ public final class DataCache {
    */
   public boolean recordPartialRead(ColumnKey key, int rowCount) {
     return addCost(key, rowCount);
+  }
+
+  /** Returns the location of a column on disk, or null if the node has no disk cache. */
+  public DiskColumns.@Nullable Slot openDiskSlot(DataFile file, ColumnKey key) {
+    return diskColumns == null ? null : diskColumns.openSlot(file, key);
+  }
+
+  /** Returns whether caching more columns in memory would soon evict others. */
+  public boolean isFull() {
+    return cache.getRetainedBytes() >= MAX_PREFETCH_FILL * cache.getLimitBytes();
+  }
+
+  /** Returns null if the column has no block filter. */
+  public @Nullable BlockFilter findBlockFilter(ColumnKey key) {
+    return cache.find(new BlockFilterKey(key));
+  }
+
+  /** Records a lookup that scanned a column, and returns whether it should get a block filter. */
+  public boolean recordLookup(ColumnKey key) {
+    BlockFilterKey filterKey = new BlockFilterKey(key);
+    return cache.peek(filterKey) == null
+        && partialReadCosts.get(filterKey, _ -> new AtomicInteger()).incrementAndGet()
+            >= LOOKUPS_PER_FILTER_BUILD;
+  }
+
+  public void addBlockFilter(ColumnKey key, Supplier<BlockFilter> builder) {
+    BlockFilterKey filterKey = new BlockFilterKey(key);
+    partialReadCosts.invalidate(filterKey);
+    BlockFilter _ = cache.get(filterKey, builder);
   }
 
   /** Returns the index of an indexed field, for {@code keyCount} probes. */

@@ -99,8 +99,20 @@ public final class DiskCache {
     }
   }
 
+  long getMaxBytes() {
+    return maxBytes;
+  }
+
+  private long getUsedBytes() {
+    return writeTimes.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  boolean hasFreeSpace() {
+    return getUsedBytes() < maxBytes - maxBytes / 10;
+  }
+
   boolean isHalfEmpty() {
-    return writeTimes.policy().eviction().orElseThrow().weightedSize().orElseThrow() < maxBytes / 2;
+    return getUsedBytes() < maxBytes / 2;
   }
 
   /**

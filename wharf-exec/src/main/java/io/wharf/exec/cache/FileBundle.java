@@ -229,9 +229,7 @@ public final class FileBundle {
       }
     }
     ColumnPacker packer = new ColumnPacker();
-    return columns.stream()
-        .map(column -> packer.pack(column.type, column.build(), getRowCount()))
-        .toList();
+    return columns.stream().map(column -> packer.pack(column.build(), getRowCount())).toList();
   }
 
   private DeletedSet uniteDeletedSets(

@@ -7,6 +7,7 @@ import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.S2I;
 import static jdk.incubator.vector.VectorOperators.S2L;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -55,6 +56,19 @@ abstract sealed class IntegerArray {
         : new OfLongs(values, count);
   }
 
+  static IntegerArray readFrom(ByteBuffer input) {
+    int width = input.getInt();
+    return switch (width) {
+      case Byte.BYTES -> new OfBytes(input);
+      case Short.BYTES -> new OfShorts(input);
+      case Integer.BYTES -> new OfInts(input);
+      case Long.BYTES -> new OfLongs(input);
+      default -> throw new IllegalArgumentException("input has integers of width " + width);
+    };
+  }
+
+  abstract void writeTo(ByteBuffer output);
+
   abstract long getRetainedBytes();
 
   /**
@@ -91,6 +105,11 @@ abstract sealed class IntegerArray {
   private static final class OfBytes extends IntegerArray {
     private final byte[] offsets;
 
+    OfBytes(ByteBuffer input) {
+      super(input.getLong());
+      offsets = ColumnCodec.readBytes(input);
+    }
+
     OfBytes(long[] values, int count, long base) {
       super(base);
       byte[] packed = new byte[count + PADDING];
@@ -99,6 +118,11 @@ abstract sealed class IntegerArray {
       }
       Arrays.fill(packed, count, packed.length, Byte.MIN_VALUE);
       offsets = packed;
+    }
+
+    @Override
+    void writeTo(ByteBuffer output) {
+      ColumnCodec.writeBytes(output.putInt(Byte.BYTES).putLong(base), offsets);
     }
 
     @Override
@@ -178,6 +202,11 @@ abstract sealed class IntegerArray {
   private static final class OfShorts extends IntegerArray {
     private final short[] offsets;
 
+    OfShorts(ByteBuffer input) {
+      super(input.getLong());
+      offsets = ColumnCodec.readShorts(input);
+    }
+
     OfShorts(long[] values, int count, long base) {
       super(base);
       short[] packed = new short[count + PADDING];
@@ -186,6 +215,11 @@ abstract sealed class IntegerArray {
       }
       Arrays.fill(packed, count, packed.length, Short.MIN_VALUE);
       offsets = packed;
+    }
+
+    @Override
+    void writeTo(ByteBuffer output) {
+      ColumnCodec.writeShorts(output.putInt(Short.BYTES).putLong(base), offsets);
     }
 
     @Override
@@ -266,6 +300,11 @@ abstract sealed class IntegerArray {
   private static final class OfInts extends IntegerArray {
     private final int[] offsets;
 
+    OfInts(ByteBuffer input) {
+      super(input.getLong());
+      offsets = ColumnCodec.readInts(input);
+    }
+
     OfInts(long[] values, int count, long base) {
       super(base);
       int[] packed = new int[count + PADDING];
@@ -274,6 +313,11 @@ abstract sealed class IntegerArray {
       }
       Arrays.fill(packed, count, packed.length, Integer.MIN_VALUE);
       offsets = packed;
+    }
+
+    @Override
+    void writeTo(ByteBuffer output) {
+      ColumnCodec.writeInts(output.putInt(Integer.BYTES).putLong(base), offsets);
     }
 
     @Override
@@ -332,9 +376,19 @@ abstract sealed class IntegerArray {
   private static final class OfLongs extends IntegerArray {
     private final long[] values;
 
+    OfLongs(ByteBuffer input) {
+      super(input.getLong());
+      values = ColumnCodec.readLongs(input);
+    }
+
     OfLongs(long[] source, int count) {
       super(0);
       values = Arrays.copyOf(source, count + PADDING);
+    }
+
+    @Override
+    void writeTo(ByteBuffer output) {
+      ColumnCodec.writeLongs(output.putInt(Long.BYTES).putLong(base), values);
     }
 
     @Override

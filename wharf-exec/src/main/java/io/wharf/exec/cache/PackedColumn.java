@@ -5,6 +5,7 @@ import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.FlatBytesColumn;
+import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,23 @@ public sealed interface PackedColumn {
     }
   }
 
+  /** Values of an INT128 type. Both halves have the NULL bitmap. */
+  record Int128s(PackedIntegers high, PackedIntegers low) implements PackedColumn {
+    @Override
+    public long getRetainedBytes() {
+      return high.getRetainedBytes() + low.getRetainedBytes();
+    }
+
+    @Override
+    public ColumnVector unpack(RowSelection selection, ColumnBuffers buffers) {
+      LongColumn lowWords = low.unpack(selection, buffers);
+      return new Int128Column(
+          high.unpackValues(selection, buffers.getHighWords()),
+          lowWords.values(),
+          lowWords.nulls());
+    }
+  }
+
   /** Strings as indexes into a dictionary. */
   record Codes(Dictionary dictionary, PackedIntegers codes) implements PackedColumn {
     @Override
@@ -88,7 +106,7 @@ public sealed interface PackedColumn {
     }
   }
 
-  /** Values that are not packed: those of INT128 types, and the coalesced rows of tiny files. */
+  /** Values that are not packed: the coalesced rows of tiny files. */
   record Plain(ColumnBuilder values) implements PackedColumn {
     @Override
     public long getRetainedBytes() {

@@ -5,6 +5,7 @@ import io.wharf.type.Value;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.LongColumn;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,31 @@ public final class PackedIntegers {
     minimum = least;
     maximum = greatest;
     array = IntegerArray.pack(values, rowCount, least, greatest);
+  }
+
+  PackedIntegers(ByteBuffer input) {
+    array = IntegerArray.readFrom(input);
+    nullWords = ColumnCodec.readNullWords(input);
+    blockBounds = ColumnCodec.readLongs(input);
+    minimum = input.getLong();
+    maximum = input.getLong();
+  }
+
+  void writeTo(ByteBuffer output) {
+    array.writeTo(output);
+    ColumnCodec.writeNullWords(output, nullWords);
+    ColumnCodec.writeLongs(output, blockBounds);
+    output.putLong(minimum).putLong(maximum);
+  }
+
+  /**
+   * Returns whether values take over two bytes, and the bounds of the first and last block overlap.
+   */
+  public boolean isWideAndScattered() {
+    int last = blockBounds.length - 2;
+    return (maximum - minimum) >>> Short.SIZE != 0
+        && blockBounds[0] < blockBounds[last + 1]
+        && blockBounds[last] < blockBounds[1];
   }
 
   private static void storeBounds(long[] values, int start, int end, long[] bounds, int index) {
@@ -122,13 +148,20 @@ public final class PackedIntegers {
   }
 
   LongColumn unpack(RowSelection selection, ColumnBuffers buffers) {
-    long[] values = buffers.getLongs();
+    return new LongColumn(
+        unpackValues(selection, buffers.getLongs()),
+        buffers.unpackNulls(nullWords, selection),
+        minimum,
+        maximum);
+  }
+
+  long[] unpackValues(RowSelection selection, long[] values) {
     if (selection.edgeCount > 0) {
       array.widenRuns(selection.runEdges, selection.edgeCount, values);
     } else {
       array.gather(selection.getRows(), selection.getCount(), values);
     }
-    return new LongColumn(values, buffers.unpackNulls(nullWords, selection), minimum, maximum);
+    return values;
   }
 
   DictionaryColumn unpackCodes(

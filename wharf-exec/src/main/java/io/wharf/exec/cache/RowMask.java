@@ -112,6 +112,31 @@ public final class RowMask {
     }
   }
 
+  /**
+   * Keeps the rows of the blocks of {@code blockWordCount} words whose bit is set in {@code
+   * blocks}.
+   */
+  void retainBlocks(long blocks, int blockWordCount) {
+    startWord =
+        Math.clamp(Long.numberOfTrailingZeros(blocks) * (long) blockWordCount, startWord, endWord);
+    endWord =
+        Math.clamp(
+            (Long.SIZE - Long.numberOfLeadingZeros(blocks)) * (long) blockWordCount,
+            startWord,
+            endWord);
+    int blockRowCount = blockWordCount * Long.SIZE;
+    for (int block = startWord / blockWordCount; block * blockWordCount < endWord; block++) {
+      if ((blocks >>> block & 1) == 0) {
+        removeRange(block * blockRowCount, (block + 1) * blockRowCount);
+      }
+    }
+  }
+
+  /** Returns true only if no row is selected, without counting them. */
+  public boolean isKnownEmpty() {
+    return startWord == endWord;
+  }
+
   /** Of the rows of {@code selection}, keeps those at {@code indexes[0, count)}. */
   public void retain(RowSelection selection, int[] indexes, int count) {
     if (count == selection.getCount()) {

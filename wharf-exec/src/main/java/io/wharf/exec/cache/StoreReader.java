@@ -122,7 +122,12 @@ public final class StoreReader implements AutoCloseable {
     return ExternalFiles.isLocation(name) ? !name.startsWith("/") : isStoreRemote;
   }
 
-  private boolean tryReadDisk(DiskCache.Entry entry, long offset, int length, byte[] target) {
+  /** Returns null if the node has no disk cache. */
+  @Nullable DiskColumns createDiskColumns() {
+    return disk == null ? null : new DiskColumns(this, disk.cache());
+  }
+
+  boolean tryReadDisk(DiskCache.Entry entry, long offset, int length, byte[] target) {
     return entry.findGapStart(offset, offset + length) == offset + length
         && callTimed(averageDiskNanos, () -> entry.tryRead(offset, length, target));
   }

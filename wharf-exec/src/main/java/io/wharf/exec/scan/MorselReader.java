@@ -195,6 +195,10 @@ public final class MorselReader implements BatchSource.Reader {
         return true;
       }
       mask.selectAll(segment.rowCount());
+      SegmentLookup.applyFilters(columns);
+      if (mask.isKnownEmpty()) {
+        return false;
+      }
       for (ScanFilter.Restriction restriction : scan.filter.getRestrictions()) {
         if (!(restriction instanceof ScanFilter.DomainRestriction bounds
             && columns.isCoveredBy(bounds.columnIndex(), bounds.domain()))) {

@@ -15,6 +15,11 @@ interface ScanColumns {
   /** Returns true only if every row's value of a table column is in {@code domain}. */
   boolean isCoveredBy(int columnIndex, Domain domain);
 
+  /**
+   * Reports that a predicate on one column kept {@code matchCount} of {@code scannedCount} rows.
+   */
+  default void recordSelection(int columnIndex, int scannedCount, int matchCount) {}
+
   /** Announces reads of the mask's {@code rowCount} rows. */
   default void prepare(int[] columnIndexes, int rowCount) {
     for (int columnIndex : columnIndexes) {

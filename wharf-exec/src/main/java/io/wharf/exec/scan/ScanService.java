@@ -182,7 +182,7 @@ public final class ScanService {
           PackedColumn _ =
               cache.getColumn(
                   new DataCache.ColumnKey(file.id(), segment.firstPosition(), field.id()),
-                  () -> workspace.decodeSegment(input, segment, chunk, field.type()));
+                  () -> workspace.decodeSegment(input, segment, chunk));
         }
       }
     }

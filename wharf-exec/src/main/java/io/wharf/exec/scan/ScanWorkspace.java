@@ -2,6 +2,7 @@ package io.wharf.exec.scan;
 
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.ColumnBuffers;
+import io.wharf.exec.cache.ColumnCodec;
 import io.wharf.exec.cache.ColumnPacker;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.RowMask;
@@ -9,7 +10,6 @@ import io.wharf.exec.cache.RowSelection;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
-import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +33,7 @@ final class ScanWorkspace {
   final long[] matchWords = new long[CachedFile.MAX_SEGMENT_ROWS / Long.SIZE];
   final int[] selectedRows = new int[Batch.MAX_ROWS];
   final long[] hashes = new long[Batch.MAX_ROWS];
+  final ColumnCodec codec = new ColumnCodec();
   private final ColumnReader segmentReader = new ColumnReader();
   private final ColumnPacker packer = new ColumnPacker();
   private final List<ColumnBuffers> buffers = new ArrayList<>();
@@ -80,10 +81,9 @@ final class ScanWorkspace {
     return readers.get(columnIndex);
   }
 
-  PackedColumn decodeSegment(
-      RangeReader input, CachedFile.Segment segment, ColumnChunk chunk, Type type) {
+  PackedColumn decodeSegment(RangeReader input, CachedFile.Segment segment, ColumnChunk chunk) {
     segmentReader.open(input, chunk);
     return packer.pack(
-        type, segmentReader.readRange(segment.firstRow(), segment.rowCount()), segment.rowCount());
+        segmentReader.readRange(segment.firstRow(), segment.rowCount()), segment.rowCount());
   }
 }

@@ -2,6 +2,7 @@ package io.wharf.exec.scan;
 
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.ColumnBuffers;
+import io.wharf.exec.cache.DataCache;
 import io.wharf.schema.Field;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.RangeReader;
@@ -45,6 +46,15 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     this.file = file;
     this.segment = segment;
     this.cursors = new ColumnCursor[scan.filter.getFields().size()];
+  }
+
+  DataCache.ColumnKey getKey(int fieldId) {
+    return new DataCache.ColumnKey(version.file().id(), segment.firstPosition(), fieldId);
+  }
+
+  @Override
+  public void recordSelection(int columnIndex, int scannedCount, int matchCount) {
+    SegmentLookup.recordSelection(this, columnIndex, scannedCount, matchCount);
   }
 
   RangeReader openInput() {

@@ -1,6 +1,7 @@
 package io.wharf.exec.scan;
 
 import io.wharf.error.WharfException;
+import io.wharf.exec.cache.EqualityKernels;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.exec.cache.RowSelection;
@@ -9,7 +10,10 @@ import io.wharf.exec.expression.RowFilter;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
+import io.wharf.type.Domain;
 import io.wharf.type.PhysicalType;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
@@ -52,7 +56,11 @@ final class SegmentFilter {
       }
       step.inputCount += remainingCount;
       step.apply(columns, workspace, remainingCount);
+      int scannedCount = remainingCount;
       remainingCount = workspace.mask.countRows();
+      if (step.conjunct.columnIndexes().length == 1) {
+        columns.recordSelection(step.conjunct.columnIndexes()[0], scannedCount, remainingCount);
+      }
       step.outputCount += remainingCount;
       if (i > 0
           && step.conjunct instanceof ScanFilter.DomainConjunct
@@ -62,6 +70,32 @@ final class SegmentFilter {
       }
     }
     return remainingCount;
+  }
+
+  /** Returns false unless {@code domain} is one value, and {@code column} has a kernel for it. */
+  private static boolean tryApplyEquality(
+      @Nullable PackedColumn column, Domain domain, ScanWorkspace workspace) {
+    if (domain.nullAllowed() || domain.ranges().size() != 1) {
+      return false;
+    }
+    Value value = domain.ranges().getFirst().low();
+    if (!domain.ranges().getFirst().equals(Domain.Range.between(value, value))) {
+      return false;
+    }
+    if (column instanceof PackedColumn.Strings strings
+        && domain.type().isString()
+        && value instanceof Value.BytesValue(byte[] bytes)) {
+      EqualityKernels.retainEqual(strings, bytes, workspace.mask);
+      return true;
+    }
+    // Equal intervals may have different bits.
+    if (column instanceof PackedColumn.Int128s words
+        && domain.type().kind() != TypeKind.INTERVAL
+        && value instanceof Value.Int128Value wide) {
+      EqualityKernels.retainEqual(words, wide, workspace.mask, workspace.matchWords);
+      return true;
+    }
+    return false;
   }
 
   private final class Step {
@@ -101,6 +135,10 @@ final class SegmentFilter {
             && !(conjunct instanceof ScanFilter.ResidualConjunct residual
                 && !residual.deterministic())
             && tryApplyToDictionary(codes, workspace);
+      }
+      if (conjunct instanceof ScanFilter.DomainConjunct exact
+          && tryApplyEquality(column, exact.domain(), workspace)) {
+        return true;
       }
       PackedIntegers keys =
           switch (column) {

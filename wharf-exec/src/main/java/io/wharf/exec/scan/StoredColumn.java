@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.cache.ColumnBuffers;
 import io.wharf.exec.cache.DataCache;
+import io.wharf.exec.cache.DiskColumns;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.exec.cache.RowMask;
@@ -24,6 +25,11 @@ final class StoredColumn implements ColumnCursor {
   /** A column is cached at once if a scan needs at least one in this many of its rows. */
   private static final int DENSE_ROW_RATIO = 4;
 
+  /**
+   * Loading this many packed bytes from disk costs about as much as decoding one compressed byte.
+   */
+  private static final int DECODE_COST_RATIO = 16;
+
   private final SegmentColumns owner;
   private final int columnIndex;
   private final Field field;
@@ -37,14 +43,15 @@ final class StoredColumn implements ColumnCursor {
 
   private boolean isAdmitted;
 
+  /** Null unless a decoded column should also be kept on disk. */
+  private DiskColumns.@Nullable Slot diskSlot;
+
   StoredColumn(SegmentColumns owner, int columnIndex, Field field, ColumnChunk chunk) {
     this.owner = owner;
     this.columnIndex = columnIndex;
     this.field = field;
     this.chunk = chunk;
-    this.key =
-        new DataCache.ColumnKey(
-            owner.version.file().id(), owner.segment.firstPosition(), field.id());
+    this.key = owner.getKey(field.id());
     this.packed = owner.scan.cache.findColumn(key);
   }
 
@@ -79,8 +86,25 @@ final class StoredColumn implements ColumnCursor {
     if (packed != null || input != null) {
       return;
     }
-    isAdmitted =
-        owner.scan.admitsFile(owner.version.file()) && !isCopied(rowCount) && shouldCache(rowCount);
+    DataCache cache = owner.scan.cache;
+    boolean isCacheable = owner.scan.admitsFile(owner.version.file()) && !isCopied(rowCount);
+    boolean readsMostPages = rowCount >= DataCache.FULL_READ_COST;
+    isAdmitted = isCacheable && shouldCache(rowCount);
+    DiskColumns.Slot slot = cache.openDiskSlot(owner.version.file(), key);
+    if (slot != null
+        && (isAdmitted
+            || readsMostPages
+            || slot.getStoredBytes() <= DECODE_COST_RATIO * chunk.estimateFetchedBytes(rowCount))) {
+      PackedColumn stored = slot.tryRead(owner.workspace.codec);
+      if (stored != null) {
+        packed = isAdmitted ? cache.getColumn(key, () -> stored) : stored;
+        return;
+      }
+      if (isCacheable && (isAdmitted || readsMostPages) && cache.isFull()) {
+        diskSlot = slot;
+        isAdmitted |= slot.accepts(owner.segment.rowCount());
+      }
+    }
     RowMask mask = owner.workspace.mask;
     input =
         isAdmitted
@@ -97,10 +121,7 @@ final class StoredColumn implements ColumnCursor {
         prefetch.awaitLocations();
       }
       if (isAdmitted) {
-        packed =
-            owner.scan.cache.getColumn(
-                key,
-                () -> owner.workspace.decodeSegment(pages, owner.segment, chunk, field.type()));
+        packed = owner.scan.cache.getColumn(key, () -> decodeColumn(pages));
       } else {
         pageReader = owner.workspace.getReader(columnIndex);
         pageReader.open(pages, chunk);
@@ -110,6 +131,14 @@ final class StoredColumn implements ColumnCursor {
       owner.scan.markHot(columnIndex);
     }
     return packed;
+  }
+
+  private PackedColumn decodeColumn(RangeReader pages) {
+    PackedColumn column = owner.workspace.decodeSegment(pages, owner.segment, chunk);
+    if (diskSlot != null) {
+      diskSlot.offer(column, owner.workspace.codec);
+    }
+    return column;
   }
 
   /** A bulk change copies each column once, and must not evict the columns of queries. */

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -42,6 +43,11 @@ public final class TableScan implements BatchSource {
   private static final int MAX_ADMITTED_COPY_FILES = 1024;
 
   private static final int PROBED_FILE_WEIGHT = MORSEL_ROWS / 8;
+
+  /**
+   * A scan builds block filters for one in this many of its rows, which bounds its extra latency.
+   */
+  private static final int FILTER_BUILD_RATIO = 16;
 
   /**
    * The segments of {@code files} that start in [startPosition, endPosition).
@@ -74,6 +80,7 @@ public final class TableScan implements BatchSource {
   private final LongAdder scannedRowCount = new LongAdder();
   private final LongAdder outputRowCount = new LongAdder();
   private final AtomicInteger lookupAdmissionCount = new AtomicInteger();
+  private final AtomicLong filterBuildRowCount = new AtomicLong();
 
   /** Creates a scan that adds columns to {@code cache} only if {@code admitsColumns}. */
   TableScan(
@@ -284,5 +291,11 @@ public final class TableScan implements BatchSource {
    */
   boolean tryAcquireLookupAdmission() {
     return lookupAdmissionCount.incrementAndGet() <= Math.min(morsels.size(), files.size());
+  }
+
+  /** Returns whether this scan may build one more block filter, of {@code rowCount} rows. */
+  boolean tryAcquireFilterBuild(int rowCount) {
+    return filterBuildRowCount.getAndAdd(rowCount)
+        <= (long) morsels.size() * MORSEL_ROWS / FILTER_BUILD_RATIO;
   }
 }

@@ -3,6 +3,7 @@ package io.wharf.exec.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.CachedFile;
+import io.wharf.exec.cache.DiskCache;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.pipeline.RandomRows;
 import io.wharf.schema.Field;
@@ -21,6 +22,7 @@ import io.wharf.storage.FileVersion;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Compares scans of random files with a row-at-a-time filter. */
@@ -120,6 +123,17 @@ final class ScanPropertyTest {
   void matchesNaiveFilterOnFilesOfSeveralSegments() throws IOException {
     addFile(CachedFile.MAX_SEGMENT_ROWS + 9000);
     checkRandomScans(16);
+  }
+
+  @Test
+  void matchesNaiveFilterOnColumnsFromDisk(@TempDir Path directory) throws IOException {
+    for (int i = 0; i < 4; i++) {
+      addFile(9000 + random.nextInt(3000));
+    }
+    StoreReader reader =
+        new StoreReader(
+            warehouse.store, false, new DiskCache(directory, "a", 1 << 30), Runnable::run);
+    checkRandomScans(30, List.of(new ScanService(reader, 0)));
   }
 
   private void addFile(int rowCount) throws IOException {

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 
-final class RemoteScanTest {
+final class ScanCachingTest {
   private static final List<Field> FIELDS =
       TestWarehouse.createFields(Type.BIGINT, Type.BIGINT, Type.TEXT, Type.TEXT);
   private static final int ROW_COUNT = 200_000;
@@ -116,5 +116,37 @@ final class RemoteScanTest {
     assertThat(TestWarehouse.readRows(scan)).isEqualTo(rows);
     assertThat(scan.getStatistics().storeBytes())
         .isLessThan(file.file().byteSize() + ParquetFooter.SMALL_FILE_BYTES);
+  }
+
+  @Test
+  void repeatedLookupsScanOnlyTheBlocksOfTheirKey() {
+    ScanService service = new ScanService(StoreReader.ofLocalStore(warehouse.store), 1 << 30);
+    for (int columnIndex : new int[] {1, 2}) {
+      assertThat(lookUpRow(service, 5, columnIndex).scannedRowCount()).isEqualTo(ROW_COUNT);
+      for (int row = 0; row < 4; row++) {
+        lookUpRow(service, row, columnIndex);
+      }
+      for (int row = ROW_COUNT - 1; row >= 0; row -= 127) {
+        assertThat(lookUpRow(service, row, columnIndex).scannedRowCount())
+            .isLessThan(ROW_COUNT / 10);
+      }
+    }
+  }
+
+  @Test
+  void loadsColumnsThatExceedMemoryWithoutDecodingThemAgain(@TempDir Path directory)
+      throws IOException {
+    ScanService service =
+        new ScanService(
+            new StoreReader(
+                warehouse.store, false, new DiskCache(directory, "a", 1 << 30), Runnable::run),
+            0);
+    assertThat(TestWarehouse.readRows(openScan(service, Expression.TRUE))).isEqualTo(rows);
+
+    TableScan scan = openScan(service, Expression.TRUE);
+    assertThat(TestWarehouse.readRows(scan)).isEqualTo(rows);
+    assertThat(scan.getStatistics().storeBytes())
+        .as("bytes of footers")
+        .isLessThan(ParquetFooter.SMALL_FILE_BYTES);
   }
 }

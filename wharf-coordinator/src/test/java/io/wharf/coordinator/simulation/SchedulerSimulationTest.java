@@ -1,0 +1,39 @@
+package io.wharf.coordinator.simulation;
+
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+/** See {@link Seeds} for how to run more seeds, or to replay one. */
+class SchedulerSimulationTest {
+  @Test
+  void returnsEveryRowOnceUnderFaults() {
+    Seeds.assertAllPass(
+        200,
+        createScenario(SchedulerBug.NONE),
+        "QuerySucceeded", "QUERY_CANCELED", "WorkerCrash", "CoordinatorCrash", "Drain", "OneWayPartition", "LostReply", "TaskFailure",
+        "InputLost", "RetainedOutput", "RelayMerge", "SplitReleased", "AttemptExpired", "PermanentCrash", "LongCoordinatorIsolation");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1000})
+  void returnsEveryRowOnceOnLargeCluster(int workerCount) {
+    Seeds.assertAllPass(1, loop -> new SchedulerScenario(loop, SchedulerBug.NONE, workerCount).run(), "RelayMerge");
+  }
+
+  @Test
+  void seedReplaysExactly() {
+    Seeds.assertExactReplay(createScenario(SchedulerBug.NONE));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void catchesPlantedBug(SchedulerBug bug) {
+    Seeds.assertAnyFails(createScenario(bug), bug.messagePattern);
+  }
+
+  private static Consumer<EventLoop> createScenario(SchedulerBug bug) {
+    return loop -> new SchedulerScenario(loop, bug, SchedulerScenario.drawWorkerCount(loop)).run();
+  }
+}

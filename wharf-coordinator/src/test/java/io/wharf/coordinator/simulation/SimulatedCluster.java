@@ -1,0 +1,202 @@
+package io.wharf.coordinator.simulation;
+
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.MembershipAgent;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Request;
+import io.wharf.rpc.Roster;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.text.DateOrder;
+import io.wharf.worker.LocalInputs;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.ReleaseAttempts;
+import io.wharf.worker.protocol.RunTask;
+import io.wharf.worker.protocol.StatementContext;
+import io.wharf.worker.protocol.TaskOutput;
+import io.wharf.worker.protocol.TaskReply;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import static java.util.concurrent.TimeUnit.SECONDS;
+/** Coordinators and workers that run the production scheduler, membership and relays. */
+final class SimulatedCluster {
+  private static final EvaluationContext EVALUATION = new EvaluationContext(ZoneOffset.UTC, DateOrder.MDY, 0);
+
+  private record Statement(SimulatedQuery query, SimulatedProcess coordinator) {}
+
+  private record Release(NodeAddress node, AttemptId attemptId) {}
+
+  final EventLoop loop;
+  final SchedulerBug bug;
+  final SimulatedNetwork network;
+
+  /** The last process at each address, which may have crashed. */
+  final Map<NodeAddress, Coordinator> coordinators = new LinkedHashMap<>();
+
+  final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
+
+  /** The probability that an attempt fails, that it stalls, and that a relay's merge fails. */
+  double taskFaultProbability;
+
+  boolean hasWarmReplicas = true;
+  long scannedSegmentCount;
+  private final Map<UUID, Statement> statements = new HashMap<>();
+  private final Set<Release> sentReleases = new HashSet<>();
+
+  /** Starts the nodes, and runs until all know each other. */
+  SimulatedCluster(EventLoop loop, SchedulerBug bug, int coordinatorCount, int workerCount) {
+    this.loop = loop;
+    this.bug = bug;
+    this.network = new SimulatedNetwork(loop);
+    for (int index = 0; index < coordinatorCount; index++) {
+      startCoordinator(new NodeAddress("coordinator", index));
+    }
+    while (workers.size() < workerCount) {
+      addWorker();
+    }
+    loop.runFor(SECONDS.toNanos(3));
+  }
+
+  void startCoordinator(NodeAddress address) {
+    coordinators.put(address, new Coordinator(network.startProcess(address)));
+  }
+
+  void startWorker(NodeAddress address) {
+    workers.put(address, new Worker(network.startProcess(address)));
+  }
+
+  void addWorker() {
+    startWorker(new NodeAddress("worker", workers.size()));
+  }
+
+  SimulatedQuery getQuery(UUID statementId) {
+    return statements.get(statementId).query();
+  }
+
+  boolean isIdle() {
+    for (Coordinator coordinator : coordinators.values()) {
+      if (coordinator.process.isAlive() && coordinator.runningQueryCount > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** An attempt may outlive its statement only if its release was lost or its coordinator crashed. */
+  void checkReleaseSent(NodeAddress node, AttemptId attemptId) {
+    loop.countEvent("AttemptExpired");
+    loop.checkInvariant(
+        sentReleases.contains(new Release(node, attemptId)) || !statements.get(attemptId.statementId()).coordinator().isAlive(),
+        "attempt %s on %s was never released", attemptId, node);
+  }
+
+  final class Coordinator {
+    final SimulatedProcess process;
+    final Membership membership;
+    final Scheduler scheduler;
+    final SimulatedTaskService tasks;
+    int runningQueryCount;
+
+    Coordinator(SimulatedProcess process) {
+      this.process = process;
+      tasks = new SimulatedTaskService(SimulatedCluster.this, process);
+      membership = new Membership(process.getTransport(), process);
+      scheduler = new Scheduler(process.getTransport(), process, process, membership, new MemoryObjectStore(), (task, _) -> runLocalTask(task));
+      process.getTransport().setInterceptor(this::recordRelease);
+    }
+
+    /** Runs {@code query} and checks its result. {@code onEnd} gets the error, or null. */
+    void startQuery(SimulatedQuery query, Cancellation cancellation, Consumer<WharfException> onEnd) {
+      UUID id = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+      statements.put(id, new Statement(query, process));
+      StatementContext context =
+          new StatementContext(id, process.getAddress(), EVALUATION, 0, Priority.INTERACTIVE, false, false, false, null, Long.MAX_VALUE);
+      PlanInputs inputs = new PlanInputs((_, _) -> query.files(), LocalInputs.NONE, null);
+      runningQueryCount++;
+      process.execute(
+          () -> {
+            WharfException failure = null;
+            try (Execution execution = scheduler.execute(query.plan().fragments(), inputs, context, cancellation)) {
+              query.checkResult(
+                  loop,
+                  Row.decodePages(execution.getOutputs(TaskOutput.Results.class).stream().flatMap(results -> results.pages().stream()).toList()));
+            } catch (WharfException e) {
+              failure = e;
+            }
+            runningQueryCount--;
+            onEnd.accept(failure);
+          });
+    }
+
+    CompletableFuture<?> recordRelease(NodeAddress target, Request<?> request, Function<Request<?>, CompletableFuture<?>> sender) {
+      if (request instanceof ReleaseAttempts release) {
+        if (bug == SchedulerBug.NO_RELEASE) {
+          return CompletableFuture.completedFuture(Acknowledgement.INSTANCE);
+        }
+        release.attempts().forEach(id -> sentReleases.add(new Release(target, id)));
+      }
+      return sender.apply(request);
+    }
+
+    private TaskReply runLocalTask(RunTask task) {
+      CompletableFuture<TaskReply> reply = tasks.runTask(task);
+      process.waitUntil(reply::isDone, Long.MAX_VALUE);
+      return reply.join();
+    }
+  }
+
+  final class Worker {
+    final SimulatedProcess process;
+    final Roster.Entry entry;
+    final MembershipAgent agent;
+    final SimulatedTaskService tasks;
+    private boolean isDraining;
+    private long replicatedVersion;
+
+    Worker(SimulatedProcess process) {
+      this.process = process;
+      entry = new Roster.Entry(process.getAddress(), loop.getRandom().nextLong());
+      tasks = new SimulatedTaskService(SimulatedCluster.this, process);
+      agent = new MembershipAgent(process.getTransport(), List.copyOf(coordinators.keySet()), entry.incarnation());
+      agent.start(process, 1, () -> isDraining, _ -> new Membership.Replication(replicatedVersion, hasWarmReplicas));
+      process.repeat(
+          Duration.ofSeconds(1),
+          () -> {
+            replicatedVersion = agent.getRoster().version();
+            if (tasks.refusesAttempts && tasks.getAttemptCount() == 0) {
+              process.crash();
+            }
+            return true;
+          });
+    }
+
+    /** Like {@link io.wharf.worker.Worker#drain}, and then exits. */
+    void drain(long timeoutNanos) {
+      isDraining = true;
+      process.schedule(Duration.ofSeconds(1), () -> tasks.refusesAttempts = true);
+      loop.schedule(timeoutNanos, process::crash);
+    }
+
+    void pause(long durationNanos) {
+      process.pause(durationNanos);
+      isDraining |= bug == SchedulerBug.EVICTION_AFTER_PAUSE;
+    }
+  }
+}

@@ -139,7 +139,9 @@ public final class Membership implements AutoCloseable {
     updateRoster();
     List<Runnable> probes = new ArrayList<>();
     for (WorkerState worker : List.copyOf(workers.values())) {
-      int silentTickCount = worker.silentTickCount.incrementAndGet();
+      // A coordinator that reaches no worker is probably cut off, so that time is no absence.
+      boolean countsTick = !reachableMembers.isEmpty() || worker.silentTickCount.get() < SUSPICION_TICKS;
+      int silentTickCount = worker.silentTickCount.addAndGet(countsTick ? 1 : 0);
       if (silentTickCount > FORGET_TICKS && !roster.workers().contains(worker.getProcess())) {
         workers.remove(worker.getAddress());
         continue;
@@ -225,9 +227,7 @@ public final class Membership implements AutoCloseable {
     roster.workers().forEach(entry -> entries.put(entry.address(), entry));
     for (WorkerState worker : workers.values()) {
       boolean isCurrent = !worker.suspected && hasRoster(worker);
-      // A coordinator that reaches no worker is more likely cut off than right.
-      boolean isAbsent =
-          worker.silentTickCount.get() > ABSENCE_TICKS && !reachableMembers.isEmpty();
+      boolean isAbsent = worker.silentTickCount.get() > ABSENCE_TICKS;
       if (isAbsent || (isCurrent && worker.isDraining())) {
         if (entries.remove(worker.getAddress()) != null && isAbsent) {
           // Another coordinator may reach the worker and add it again.

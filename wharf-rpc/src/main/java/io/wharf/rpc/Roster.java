@@ -1,5 +1,7 @@
 package io.wharf.rpc;
 
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.List;
 
@@ -9,7 +11,7 @@ import java.util.List;
  * probes carry the highest one to all nodes. It is a hint for placement: no result depends on it.
  *
  * @param version a counter in the high half, and a hash of {@code workers} in the low half, which
- *     orders the versions that two coordinators publish concurrently
+ *     orders the versions that two coordinators publish concurrently. The counter counts every join, so a restarted coordinator that has heard only from new workers cannot supersede the roster.
  * @param workers in the order of their addresses
  */
 public record Roster(long version, List<Roster.Entry> workers) {
@@ -25,11 +27,11 @@ public record Roster(long version, List<Roster.Entry> workers) {
   /** Returns this roster if it has {@code newWorkers}, and otherwise its successor with them. */
   Roster withWorkers(List<Entry> newWorkers) {
     List<Entry> sorted = newWorkers.stream().sorted(Comparator.comparing(Entry::address)).toList();
-    return sorted.equals(workers)
-        ? this
-        : new Roster(
-            (((version >>> Integer.SIZE) + 1) << Integer.SIZE)
-                | Integer.toUnsignedLong(sorted.hashCode()),
-            sorted);
+    if (sorted.equals(workers)) {
+      return this;
+    }
+    long joinCount = sorted.stream().filter(Predicate.not(Set.copyOf(workers)::contains)).count();
+    long counter = (version >>> Integer.SIZE) + Math.max(1, joinCount);
+    return new Roster((counter << Integer.SIZE) | Integer.toUnsignedLong(sorted.hashCode()), sorted);
   }
 }

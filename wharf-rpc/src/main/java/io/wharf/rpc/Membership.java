@@ -140,7 +140,8 @@ public final class Membership implements AutoCloseable {
     List<Runnable> probes = new ArrayList<>();
     for (WorkerState worker : List.copyOf(workers.values())) {
       // A coordinator that reaches no worker is probably cut off, so that time is no absence.
-      boolean countsTick = !reachableMembers.isEmpty() || worker.silentTickCount.get() < SUSPICION_TICKS;
+      boolean countsTick =
+          !reachableMembers.isEmpty() || worker.silentTickCount.get() < SUSPICION_TICKS;
       int silentTickCount = worker.silentTickCount.addAndGet(countsTick ? 1 : 0);
       if (silentTickCount > FORGET_TICKS && !roster.workers().contains(worker.getProcess())) {
         workers.remove(worker.getAddress());

@@ -1,9 +1,9 @@
 package io.wharf.rpc;
 
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The workers that own data. It changes when one joins, restarts, drains or has been absent for a
@@ -11,7 +11,9 @@ import java.util.List;
  * probes carry the highest one to all nodes. It is a hint for placement: no result depends on it.
  *
  * @param version a counter in the high half, and a hash of {@code workers} in the low half, which
- *     orders the versions that two coordinators publish concurrently. The counter counts every join, so a restarted coordinator that has heard only from new workers cannot supersede the roster.
+ *     orders the versions that two coordinators publish concurrently. The counter counts every
+ *     join, so a restarted coordinator that has heard only from new workers cannot supersede the
+ *     roster.
  * @param workers in the order of their addresses
  */
 public record Roster(long version, List<Roster.Entry> workers) {
@@ -32,6 +34,7 @@ public record Roster(long version, List<Roster.Entry> workers) {
     }
     long joinCount = sorted.stream().filter(Predicate.not(Set.copyOf(workers)::contains)).count();
     long counter = (version >>> Integer.SIZE) + Math.max(1, joinCount);
-    return new Roster((counter << Integer.SIZE) | Integer.toUnsignedLong(sorted.hashCode()), sorted);
+    return new Roster(
+        (counter << Integer.SIZE) | Integer.toUnsignedLong(sorted.hashCode()), sorted);
   }
 }

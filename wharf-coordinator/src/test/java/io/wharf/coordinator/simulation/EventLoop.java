@@ -1,5 +1,8 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.FormatMethod;
 import io.wharf.vector.Hashing;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,8 +14,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import static java.util.Objects.requireNonNull;
-import com.google.errorprone.annotations.FormatMethod;
 
 /**
  * Simulated time, randomness and threads. Events run one at a time in the order of their times.
@@ -22,7 +23,9 @@ public final class EventLoop {
   private record Event(long nanos, long order, Runnable action) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
-      return nanos != other.nanos ? Long.compare(nanos, other.nanos) : Long.compare(order, other.order);
+      return nanos != other.nanos
+          ? Long.compare(nanos, other.nanos)
+          : Long.compare(order, other.order);
     }
   }
 

@@ -7,6 +7,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * Builds plans whose fragments pass on every input row. A Limit at the root marks a fragment as
  * unrepeatable, and an exchange input of a scanning fragment is the build side of a join.
@@ -38,13 +39,18 @@ final class PlanGenerator {
   private Plan drawPlan() {
     PlanNode node = createScan();
     if (loop.drawBoolean(0.3)) {
-      PlanNode build = loop.drawBoolean(0.3) ? addShuffle(createScan(), 1).getFirst() : createScan();
+      PlanNode build =
+          loop.drawBoolean(0.3) ? addShuffle(createScan(), 1).getFirst() : createScan();
       node = createUnion(List.of(node, addExchanges(build, Exchange.Kind.BROADCAST, 1).getFirst()));
     }
     int copyCount = 1;
     for (int remainingCount = loop.getRandom().nextInt(3); remainingCount > 0; remainingCount--) {
       if (loop.drawBoolean(0.3)) {
-        node = createUnion(addShuffle(node, 2).stream().map(input -> addShuffle(input, 1).getFirst()).toList());
+        node =
+            createUnion(
+                addShuffle(node, 2).stream()
+                    .map(input -> addShuffle(input, 1).getFirst())
+                    .toList());
         copyCount *= 2;
       } else {
         node = addShuffle(node, 1).getFirst();
@@ -55,13 +61,19 @@ final class PlanGenerator {
 
   private Plan finishPlan(PlanNode node, boolean gathers, int copyCount) {
     PlanNode root = gathers ? addExchanges(node, Exchange.Kind.BROADCAST, 1).getFirst() : node;
-    fragments.add(new Fragment(nextId++, root, gathers ? Fragment.Distribution.SINGLE : getDistribution(root), new Fragment.ToClient()));
+    fragments.add(
+        new Fragment(
+            nextId++,
+            root,
+            gathers ? Fragment.Distribution.SINGLE : getDistribution(root),
+            new Fragment.ToClient()));
     return new Plan(fragments, copyCount);
   }
 
   private List<PlanNode> addShuffle(PlanNode node, int exchangeCount) {
     boolean isArbitrary = loop.drawBoolean(unrepeatableProbability / 2);
-    return addExchanges(node, isArbitrary ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH, exchangeCount);
+    return addExchanges(
+        node, isArbitrary ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH, exchangeCount);
   }
 
   /** Ends a fragment at {@code node}, and returns the readers of its exchanges. */
@@ -72,13 +84,27 @@ final class PlanGenerator {
       inputs.add(new PlanNode.ExchangeInput(nextId, List.of()));
       exchanges.add(new Exchange(nextId++, kind, Expression.TRUE, List.of(), List.of()));
     }
-    PlanNode root = loop.drawBoolean(unrepeatableProbability) ? new PlanNode.Limit(node, Expression.TRUE, Expression.TRUE) : node;
-    fragments.add(new Fragment(nextId++, root, getDistribution(root), new Fragment.ToExchanges(exchanges, List.of())));
+    PlanNode root =
+        loop.drawBoolean(unrepeatableProbability)
+            ? new PlanNode.Limit(node, Expression.TRUE, Expression.TRUE)
+            : node;
+    fragments.add(
+        new Fragment(
+            nextId++, root, getDistribution(root), new Fragment.ToExchanges(exchanges, List.of())));
     return inputs;
   }
 
   private PlanNode createScan() {
-    return new PlanNode.Scan(nextId++, 1, "t", PlanNode.Scan.CURRENT_VERSION, List.of(), Expression.TRUE, List.of(), false, List.of());
+    return new PlanNode.Scan(
+        nextId++,
+        1,
+        "t",
+        PlanNode.Scan.CURRENT_VERSION,
+        List.of(),
+        Expression.TRUE,
+        List.of(),
+        false,
+        List.of());
   }
 
   private static PlanNode createUnion(List<PlanNode> inputs) {
@@ -86,6 +112,8 @@ final class PlanGenerator {
   }
 
   private static Fragment.Distribution getDistribution(PlanNode root) {
-    return PlanNodes.collect(root, PlanNode.Scan.class).isEmpty() ? Fragment.Distribution.EXCHANGE : Fragment.Distribution.SOURCE;
+    return PlanNodes.collect(root, PlanNode.Scan.class).isEmpty()
+        ? Fragment.Distribution.EXCHANGE
+        : Fragment.Distribution.SOURCE;
   }
 }

@@ -3,6 +3,7 @@ package io.wharf.coordinator.simulation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * The rows of one segment of a file, as one value that records how it was computed.
  *
@@ -17,7 +18,12 @@ record Row(long segmentId, long scanVersion, long key, long buildDigest) {
 
   static byte[] encodePage(List<Row> rows) {
     ByteBuffer page = ByteBuffer.allocate(4 * Long.BYTES * rows.size());
-    rows.forEach(row -> page.putLong(row.segmentId).putLong(row.scanVersion).putLong(row.key).putLong(row.buildDigest));
+    rows.forEach(
+        row ->
+            page.putLong(row.segmentId)
+                .putLong(row.scanVersion)
+                .putLong(row.key)
+                .putLong(row.buildDigest));
     return page.array();
   }
 

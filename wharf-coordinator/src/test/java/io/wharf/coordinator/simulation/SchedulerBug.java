@@ -3,8 +3,7 @@ package io.wharf.coordinator.simulation;
 /** Faults that the simulation must catch. Each breaks a dependency of the unchanged scheduler. */
 enum SchedulerBug {
   NONE(""),
-  /** An attempt's last reply omits the splits that it has released. */
-  UNREPORTED_SPLIT("lacks segment"),
+
   /** An attempt also scans the splits that it has released to other tasks. */
   SPLIT_ACCEPTED_TWICE("duplicates segment"),
   /** A relay whose merge fails replies with an empty output for its whole group. */

@@ -1,5 +1,10 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.rpc.Membership;
@@ -15,10 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * One seed's cluster, queries and faults. During the faults a query may fail, but never returns a
  * wrong row. After them the cluster converges, and every query succeeds.
@@ -52,13 +54,16 @@ final class SchedulerScenario {
     long firstFileId = random.nextLong(1 << 20, 1 << 30);
     int maxSegmentCount = workerCount > 100 ? 2 : random.nextInt(1, 12);
     for (int index = 0; index < 3 * workerCount; index++) {
-      files.add(SimulatedQuery.createFile(firstFileId + index, 1 + random.nextInt(maxSegmentCount)));
+      files.add(
+          SimulatedQuery.createFile(firstFileId + index, 1 + random.nextInt(maxSegmentCount)));
     }
   }
 
   /** Stages use relays from 33 tasks on. */
   static int drawWorkerCount(EventLoop loop) {
-    return loop.drawBoolean(0.7) ? loop.getRandom().nextInt(3, 13) : loop.getRandom().nextInt(36, 64);
+    return loop.drawBoolean(0.7)
+        ? loop.getRandom().nextInt(3, 13)
+        : loop.getRandom().nextInt(36, 64);
   }
 
   void run() {
@@ -72,7 +77,8 @@ final class SchedulerScenario {
       coordinator.startQuery(
           drawQuery(),
           new Cancellation(Duration.ZERO),
-          failure -> loop.checkInvariant(failure == null, "a query failed without a fault: %s", failure));
+          failure ->
+              loop.checkInvariant(failure == null, "a query failed without a fault: %s", failure));
     }
     awaitQueries();
     loop.runFor(SECONDS.toNanos(6));
@@ -81,14 +87,16 @@ final class SchedulerScenario {
       checkNoAttempts(coordinator.process, coordinator.tasks);
       for (Membership.Member member : coordinator.membership.getReachableMembers()) {
         int taskCount = coordinator.membership.findWorker(member.address()).getRunningTaskCount();
-        loop.checkInvariant(taskCount == 0, "idle %s has a running task count of %d", member, taskCount);
+        loop.checkInvariant(
+            taskCount == 0, "idle %s has a running task count of %d", member, taskCount);
       }
     }
   }
 
   private void runFaultPhase() {
     List<Double> probabilities = List.of(0.0, 0.0, 0.002, 0.02);
-    cluster.network.setMessageFaults(loop.drawElement(probabilities) / 2, loop.drawElement(probabilities));
+    cluster.network.setMessageFaults(
+        loop.drawElement(probabilities) / 2, loop.drawElement(probabilities));
     cluster.taskFaultProbability = 2 * loop.drawElement(probabilities);
     faultEndNanos = loop.getNanos() + FAULT_PHASE_NANOS;
     int maxFaultCount = random.nextInt(4);
@@ -96,7 +104,9 @@ final class SchedulerScenario {
       long delayNanos = random.nextLong(FAULT_PHASE_NANOS / 2);
       loop.schedule(delayNanos, this::startQuery);
       for (int faultCount = random.nextInt(maxFaultCount + 1); faultCount > 0; faultCount--) {
-        loop.schedule(delayNanos + loop.drawNanos(MILLISECONDS.toNanos(2), FAULT_PHASE_NANOS / 2), this::injectFault);
+        loop.schedule(
+            delayNanos + loop.drawNanos(MILLISECONDS.toNanos(2), FAULT_PHASE_NANOS / 2),
+            this::injectFault);
       }
     }
     checkRostersRepeatedly();
@@ -116,10 +126,14 @@ final class SchedulerScenario {
     } else {
       loop.countEvent("LongCoordinatorIsolation");
       NodeAddress isolated = drawCoordinator().process.getAddress();
-      cluster.network.addPartition((sender, receiver) -> sender.equals(isolated) || receiver.equals(isolated), LONG_OUTAGE_NANOS - SECONDS.toNanos(3));
+      cluster.network.addPartition(
+          (sender, receiver) -> sender.equals(isolated) || receiver.equals(isolated),
+          LONG_OUTAGE_NANOS - SECONDS.toNanos(3));
       // Connections recover one by one.
       for (NodeAddress worker : cluster.workers.keySet()) {
-        cluster.network.addPartition((sender, receiver) -> sender.equals(isolated) && receiver.equals(worker), LONG_OUTAGE_NANOS - random.nextLong(SECONDS.toNanos(3)));
+        cluster.network.addPartition(
+            (sender, receiver) -> sender.equals(isolated) && receiver.equals(worker),
+            LONG_OUTAGE_NANOS - random.nextLong(SECONDS.toNanos(3)));
       }
     }
     loop.runFor(LONG_OUTAGE_NANOS);
@@ -175,15 +189,18 @@ final class SchedulerScenario {
     Set<SqlState> allowedStates = EnumSet.of(SqlState.IO_ERROR, SqlState.INSUFFICIENT_RESOURCES);
     if (loop.drawBoolean(0.1)) {
       allowedStates.add(SqlState.QUERY_CANCELED);
-      loop.schedule(loop.drawNanos(MILLISECONDS.toNanos(1), SECONDS.toNanos(3)), cancellation::request);
+      loop.schedule(
+          loop.drawNanos(MILLISECONDS.toNanos(1), SECONDS.toNanos(3)), cancellation::request);
     }
     coordinator.startQuery(
         drawQuery(),
         cancellation,
         failure -> {
           loop.countEvent(failure == null ? "QuerySucceeded" : failure.getSqlState().name());
-          if (failure != null && Boolean.getBoolean("why")) System.out.println("WHY " + failure.getMessage().replaceAll("\\[.*\\]|[0-9]+", "")); // TMP
-          loop.checkInvariant(failure == null || allowedStates.contains(failure.getSqlState()), "unexpected error: %s", failure);
+          loop.checkInvariant(
+              failure == null || allowedStates.contains(failure.getSqlState()),
+              "unexpected error: %s",
+              failure);
         });
   }
 
@@ -208,7 +225,8 @@ final class SchedulerScenario {
   }
 
   private void awaitQueries() {
-    loop.checkInvariant(loop.runUntil(cluster::isIdle, MINUTES.toNanos(15)), "a query does not end");
+    loop.checkInvariant(
+        loop.runUntil(cluster::isIdle, MINUTES.toNanos(15)), "a query does not end");
   }
 
   /** A restarted coordinator has a lower version until a worker gives it the current roster. */
@@ -218,36 +236,57 @@ final class SchedulerScenario {
       if (roster.version() >= initialRosterVersion && checkedRosterVersions.add(roster.version())) {
         Set<NodeAddress> missing = new LinkedHashSet<>(permanentWorkers);
         roster.listAddresses().forEach(missing::remove);
-        loop.checkInvariant(missing.isEmpty(), "a live worker lost its shards on %s: %s", coordinator.process.getAddress(), missing);
+        loop.checkInvariant(
+            missing.isEmpty(),
+            "a live worker lost its shards on %s: %s",
+            coordinator.process.getAddress(),
+            missing);
       }
     }
     loop.schedule(MILLISECONDS.toNanos(50), this::checkRostersRepeatedly);
   }
 
   private void checkConvergence() {
-    List<SimulatedCluster.Worker> liveWorkers = cluster.workers.values().stream().filter(worker -> worker.process.isAlive()).toList();
-    Roster expected = new Roster(liveWorkers.getFirst().agent.getRoster().version(), liveWorkers.stream().map(worker -> worker.entry).toList());
+    List<SimulatedCluster.Worker> liveWorkers =
+        cluster.workers.values().stream().filter(worker -> worker.process.isAlive()).toList();
+    Roster expected =
+        new Roster(
+            liveWorkers.getFirst().agent.getRoster().version(),
+            liveWorkers.stream().map(worker -> worker.entry).toList());
     liveWorkers.forEach(worker -> checkRoster(worker.process, worker.agent.getRoster(), expected));
     ShardAssignment assignment = new ShardAssignment(expected.listAddresses());
     for (SimulatedCluster.Coordinator coordinator : cluster.coordinators.values()) {
       checkRoster(coordinator.process, coordinator.membership.getRoster(), expected);
-      loop.checkInvariant(coordinator.scheduler.getWorkerCount() == liveWorkers.size(), "%s suspects a live worker", coordinator.process.getAddress());
-      coordinator.scheduler.groupByOwner(files)
+      loop.checkInvariant(
+          coordinator.scheduler.getWorkerCount() == liveWorkers.size(),
+          "%s suspects a live worker",
+          coordinator.process.getAddress());
+      coordinator
+          .scheduler
+          .groupByOwner(files)
           .forEach(
               (owner, ownedFiles) -> {
                 for (FileVersion version : ownedFiles) {
-                  NodeAddress primary = assignment.listHolders(ShardAssignment.getShard(version.file().id())).getFirst();
-                  loop.checkInvariant(owner.equals(primary), "a shard of %s stays on %s", primary, owner);
+                  NodeAddress primary =
+                      assignment
+                          .listHolders(ShardAssignment.getShard(version.file().id()))
+                          .getFirst();
+                  loop.checkInvariant(
+                      owner.equals(primary), "a shard of %s stays on %s", primary, owner);
                 }
               });
     }
   }
 
   private void checkRoster(SimulatedProcess process, Roster actual, Roster expected) {
-    loop.checkInvariant(actual.equals(expected), "%s has %s; expected %s", process.getAddress(), actual, expected);
+    loop.checkInvariant(
+        actual.equals(expected), "%s has %s; expected %s", process.getAddress(), actual, expected);
   }
 
   private void checkNoAttempts(SimulatedProcess process, SimulatedTaskService tasks) {
-    loop.checkInvariant(!process.isAlive() || tasks.getAttemptCount() == 0, "%s holds attempts of ended statements", process.getAddress());
+    loop.checkInvariant(
+        !process.isAlive() || tasks.getAttemptCount() == 0,
+        "%s holds attempts of ended statements",
+        process.getAddress());
   }
 }

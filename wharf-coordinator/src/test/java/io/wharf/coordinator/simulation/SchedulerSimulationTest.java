@@ -5,6 +5,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+
 /** See {@link Seeds} for how to run more seeds, or to replay one. */
 class SchedulerSimulationTest {
   @Test
@@ -12,14 +13,28 @@ class SchedulerSimulationTest {
     Seeds.assertAllPass(
         200,
         createScenario(SchedulerBug.NONE),
-        "QuerySucceeded", "QUERY_CANCELED", "WorkerCrash", "CoordinatorCrash", "Drain", "OneWayPartition", "LostReply", "TaskFailure",
-        "InputLost", "RetainedOutput", "RelayMerge", "SplitReleased", "AttemptExpired", "PermanentCrash", "LongCoordinatorIsolation");
+        "QuerySucceeded",
+        "QUERY_CANCELED",
+        "WorkerCrash",
+        "CoordinatorCrash",
+        "Drain",
+        "OneWayPartition",
+        "LostReply",
+        "TaskFailure",
+        "InputLost",
+        "RetainedOutput",
+        "RelayMerge",
+        "SplitReleased",
+        "AttemptExpired",
+        "PermanentCrash",
+        "LongCoordinatorIsolation");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {300, 1000})
   void returnsEveryRowOnceOnLargeCluster(int workerCount) {
-    Seeds.assertAllPass(1, loop -> new SchedulerScenario(loop, SchedulerBug.NONE, workerCount).run(), "RelayMerge");
+    Seeds.assertAllPass(
+        1, loop -> new SchedulerScenario(loop, SchedulerBug.NONE, workerCount).run(), "RelayMerge");
   }
 
   @Test

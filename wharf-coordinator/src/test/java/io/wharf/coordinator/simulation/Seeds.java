@@ -1,5 +1,8 @@
 package io.wharf.coordinator.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -8,8 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /**
  * Runs a scenario for {@code wharf.simulation.seeds} seeds from {@code wharf.simulation.firstSeed}.
  * To replay a failure, pass its seed as the first and a count of 1.
@@ -21,12 +23,17 @@ public final class Seeds {
   private Seeds() {}
 
   /** With at least {@code defaultSeedCount} seeds, all of {@code expectedEvents} must occur. */
-  public static void assertAllPass(long defaultSeedCount, Consumer<EventLoop> scenario, String... expectedEvents) {
+  public static void assertAllPass(
+      long defaultSeedCount, Consumer<EventLoop> scenario, String... expectedEvents) {
     long seedCount = Long.getLong("wharf.simulation.seeds", defaultSeedCount);
     Map<String, Long> eventCounts = new ConcurrentHashMap<>();
     LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
         .parallel()
-        .forEach(seed -> runSeed(seed, scenario).getEventCounts().forEach((event, count) -> eventCounts.merge(event, count, Long::sum)));
+        .forEach(
+            seed ->
+                runSeed(seed, scenario)
+                    .getEventCounts()
+                    .forEach((event, count) -> eventCounts.merge(event, count, Long::sum)));
     System.out.println("simulated events: " + new TreeMap<>(eventCounts));
     if (seedCount >= defaultSeedCount) {
       assertThat(eventCounts).containsKeys(expectedEvents);
@@ -44,7 +51,10 @@ public final class Seeds {
 
   /** Asserts that some seed fails, with a message in which {@code messagePattern} occurs. */
   public static void assertAnyFails(Consumer<EventLoop> scenario, String messagePattern) {
-    assertThatThrownBy(() -> LongStream.range(0, MAX_SEEDS_TO_CATCH_BUG).forEach(seed -> runSeed(seed, scenario)))
+    assertThatThrownBy(
+            () ->
+                LongStream.range(0, MAX_SEEDS_TO_CATCH_BUG)
+                    .forEach(seed -> runSeed(seed, scenario)))
         .isInstanceOf(AssertionError.class)
         .message()
         .containsPattern(messagePattern);

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
@@ -34,10 +36,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 /** Coordinators and workers that run the production scheduler, membership and relays. */
 final class SimulatedCluster {
-  private static final EvaluationContext EVALUATION = new EvaluationContext(ZoneOffset.UTC, DateOrder.MDY, 0);
+  private static final EvaluationContext EVALUATION =
+      new EvaluationContext(ZoneOffset.UTC, DateOrder.MDY, 0);
 
   private record Statement(SimulatedQuery query, SimulatedProcess coordinator) {}
 
@@ -52,7 +55,7 @@ final class SimulatedCluster {
 
   final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
 
-  /** The probability that an attempt fails, that it stalls, and that a relay's merge fails. */
+  /** The probability that an attempt fails, and that it stalls. Merges fail ten times as often. */
   double taskFaultProbability;
 
   boolean hasWarmReplicas = true;
@@ -99,12 +102,17 @@ final class SimulatedCluster {
     return true;
   }
 
-  /** An attempt may outlive its statement only if its release was lost or its coordinator crashed. */
+  /**
+   * An attempt may outlive its statement only if its release was lost or its coordinator crashed.
+   */
   void checkReleaseSent(NodeAddress node, AttemptId attemptId) {
     loop.countEvent("AttemptExpired");
     loop.checkInvariant(
-        sentReleases.contains(new Release(node, attemptId)) || !statements.get(attemptId.statementId()).coordinator().isAlive(),
-        "attempt %s on %s was never released", attemptId, node);
+        sentReleases.contains(new Release(node, attemptId))
+            || !statements.get(attemptId.statementId()).coordinator().isAlive(),
+        "attempt %s on %s was never released",
+        attemptId,
+        node);
   }
 
   final class Coordinator {
@@ -118,25 +126,48 @@ final class SimulatedCluster {
       this.process = process;
       tasks = new SimulatedTaskService(SimulatedCluster.this, process);
       membership = new Membership(process.getTransport(), process);
-      scheduler = new Scheduler(process.getTransport(), process, process, membership, new MemoryObjectStore(), (task, _) -> runLocalTask(task));
+      scheduler =
+          new Scheduler(
+              process.getTransport(),
+              process,
+              process,
+              membership,
+              new MemoryObjectStore(),
+              (task, _) -> runLocalTask(task));
       process.getTransport().setInterceptor(this::recordRelease);
     }
 
     /** Runs {@code query} and checks its result. {@code onEnd} gets the error, or null. */
-    void startQuery(SimulatedQuery query, Cancellation cancellation, Consumer<WharfException> onEnd) {
+    void startQuery(
+        SimulatedQuery query, Cancellation cancellation, Consumer<WharfException> onEnd) {
       UUID id = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
       statements.put(id, new Statement(query, process));
       StatementContext context =
-          new StatementContext(id, process.getAddress(), EVALUATION, 0, Priority.INTERACTIVE, false, false, false, null, Long.MAX_VALUE);
+          new StatementContext(
+              id,
+              process.getAddress(),
+              EVALUATION,
+              0,
+              Priority.INTERACTIVE,
+              false,
+              false,
+              false,
+              "user",
+              null,
+              Long.MAX_VALUE);
       PlanInputs inputs = new PlanInputs((_, _) -> query.files(), LocalInputs.NONE, null);
       runningQueryCount++;
       process.execute(
           () -> {
             WharfException failure = null;
-            try (Execution execution = scheduler.execute(query.plan().fragments(), inputs, context, cancellation)) {
+            try (Execution execution =
+                scheduler.execute(query.plan().fragments(), inputs, context, cancellation)) {
               query.checkResult(
                   loop,
-                  Row.decodePages(execution.getOutputs(TaskOutput.Results.class).stream().flatMap(results -> results.pages().stream()).toList()));
+                  Row.decodePages(
+                      execution.getOutputs(TaskOutput.Results.class).stream()
+                          .flatMap(results -> results.pages().stream())
+                          .toList()));
             } catch (WharfException e) {
               failure = e;
             }
@@ -145,7 +176,8 @@ final class SimulatedCluster {
           });
     }
 
-    CompletableFuture<?> recordRelease(NodeAddress target, Request<?> request, Function<Request<?>, CompletableFuture<?>> sender) {
+    CompletableFuture<?> recordRelease(
+        NodeAddress target, Request<?> request, Function<Request<?>, CompletableFuture<?>> sender) {
       if (request instanceof ReleaseAttempts release) {
         if (bug == SchedulerBug.NO_RELEASE) {
           return CompletableFuture.completedFuture(Acknowledgement.INSTANCE);
@@ -174,8 +206,14 @@ final class SimulatedCluster {
       this.process = process;
       entry = new Roster.Entry(process.getAddress(), loop.getRandom().nextLong());
       tasks = new SimulatedTaskService(SimulatedCluster.this, process);
-      agent = new MembershipAgent(process.getTransport(), List.copyOf(coordinators.keySet()), entry.incarnation());
-      agent.start(process, 1, () -> isDraining, _ -> new Membership.Replication(replicatedVersion, hasWarmReplicas));
+      agent =
+          new MembershipAgent(
+              process.getTransport(), List.copyOf(coordinators.keySet()), entry.incarnation());
+      agent.start(
+          process,
+          1,
+          () -> isDraining,
+          _ -> new Membership.Replication(replicatedVersion, hasWarmReplicas));
       process.repeat(
           Duration.ofSeconds(1),
           () -> {

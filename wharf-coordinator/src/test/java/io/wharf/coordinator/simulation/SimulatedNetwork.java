@@ -1,5 +1,9 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.wharf.rpc.NodeAddress;
 import io.wharf.vector.Hashing;
 import java.util.ArrayList;
@@ -8,9 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * The links between {@link SimulatedProcess}es. As with TCP, a partition delays messages until it
  * heals, so a request may arrive long after its call has failed.
@@ -89,7 +91,9 @@ public final class SimulatedNetwork {
     return getBlockedNanos(sender, receiver)
         + MIN_LATENCY_NANOS
         + (long) (MEAN_JITTER_NANOS * loop.getRandom().nextExponential())
-        + (loop.drawBoolean(delayProbability) ? loop.drawNanos(MIN_LATENCY_NANOS, SECONDS.toNanos(5)) : 0);
+        + (loop.drawBoolean(delayProbability)
+            ? loop.drawNanos(MIN_LATENCY_NANOS, SECONDS.toNanos(5))
+            : 0);
   }
 
   boolean drawLoss() {

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import java.time.Duration;
@@ -8,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 /** The clock and the threads of one process, from its start until it crashes. */
 public final class SimulatedProcess implements Clock, Executor {
   private record Waiter(EventLoop.Fiber fiber, BooleanSupplier condition) {}
@@ -91,7 +93,9 @@ public final class SimulatedProcess implements Clock, Executor {
       schedule(timeoutNanos, () -> {});
     }
     EventLoop.Fiber fiber = loop.getCurrentFiber();
-    waiters.add(new Waiter(fiber, () -> loop.getNanos() - startNanos >= timeoutNanos || condition.getAsBoolean()));
+    waiters.add(
+        new Waiter(
+            fiber, () -> loop.getNanos() - startNanos >= timeoutNanos || condition.getAsBoolean()));
     fiber.suspend();
   }
 

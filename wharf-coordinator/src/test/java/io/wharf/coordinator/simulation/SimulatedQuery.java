@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+
 /**
  * A plan with its input and its costs, what its tasks compute, and its expected result.
  *
@@ -22,35 +23,60 @@ import java.util.Objects;
  * @param bytesPerRow the size that a {@link Row} is reported to have
  * @param isSkewed whether half of the rows go to the first bucket
  */
-record SimulatedQuery(PlanGenerator.Plan plan, List<FileVersion> files, long nanosPerSegment, long nanosPerRow, long bytesPerRow, boolean isSkewed) {
+record SimulatedQuery(
+    PlanGenerator.Plan plan,
+    List<FileVersion> files,
+    long nanosPerSegment,
+    long nanosPerRow,
+    long bytesPerRow,
+    boolean isSkewed) {
   static final int SEGMENT_ROWS = CachedFile.MAX_SEGMENT_ROWS;
 
   static FileVersion createFile(long fileId, int segmentCount) {
-    DataFile file = new DataFile(fileId, "f", segmentCount * SEGMENT_ROWS - 1, 1, List.of(), List.of(), List.of(), null);
+    DataFile file =
+        new DataFile(
+            fileId, "f", segmentCount * SEGMENT_ROWS - 1, 1, List.of(), List.of(), List.of(), null);
     return new FileVersion(file, 0, 1, DeletedSet.EMPTY, true);
   }
 
   int countSegments(long fileId) {
-    return Math.ceilDiv(files.get((int) (fileId - files.getFirst().file().id())).file().rowCount(), SEGMENT_ROWS);
+    return Math.ceilDiv(
+        files.get((int) (fileId - files.getFirst().file().id())).file().rowCount(), SEGMENT_ROWS);
   }
 
   /** Returns the rows of the root of the fragment of {@code task}. */
-  List<Row> computeRows(EventLoop loop, RunTask task, boolean isVolatile, List<Long> segmentIds, List<Row> inputRows) {
+  List<Row> computeRows(
+      EventLoop loop,
+      RunTask task,
+      boolean isVolatile,
+      List<Long> segmentIds,
+      List<Row> inputRows) {
     long version = isVolatile ? task.attemptNumber() + 1L : 0;
     if (task.files().isEmpty()) {
       return inputRows.stream()
-          .map(row -> new Row(row.segmentId(), row.scanVersion(), Hashing.mix(row.key()) + version, row.buildDigest()))
+          .map(
+              row ->
+                  new Row(
+                      row.segmentId(),
+                      row.scanVersion(),
+                      Hashing.mix(row.key()) + version,
+                      row.buildDigest()))
           .toList();
     }
     if (!task.inputs().isEmpty()) {
       checkRows(loop, "a build side", inputRows, 1);
     }
     long buildDigest = inputRows.stream().mapToLong(row -> Hashing.mix(row.key())).sum();
-    return segmentIds.stream().map(id -> new Row(id, version, Hashing.mix(id) + version, buildDigest)).toList();
+    return segmentIds.stream()
+        .map(id -> new Row(id, version, Hashing.mix(id) + version, buildDigest))
+        .toList();
   }
 
-  /** Divides {@code rows} among the buckets of {@code exchange}, and appends them to {@code pages}. */
-  ExchangeOutput writeExchange(RunTask task, Exchange exchange, List<Row> rows, List<byte[]> pages) {
+  /**
+   * Divides {@code rows} among the buckets of {@code exchange}, and appends them to {@code pages}.
+   */
+  ExchangeOutput writeExchange(
+      RunTask task, Exchange exchange, List<Row> rows, List<byte[]> pages) {
     int bucketCount = exchange.kind() == Exchange.Kind.BROADCAST ? 1 : task.bucketCount();
     long salt = exchange.kind() == Exchange.Kind.ARBITRARY ? task.attemptNumber() : exchange.id();
     Map<Integer, List<Row>> buckets = new HashMap<>();
@@ -69,7 +95,10 @@ record SimulatedQuery(PlanGenerator.Plan plan, List<FileVersion> files, long nan
       pageOffsets[bucket + 1] = pages.size();
       byteOffsets[bucket + 1] = byteOffsets[bucket] + bytesPerRow * bucketRows.size();
     }
-    return new ExchangeOutput(pageOffsets, byteOffsets, byteOffsets[bucketCount] <= task.inlineBytes() ? pages : List.of());
+    return new ExchangeOutput(
+        pageOffsets,
+        byteOffsets,
+        byteOffsets[bucketCount] <= task.inlineBytes() ? pages : List.of());
   }
 
   void checkResult(EventLoop loop, List<Row> rows) {
@@ -78,20 +107,25 @@ record SimulatedQuery(PlanGenerator.Plan plan, List<FileVersion> files, long nan
 
   private void checkRows(EventLoop loop, String name, List<Row> rows, int copyCount) {
     Map<Long, List<Row>> copiesById = new HashMap<>();
-    rows.forEach(row -> copiesById.computeIfAbsent(row.segmentId(), _ -> new ArrayList<>()).add(row));
+    rows.forEach(
+        row -> copiesById.computeIfAbsent(row.segmentId(), _ -> new ArrayList<>()).add(row));
     for (FileVersion version : files) {
       for (int index = 0; index < countSegments(version.file().id()); index++) {
         long segmentId = Row.toSegmentId(version.file().id(), index);
         List<Row> copies = Objects.requireNonNullElse(copiesById.remove(segmentId), List.of());
         loop.checkInvariant(copies.size() >= copyCount, "%s lacks segment %d", name, segmentId);
-        loop.checkInvariant(copies.size() <= copyCount, "%s duplicates segment %d", name, segmentId);
+        loop.checkInvariant(
+            copies.size() <= copyCount, "%s duplicates segment %d", name, segmentId);
         for (Row copy : copies) {
           loop.checkInvariant(
-              copy.scanVersion() == copies.getFirst().scanVersion() && copy.buildDigest() == rows.getFirst().buildDigest(),
-              "%s mixes the attempts of an unrepeatable task", name);
+              copy.scanVersion() == copies.getFirst().scanVersion()
+                  && copy.buildDigest() == rows.getFirst().buildDigest(),
+              "%s mixes the attempts of an unrepeatable task",
+              name);
         }
       }
     }
-    loop.checkInvariant(copiesById.isEmpty(), "%s has unknown segments %s", name, copiesById.keySet());
+    loop.checkInvariant(
+        copiesById.isEmpty(), "%s has unknown segments %s", name, copiesById.keySet());
   }
 }

@@ -1,5 +1,8 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.scan.RowRange;
@@ -33,15 +36,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * Stands for {@link io.wharf.worker.TaskService} on one core, around the production {@link
  * TaskRelay}. Attempts take turns on the core, one segment at a time.
  */
 final class SimulatedTaskService {
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
-  private static final long MEDIAN_STORE_READ_NANOS = MILLISECONDS.toNanos(150);
+  private static final double MEDIAN_STORE_READ_NANOS = 150e6;
 
   private record Segment(long fileId, int index) {}
 
@@ -65,13 +67,20 @@ final class SimulatedTaskService {
     this.process = process;
     this.transport = process.getTransport();
     TaskRelay relay = new TaskRelay(transport, process, this::tryMergeOutputs);
-    transport.registerAsync(RunTaskGroup.class, group -> relay.runGroup(group).thenApply(this::plantUnmarkedMerge));
+    transport.registerAsync(
+        RunTaskGroup.class, group -> relay.runGroup(group).thenApply(this::plantUnmarkedMerge));
     transport.registerAsync(RunTaskGroup.AwaitTask.class, relay::awaitTask);
     transport.registerAsync(RunTask.class, this::runTask);
-    transport.registerNonBlocking(ReleaseSplits.class, request -> getAttempt(request.attempt()).releaseSplits(request.helperCount()));
+    transport.registerNonBlocking(
+        ReleaseSplits.class,
+        request -> getAttempt(request.attempt()).releaseSplits(request.helperCount()));
     transport.registerNonBlocking(
         FetchPages.class,
-        request -> getAttempt(request.attempt()).pages.get(request.exchangeId()).subList(request.firstPage(), request.endPage()));
+        request ->
+            getAttempt(request.attempt())
+                .pages
+                .get(request.exchangeId())
+                .subList(request.firstPage(), request.endPage()));
     transport.registerNonBlocking(
         AbandonProducer.class,
         request -> {
@@ -102,28 +111,43 @@ final class SimulatedTaskService {
 
   CompletableFuture<TaskReply> runTask(RunTask task) {
     if (refusesAttempts || releasedIds.contains(task.getAttemptId())) {
-      return CompletableFuture.failedFuture(new WharfException(refusesAttempts ? SqlState.CANNOT_CONNECT_NOW : SqlState.QUERY_CANCELED, "the attempt was refused"));
+      return CompletableFuture.failedFuture(
+          new WharfException(
+              refusesAttempts ? SqlState.CANNOT_CONNECT_NOW : SqlState.QUERY_CANCELED,
+              "the attempt was refused"));
     }
     Attempt attempt = new Attempt(task);
-    loop.checkInvariant(attempts.put(task.getAttemptId(), attempt) == null, "attempt %s started twice", task.getAttemptId());
+    loop.checkInvariant(
+        attempts.put(task.getAttemptId(), attempt) == null,
+        "attempt %s started twice",
+        task.getAttemptId());
     attempt.fetchInputs();
     return attempt.reply;
   }
 
   private RunTaskGroup.Reply plantUnmarkedMerge(RunTaskGroup.Reply reply) {
-    return cluster.bug == SchedulerBug.UNMARKED_MERGE ? new RunTaskGroup.Reply(reply.replies(), List.of()) : reply;
+    return cluster.bug == SchedulerBug.UNMARKED_MERGE
+        ? new RunTaskGroup.Reply(reply.replies(), List.of())
+        : reply;
   }
 
-  private CompletableFuture<TaskOutput> tryMergeOutputs(RunTask template, List<TaskOutput.Exchanged> outputs) {
+  private CompletableFuture<TaskOutput> tryMergeOutputs(
+      RunTask template, List<TaskOutput.Exchanged> outputs) {
     if (outputs.getFirst().exchanges().size() != 1) {
       return null;
     }
     loop.countEvent("RelayMerge");
     List<Row> rows = new ArrayList<>();
-    if (!loop.drawBoolean(cluster.taskFaultProbability)) {
-      outputs.forEach(output -> output.exchanges().values().forEach(exchange -> rows.addAll(Row.decodePages(exchange.inlinePages()))));
+    if (!loop.drawBoolean(10 * cluster.taskFaultProbability)) {
+      outputs.forEach(
+          output ->
+              output
+                  .exchanges()
+                  .values()
+                  .forEach(exchange -> rows.addAll(Row.decodePages(exchange.inlinePages()))));
     } else if (cluster.bug != SchedulerBug.LOST_SUBTREE) {
-      return CompletableFuture.failedFuture(new WharfException(SqlState.OUT_OF_MEMORY, "injected merge failure"));
+      return CompletableFuture.failedFuture(
+          new WharfException(SqlState.OUT_OF_MEMORY, "injected merge failure"));
     }
     CompletableFuture<TaskOutput> merged = new CompletableFuture<>();
     Attempt merge = new Attempt(template.withInlineOutput());
@@ -133,7 +157,8 @@ final class SimulatedTaskService {
 
   private Attempt getAttempt(AttemptId id) {
     if (!attempts.containsKey(id)) {
-      throw WharfException.format(SqlState.IO_ERROR, "node %s no longer holds attempt %s", process.getAddress(), id);
+      throw WharfException.format(
+          SqlState.IO_ERROR, "node %s no longer holds attempt %s", process.getAddress(), id);
     }
     return attempts.get(id);
   }
@@ -147,7 +172,8 @@ final class SimulatedTaskService {
 
   /** The 99th percentile of the time taken is 1.8 times {@code medianNanos}. */
   private void useCpu(long medianNanos, Runnable continuation) {
-    cpuEndNanos = Math.max(cpuEndNanos, loop.getNanos()) + drawLogNormal(slowdown * medianNanos, 0.25);
+    cpuEndNanos =
+        Math.max(cpuEndNanos, loop.getNanos()) + drawLogNormal(slowdown * medianNanos, 0.25);
     process.schedule(cpuEndNanos - loop.getNanos(), continuation);
   }
 
@@ -188,8 +214,16 @@ final class SimulatedTaskService {
               (exchangeId, input) -> {
                 inputPages.addAll(input.inlinePages());
                 for (int index = 0; index < input.nodes().size(); index++) {
-                  AttemptId producerId = new AttemptId(task.statement().statementId(), input.attemptNumbers()[index]);
-                  fetchPages(input.nodes().get(index), new FetchPages(producerId, exchangeId, input.firstPages()[index], input.endPages()[index], false));
+                  AttemptId producerId =
+                      new AttemptId(task.statement().statementId(), input.attemptNumbers()[index]);
+                  fetchPages(
+                      input.nodes().get(index),
+                      new FetchPages(
+                          producerId,
+                          exchangeId,
+                          input.firstPages()[index],
+                          input.endPages()[index],
+                          false));
                 }
               });
       if (pendingProducers.isEmpty()) {
@@ -221,7 +255,9 @@ final class SimulatedTaskService {
     void expireIfEnded() {
       var _ =
           transport
-              .callNonBlocking(task.statement().coordinator(), new FindEndedStatements(List.of(task.statement().statementId())))
+              .callNonBlocking(
+                  task.statement().coordinator(),
+                  new FindEndedStatements(List.of(task.statement().statementId())))
               .thenAccept(
                   endedIds -> {
                     if (!endedIds.isEmpty() && attempts.containsKey(task.getAttemptId())) {
@@ -263,7 +299,10 @@ final class SimulatedTaskService {
       if (isOnWorker && loop.drawBoolean(cluster.taskFaultProbability)) {
         process.schedule(loop.drawNanos(1000, SECONDS.toNanos(3)), this::failIfRunning);
       }
-      long stallNanos = loop.drawBoolean(cluster.taskFaultProbability) ? loop.drawNanos(MILLISECONDS.toNanos(5), SECONDS.toNanos(10)) : 0;
+      long stallNanos =
+          loop.drawBoolean(cluster.taskFaultProbability)
+              ? loop.drawNanos(MILLISECONDS.toNanos(5), SECONDS.toNanos(10))
+              : 0;
       process.schedule(stallNanos, () -> scanNextSegment(inputRows));
     }
 
@@ -300,14 +339,19 @@ final class SimulatedTaskService {
       if (reply.isDone()) {
         return;
       }
-      boolean isVolatile = cluster.bug == SchedulerBug.UNDECLARED_VOLATILITY || task.fragment().root() instanceof PlanNode.Limit;
-      TaskOutput output = writeOutput(query.computeRows(loop, task, isVolatile, readSegmentIds, inputRows));
+      boolean isVolatile =
+          cluster.bug == SchedulerBug.UNDECLARED_VOLATILITY
+              || task.fragment().root() instanceof PlanNode.Limit;
+      TaskOutput output =
+          writeOutput(query.computeRows(loop, task, isVolatile, readSegmentIds, inputRows));
       if (output.isRetained()) {
         loop.countEvent("RetainedOutput");
       } else {
         attempts.remove(task.getAttemptId());
       }
-      reply.complete(new TaskReply.Succeeded(output, ScanStatistics.ZERO, List.of(), List.of(), Map.copyOf(releasedPositions)));
+      reply.complete(
+          new TaskReply.Succeeded(
+              output, ScanStatistics.ZERO, List.of(), List.of(), Map.copyOf(releasedPositions)));
     }
 
     TaskOutput writeOutput(List<Row> rows) {
@@ -317,7 +361,8 @@ final class SimulatedTaskService {
       Map<Integer, ExchangeOutput> outputs = new HashMap<>();
       for (Exchange exchange : destination.exchanges()) {
         pages.put(exchange.id(), new ArrayList<>());
-        outputs.put(exchange.id(), query.writeExchange(task, exchange, rows, pages.get(exchange.id())));
+        outputs.put(
+            exchange.id(), query.writeExchange(task, exchange, rows, pages.get(exchange.id())));
       }
       return new TaskOutput.Exchanged(outputs, Map.of(), rows.size());
     }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+
 /** One process's calls, which fail as those of {@link io.wharf.rpc.RpcNode} do. */
 public final class SimulatedTransport implements Transport {
   private static final int TIMEOUT_SECONDS = 10;
@@ -70,15 +71,20 @@ public final class SimulatedTransport implements Transport {
 
   @Override
   public <Q extends Request<R>, R> void register(Class<Q> requestClass, Function<Q, R> handler) {
-    registerAsync(requestClass, request -> CompletableFuture.supplyAsync(() -> handler.apply(request), process));
+    registerAsync(
+        requestClass,
+        request -> CompletableFuture.supplyAsync(() -> handler.apply(request), process));
   }
 
   @Override
-  public <Q extends Request<R>, R> void registerNonBlocking(Class<Q> requestClass, Function<Q, R> handler) {
-    registerAsync(requestClass, request -> CompletableFuture.completedFuture(request).thenApply(handler));
+  public <Q extends Request<R>, R> void registerNonBlocking(
+      Class<Q> requestClass, Function<Q, R> handler) {
+    registerAsync(
+        requestClass, request -> CompletableFuture.completedFuture(request).thenApply(handler));
   }
 
-  <Q extends Request<R>, R> void registerAsync(Class<Q> requestClass, Function<Q, CompletableFuture<R>> handler) {
+  <Q extends Request<R>, R> void registerAsync(
+      Class<Q> requestClass, Function<Q, CompletableFuture<R>> handler) {
     handlers.put(requestClass, request -> handler.apply(requestClass.cast(request)));
   }
 
@@ -91,7 +97,8 @@ public final class SimulatedTransport implements Transport {
   @SuppressWarnings("unchecked") // registerAsync ties a handler's result type to its request's R.
   public <R> CompletableFuture<R> callNonBlocking(NodeAddress target, Request<R> request) {
     return process.isAlive()
-        ? (CompletableFuture<R>) interceptor.interceptCall(target, request, sent -> new Call(target, sent).send())
+        ? (CompletableFuture<R>)
+            interceptor.interceptCall(target, request, sent -> new Call(target, sent).send())
         : new CompletableFuture<>();
   }
 
@@ -148,7 +155,8 @@ public final class SimulatedTransport implements Transport {
           return reply;
         }
       }
-      processMessage(() -> loop.schedule(network.drawTransitNanos(address, target), this::deliverRequest));
+      processMessage(
+          () -> loop.schedule(network.drawTransitNanos(address, target), this::deliverRequest));
       return reply;
     }
 
@@ -176,13 +184,16 @@ public final class SimulatedTransport implements Transport {
       }
       SimulatedTransport peer = receiver.getTransport();
       peer.incomingCalls.add(this);
-      peer.processMessage(() -> runHandler(completion -> peer.processMessage(() -> sendReply(completion))));
+      peer.processMessage(
+          () -> runHandler(completion -> peer.processMessage(() -> sendReply(completion))));
     }
 
     /** Gives {@code replySender} the action that completes this call. */
     private void runHandler(Consumer<Runnable> replySender) {
       var _ =
-          receiver.getTransport().handleRequest(request)
+          receiver
+              .getTransport()
+              .handleRequest(request)
               .whenComplete((value, failure) -> replySender.accept(() -> complete(value, failure)));
     }
 

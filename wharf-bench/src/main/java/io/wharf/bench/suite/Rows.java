@@ -1,9 +1,12 @@
 package io.wharf.bench.suite;
 
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Timestamp;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,20 +23,41 @@ public final class Rows {
 
   /** Returns each number as a BigDecimal, and any other value as a string. */
   public static List<List<Object>> read(Statement statement, String query) throws SQLException {
-    try (ResultSet resultSet = statement.executeQuery(query)) {
+    return read(statement.executeQuery(query));
+  }
+
+  /** Reads and closes {@code resultSet}. */
+  static List<List<Object>> read(ResultSet resultSet) throws SQLException {
+    try (resultSet) {
       int columnCount = resultSet.getMetaData().getColumnCount();
       List<List<Object>> rows = new ArrayList<>();
       while (resultSet.next()) {
         List<Object> row = new ArrayList<>();
         for (int column = 1; column <= columnCount; column++) {
-          Object value = resultSet.getObject(column);
-          row.add(
-              value instanceof Number ? new BigDecimal(value.toString()) : String.valueOf(value));
+          row.add(normalizeValue(resultSet.getObject(column)));
         }
         rows.add(row);
       }
       return rows;
     }
+  }
+
+  private static Object normalizeValue(@Nullable Object value) {
+    return switch (value) {
+      case Number number -> new BigDecimal(number.toString());
+      case OffsetDateTime instant -> Timestamp.from(instant.toInstant()).toString();
+      case null, default -> String.valueOf(value);
+    };
+  }
+
+  /** Orders rows by their values, so that results without ORDER BY can be compared. */
+  static int compareRows(List<Object> left, List<Object> right) {
+    int order = 0;
+    for (int i = 0; order == 0 && i < left.size(); i++) {
+      order = left.get(i) instanceof BigDecimal first && right.get(i) instanceof BigDecimal second
+          ? first.compareTo(second) : left.get(i).toString().compareTo(right.get(i).toString());
+    }
+    return order;
   }
 
   /** Describes the first row in which two ordered results differ. */

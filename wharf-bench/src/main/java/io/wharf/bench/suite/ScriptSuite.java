@@ -6,12 +6,12 @@ import java.util.regex.Pattern;
 
 /**
  * A suite in one SQL resource, where a line "-- table NAME" precedes the DuckDB query that
- * generates a table, and "-- statement NAME" a timed statement. {@code $rows} is a million times
+ * generates a table, "-- statement NAME" a timed statement, and "-- duckdb NAME" its form for DuckDB. {@code $rows} is a million times
  * the scale factor.
  */
 final class ScriptSuite implements Suite {
   private static final Pattern SECTION =
-      Pattern.compile("(?ms)^-- (table|statement) (\\w+)$(.*?);$");
+      Pattern.compile("(?ms)^-- (table|statement|duckdb) (\\w+)$(.*?);$");
   private static final int ROWS_PER_SCALE_FACTOR = 1_000_000;
 
   private final String script;
@@ -30,6 +30,11 @@ final class ScriptSuite implements Suite {
   @Override
   public Map<String, String> getStatements() {
     return findSections("statement");
+  }
+
+  @Override
+  public Map<String, String> getDuckDbStatements() {
+    return findSections("duckdb");
   }
 
   private Map<String, String> findSections(String kind) {

@@ -15,6 +15,11 @@ public interface Suite {
   /** Returns the statements by name, in the order of execution. */
   Map<String, String> getStatements();
 
+  /** Returns DuckDB's form of the statements that have one, by name. */
+  default Map<String, String> getDuckDbStatements() {
+    return Map.of();
+  }
+
   static String readResource(String name) {
     try (InputStream input = requireNonNull(Suite.class.getResourceAsStream(name), name)) {
       return new String(input.readAllBytes(), UTF_8);

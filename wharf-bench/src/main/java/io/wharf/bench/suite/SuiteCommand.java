@@ -1,5 +1,11 @@
 package io.wharf.bench.suite;
 
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import io.wharf.bench.driver.Dialect;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,20 +32,28 @@ import picocli.CommandLine.Parameters;
     description =
         "Times the statements of a SQL suite, one at a time. Replaces the suite's tables.")
 public final class SuiteCommand implements Callable<Integer> {
-  private static final int FETCH_SIZE = 10_000;
+  /** The resolution of a process's CPU time, which is the least figure in a mean of CPU times. */
+  private static final double CPU_TICK_MILLIS = 10;
 
   enum SuiteName {
     TPCH,
     TELEMETRY,
     SOCIAL,
-    WEBLOG
+    WEBLOG,
+ ANALYST
   }
 
-  @Parameters(paramLabel = "SUITE", description = "tpch, telemetry, social or weblog.")
+  @Parameters(paramLabel = "SUITE", description = "tpch, telemetry, social, weblog or analyst.")
   SuiteName suiteName = SuiteName.TPCH;
 
   @Option(names = "--url", description = "The JDBC URL of Wharf, DuckDB or Trino.")
   String url = "jdbc:postgresql://127.0.0.1:5433/wharf?user=wharf";
+
+  @Option(names = "--peer-url", description = "The JDBC URL of a second engine, which runs each statement in turn. Different answers are an error.")
+  @Nullable String peerUrl;
+
+  @Option(names = "--cluster-directory", description = "The directory of the local cluster at --url, to report the CPU time of its nodes.")
+  @Nullable Path clusterDirectory;
 
   @Option(names = "--scale-factor", description = "Default: ${DEFAULT-VALUE}.")
   double scaleFactor = 1;
@@ -90,78 +104,82 @@ public final class SuiteCommand implements Callable<Integer> {
     SuiteFiles files =
         SuiteFiles.generateIfAbsent(
             suite, scaleFactor, dataDirectory.resolve(name + "-" + scaleFactor));
-    Dialect dialect = Dialect.fromUrl(url);
-    try (Connection connection = DriverManager.getConnection(url);
-        Statement statement = connection.createStatement()) {
+
+    List<String> names = suite.getStatements().keySet().stream().filter(selectedNames.asMatchPredicate()).toList();
+    try (SuiteSession session = new SuiteSession(url, suite, findNodeProcesses());
+        SuiteSession peer = peerUrl == null ? null : new SuiteSession(peerUrl, suite, List.of())) {
+      List<SuiteSession> sessions = peer == null ? List.of(session) : List.of(session, peer);
       if (!skipsLoad) {
-        long startNanos = System.nanoTime();
-        files.loadTables(statement, dialect);
-        System.out.printf(Locale.ROOT, "load: %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
-      }
-      if (dialect == Dialect.WHARF) {
-        statement.execute("SET wharf.result_cache = off");
-      }
-      // pgjdbc streams a result only inside a transaction.
-      connection.setAutoCommit(dialect == Dialect.TRINO);
-      statement.setFetchSize(FETCH_SIZE);
-      Map<String, String> statements = suite.getStatements();
-      statements.keySet().removeIf(selectedNames.asMatchPredicate().negate());
-      timeStatements(statement, statements);
-    }
-    return 0;
-  }
-
-  private void timeStatements(Statement statement, Map<String, String> statements)
-      throws SQLException {
-    Map<String, double[]> millisByName = new LinkedHashMap<>();
-    Map<String, Long> rowCountsByName = new HashMap<>();
-    for (int run = -warmUpRunCount; run < runCount; run++) {
-      for (Map.Entry<String, String> entry : statements.entrySet()) {
-        long startNanos = System.nanoTime();
-        rowCountsByName.put(entry.getKey(), executeStatement(statement, entry.getValue()));
-        millisByName.computeIfAbsent(entry.getKey(), _ -> new double[runCount])[Math.max(run, 0)] =
-            (System.nanoTime() - startNanos) / 1e6;
-      }
-    }
-    System.out.printf("%-20s %10s %10s %10s%n", "statement", "median ms", "worst ms", "rows");
-    double logarithmSum = 0;
-    for (Map.Entry<String, double[]> entry : millisByName.entrySet()) {
-      double[] millis = entry.getValue();
-      Arrays.sort(millis);
-      logarithmSum += Math.log(millis[runCount / 2]);
-      System.out.printf(
-          Locale.ROOT,
-          "%-20s %10.1f %10.1f %10d%n",
-          entry.getKey(),
-          millis[runCount / 2],
-          millis[runCount - 1],
-          rowCountsByName.get(entry.getKey()));
-    }
-    System.out.printf(
-        Locale.ROOT,
-        "%-20s %10.1f%n",
-        "geometric_mean",
-        Math.exp(logarithmSum / millisByName.size()));
-  }
-
-  /** Reads every value of the result and commits. Returns the number of rows read or changed. */
-  private static long executeStatement(Statement statement, String sql) throws SQLException {
-    long rowCount = 0;
-    if (statement.execute(sql)) {
-      try (ResultSet resultSet = statement.getResultSet()) {
-        int columnCount = resultSet.getMetaData().getColumnCount();
-        for (; resultSet.next(); rowCount++) {
-          for (int column = 1; column <= columnCount; column++) {
-            resultSet.getObject(column);
-          }
+        for (SuiteSession loaded : sessions) {
+          long startNanos = System.nanoTime();
+          loaded.loadTables(files);
+          System.out.printf(Locale.ROOT, "load: %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
         }
       }
-    } else {
-      rowCount = statement.getUpdateCount();
+      boolean answersMatch = peer == null || compareAnswers(session, peer, names);
+      runPasses(sessions, names, warmUpRunCount);
+      sessions.forEach(SuiteSession::clearTimings);
+      runPasses(sessions, names, runCount);
+      printTimings(sessions, names);
+      return answersMatch ? 0 : 1;
     }
-    if (!statement.getConnection().getAutoCommit()) {
-      statement.getConnection().commit();
+  }
+
+  private List<ProcessHandle> findNodeProcesses() throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    if (clusterDirectory != null) {
+      try (Stream<Path> nodes = Files.list(clusterDirectory.resolve("nodes"))) {
+        for (Path node : nodes.toList()) {
+          long pid = Long.parseLong(Files.readString(node.resolve("pid")).strip());
+          processes.add(ProcessHandle.of(pid).orElseThrow(() -> new IOException("node " + node + " is not running")));
+        }
+      }
     }
-    return rowCount;
+    return processes;
+  }
+
+  /** Prints the first difference of each statement, and returns whether there was none. */
+  private static boolean compareAnswers(SuiteSession session, SuiteSession peer, List<String> names) throws SQLException {
+    boolean answersMatch = true;
+    for (String name : names) {
+      Optional<String> difference = Rows.findDifference(peer.readAnswer(name), session.readAnswer(name));
+      difference.ifPresent(text -> System.err.printf("%s differs from the peer: %s%n", name, text));
+      answersMatch &= difference.isEmpty();
+    }
+    return answersMatch;
+  }
+
+  private static void runPasses(List<SuiteSession> sessions, List<String> names, int passCount) throws SQLException {
+    for (int pass = 0; pass < passCount; pass++) {
+      for (String name : names) {
+        for (SuiteSession session : sessions) {
+          session.timeStatement(name);
+        }
+      }
+    }
+  }
+
+  private void printTimings(List<SuiteSession> sessions, List<String> names) {
+    System.out.printf("%-24s%s%n", "statement", " |  median ms   worst ms     CPU ms       rows".repeat(sessions.size()));
+    double[] elapsedLogarithms = new double[sessions.size()];
+    double[] cpuLogarithms = new double[sessions.size()];
+    for (String name : names) {
+      System.out.printf("%-24s", name);
+      for (int i = 0; i < sessions.size(); i++) {
+        SuiteSession session = sessions.get(i);
+        double[] millis = session.getSortedFigures(name, SuiteSession.Timing::elapsedMillis);
+        double cpuMillis = session.getSortedFigures(name, SuiteSession.Timing::cpuMillis)[runCount / 2];
+        elapsedLogarithms[i] += Math.log(millis[runCount / 2]);
+        cpuLogarithms[i] += Math.log(Math.max(cpuMillis, CPU_TICK_MILLIS));
+        System.out.printf(Locale.ROOT, " | %10.1f %10.1f %10.0f %10.0f", millis[runCount / 2], millis[runCount - 1], cpuMillis,
+            session.getSortedFigures(name, SuiteSession.Timing::rowCount)[0]);
+      }
+      System.out.println();
+    }
+    System.out.printf("%-24s", "geometric_mean");
+    for (int i = 0; i < sessions.size(); i++) {
+      System.out.printf(Locale.ROOT, " | %10.1f %21.0f %10s", Math.exp(elapsedLogarithms[i] / names.size()), Math.exp(cpuLogarithms[i] / names.size()), "");
+    }
+    System.out.println();
   }
 }

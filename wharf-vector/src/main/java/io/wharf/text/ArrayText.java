@@ -1,15 +1,12 @@
 package io.wharf.text;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,41 +15,13 @@ import org.jspecify.annotations.Nullable;
  * vector. Elements are given as their text, where null is NULL.
  */
 public final class ArrayText {
-  /** One element, quoted or bare, with its terminator. */
-  private static final Pattern ELEMENT =
-      Pattern.compile(
-          "\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^\"\\\\{},]++))(?:,(?!$)|$)",
-          Pattern.DOTALL);
-
-  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
-  private static final Pattern BARE_ELEMENT = Pattern.compile("(?i)(?!null\\z)[^\\s\"\\\\{},]+");
-
   private ArrayText() {}
 
   public static List<@Nullable String> parse(String literal) {
-    String text = literal.trim();
-    if (text.startsWith("{") && text.endsWith("}")) {
-      String content = text.substring(1, text.length() - 1).trim();
-      if (content.startsWith("{")) {
-        throw new WharfException(
-            SqlState.FEATURE_NOT_SUPPORTED, "multidimensional arrays are not supported");
-      }
-      List<@Nullable String> elements = new ArrayList<>();
-      Matcher matcher = ELEMENT.matcher(content);
-      int end = 0;
-      while (matcher.find()) {
-        String quoted = matcher.group(1);
-        String element =
-            quoted == null ? matcher.group(2).trim() : ESCAPE.matcher(quoted).replaceAll("$1");
-        elements.add(quoted == null && element.equalsIgnoreCase("null") ? null : element);
-        end = matcher.end();
-      }
-      if (end == content.length()) {
-        return elements;
-      }
-    }
-    throw WharfException.format(
-        SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"%s\"", literal);
+    byte[] text = literal.getBytes(UTF_8);
+    ArrayElements elements = new ArrayElements();
+    elements.parse(text, 0, text.length);
+    return elements.toList();
   }
 
   public static String format(List<? extends @Nullable String> elements) {
@@ -65,9 +34,32 @@ public final class ArrayText {
     if (element == null) {
       return "NULL";
     }
-    return BARE_ELEMENT.matcher(element).matches()
-        ? element
-        : '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    byte[] bytes = element.getBytes(UTF_8);
+    TextBuffer text = new TextBuffer();
+    appendElement(bytes, 0, bytes.length, text);
+    return text.toString();
+  }
+
+  /** Appends the element {@code data[start, end)} to {@code output}, in quotes if it needs them. */
+  public static void appendElement(byte[] data, int start, int end, TextBuffer output) {
+    int index = start;
+    while (index < end
+        && !ArrayElements.isSyntax(data[index])
+        && !ArrayElements.isSpace(data[index])) {
+      index++;
+    }
+    if (index == end && start < end && !ArrayElements.isNullKeyword(data, start, end)) {
+      output.append(data, start, end);
+      return;
+    }
+    output.appendByte('"');
+    for (index = start; index < end; index++) {
+      if (data[index] == '"' || data[index] == '\\') {
+        output.appendByte('\\');
+      }
+      output.appendByte(data[index]);
+    }
+    output.appendByte('"');
   }
 
   /** Returns the type that holds {@code element} exactly: each numeric has its own scale. */

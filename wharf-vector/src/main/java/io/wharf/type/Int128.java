@@ -5,6 +5,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 
@@ -15,6 +16,8 @@ import java.nio.ByteBuffer;
 public final class Int128 {
   private static final long[] POWER_HIGHS = new long[Type.MAX_DECIMAL_PRECISION + 1];
   private static final long[] POWER_LOWS = new long[Type.MAX_DECIMAL_PRECISION + 1];
+  private static final double[] POWER_DOUBLES = new double[Type.MAX_DECIMAL_PRECISION + 1];
+  private static final int MAX_EXACT_DOUBLE_EXPONENT = 22;
   private static final int MAX_LONG_EXPONENT = Type.MAX_LONG_DECIMAL_PRECISION;
 
   static {
@@ -22,6 +25,7 @@ public final class Int128 {
       BigInteger power = BigInteger.TEN.pow(exponent);
       POWER_HIGHS[exponent] = power.shiftRight(Long.SIZE).longValue();
       POWER_LOWS[exponent] = power.longValue();
+      POWER_DOUBLES[exponent] = power.doubleValue();
     }
   }
 
@@ -150,7 +154,7 @@ public final class Int128 {
     }
     return exponent > 0
         ? multiply(POWER_HIGHS[exponent], POWER_LOWS[exponent])
-        : divide(0, POWER_HIGHS[-exponent], POWER_LOWS[-exponent]);
+        : dropDigits(-exponent, RoundingMode.HALF_UP);
   }
 
   /**
@@ -166,12 +170,8 @@ public final class Int128 {
         || divisorLow == Long.MIN_VALUE
         || exponent < 0
         || exponent >= POWER_LOWS.length
-        || !tryMultiply(POWER_HIGHS[exponent], POWER_LOWS[exponent])) {
-      return set(
-          new BigDecimal(toBigInteger(high, low), -exponent)
-              .divide(
-                  new BigDecimal(toBigInteger(divisorHigh, divisorLow)), 0, RoundingMode.HALF_UP)
-              .unscaledValue());
+        || (exponent > 0 && !tryMultiply(POWER_HIGHS[exponent], POWER_LOWS[exponent]))) {
+      return divideWide(exponent, divisorHigh, divisorLow);
     }
     boolean negative = (high ^ divisorHigh) < 0;
     long divisor = Math.abs(divisorLow);
@@ -182,13 +182,132 @@ public final class Int128 {
     return negative ? negate() : this;
   }
 
+  /** Like {@link #divide}, for a divisor of more than 64 bits or a product of more than 128. */
+  private Int128 divideWide(int exponent, long divisorHigh, long divisorLow) {
+    double dividendEstimate =
+        exponent < 0 || exponent >= POWER_LOWS.length
+            ? Double.POSITIVE_INFINITY
+            : Math.abs(approximate(high, low)) * POWER_DOUBLES[exponent];
+    double divisorEstimate = Math.abs(approximate(divisorHigh, divisorLow));
+    if (dividendEstimate > 0x1p170
+        || divisorEstimate > 0x1p124
+        || dividendEstimate > divisorEstimate * 0x1p124) {
+      return set(
+          new BigDecimal(toBigInteger(high, low), -exponent)
+              .divide(
+                  new BigDecimal(toBigInteger(divisorHigh, divisorLow)), 0, RoundingMode.HALF_UP)
+              .unscaledValue());
+    }
+    boolean negative = (high ^ divisorHigh) < 0;
+    long magnitudeHigh = divisorHigh < 0 ? negateHigh(divisorHigh, divisorLow) : divisorHigh;
+    long magnitudeLow = divisorHigh < 0 ? -divisorLow : divisorLow;
+    abs();
+    // Each step estimates about 50 bits of the quotient in floating point. The remainder is
+    // computed modulo 2^128, which is exact because the bounds above keep it below 2^126.
+    long remainderHigh = multiplyWrapping(high, low, POWER_HIGHS[exponent], POWER_LOWS[exponent]);
+    long remainderLow = low * POWER_LOWS[exponent];
+    set(0);
+    double step = Math.floor(dividendEstimate / divisorEstimate);
+    while (true) {
+      double upper = Math.rint(step * 0x1p-62);
+      long upperBits = (long) upper;
+      long lowerBits = (long) (step - upper * 0x1p62);
+      long stepLow = (upperBits << 62) + lowerBits;
+      long stepHigh = (upperBits + (lowerBits >> 62)) >> 2;
+      add(stepHigh, stepLow);
+      long productLow = stepLow * magnitudeLow;
+      remainderHigh -=
+          multiplyWrapping(stepHigh, stepLow, magnitudeHigh, magnitudeLow)
+              + (Long.compareUnsigned(remainderLow, productLow) < 0 ? 1 : 0);
+      remainderLow -= productLow;
+      if (remainderHigh >= 0 && isLess(remainderHigh, remainderLow, magnitudeHigh, magnitudeLow)) {
+        break;
+      }
+      step = Math.floor(approximate(remainderHigh, remainderLow) / divisorEstimate);
+      step = step == 0 ? 1 : step;
+    }
+    if (!isLess(
+        (remainderHigh << 1) | (remainderLow >>> 63),
+        remainderLow << 1,
+        magnitudeHigh,
+        magnitudeLow)) {
+      add(0, 1);
+    }
+    return negative ? negate() : this;
+  }
+
+  /** Returns the value with a relative error below 2^-51. */
+  private static double approximate(long high, long low) {
+    return ((double) high + (double) (low >>> 63)) * 0x1p64 + (double) low;
+  }
+
+  /** Returns the high word of a product modulo 2^128. */
+  private static long multiplyWrapping(long leftHigh, long leftLow, long rightHigh, long rightLow) {
+    return Math.unsignedMultiplyHigh(leftLow, rightLow) + leftHigh * rightLow + leftLow * rightHigh;
+  }
+
+  private static boolean isLess(long leftHigh, long leftLow, long rightHigh, long rightLow) {
+    return leftHigh < rightHigh
+        || (leftHigh == rightHigh && Long.compareUnsigned(leftLow, rightLow) < 0);
+  }
+
+  /**
+   * Divides by 10 to the power of the non-negative {@code digitCount}.
+   *
+   * @param mode HALF_UP, DOWN, FLOOR or CEILING
+   */
+  @CanIgnoreReturnValue
+  public Int128 dropDigits(int digitCount, RoundingMode mode) {
+    boolean negative = high < 0;
+    boolean isInexact = false;
+    boolean reachesHalf = false;
+    abs();
+    for (int remaining = digitCount; remaining > 0; remaining -= MAX_LONG_EXPONENT) {
+      long divisor = POWER_LOWS[Math.min(remaining, MAX_LONG_EXPONENT)];
+      long remainder = divideMagnitude(divisor);
+      isInexact |= remainder != 0;
+      reachesHalf = remainder >= divisor - remainder;
+    }
+    boolean increments =
+        mode == RoundingMode.HALF_UP
+            ? reachesHalf
+            : isInexact && mode == (negative ? RoundingMode.FLOOR : RoundingMode.CEILING);
+    add(0, increments ? 1 : 0);
+    return negative ? negate() : this;
+  }
+
+  /**
+   * Sets the unscaled value of the finite {@code value}, rounded half to even to {@code digits}, at
+   * most 15, and then half away from zero to the scale of the decimal {@code type}.
+   */
+  @CanIgnoreReturnValue
+  public Int128 setDouble(double value, int digits, Type type) {
+    double magnitude = Math.abs(value);
+    // The product by 1233 / 4096, about log10(2), is the decimal exponent or one less.
+    int scale = value == 0 ? 1 : digits - 1 - ((Math.getExponent(magnitude) * 1233) >> 12);
+    if (scale < 1 || scale > MAX_EXACT_DOUBLE_EXPONENT) {
+      return set(
+          new BigDecimal(value, new MathContext(digits, RoundingMode.HALF_EVEN)),
+          type.withVariant(Type.Variant.DECLARED));
+    }
+    scale -= magnitude * POWER_DOUBLES[scale] >= POWER_DOUBLES[digits] ? 1 : 0;
+    double product = value * POWER_DOUBLES[scale];
+    double rounded = Math.rint(product);
+    if (Math.abs(product - rounded) == 0.5) {
+      // The product's rounding error tells whether the tie is real.
+      double error = Math.fma(value, POWER_DOUBLES[scale], -product);
+      rounded = error == 0 ? rounded : product + Math.copySign(0.5, error);
+    }
+    return set((long) rounded).rescale(type.scale() - scale).requirePrecision(type);
+  }
+
   /** Divides the non-negative value by the positive {@code divisor}, and returns the remainder. */
   public long divideMagnitude(long divisor) {
     long dividendLow = low;
     if (high == 0) {
       low = Long.divideUnsigned(low, divisor);
     } else {
-      long quotientHigh = high / divisor;
+      long quotientHigh = high < divisor ? 0 : high / divisor;
       // Long division in base 2^32 with a normalized divisor (Knuth's algorithm D).
       int shift = Long.numberOfLeadingZeros(divisor);
       long normalizedDivisor = divisor << shift;

@@ -7,7 +7,9 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,63 @@ class Int128Test {
             value -> value.divide(exponent, other.getHigh(), other.getLow()));
       }
       assertThat(other.toDouble(exponent)).isEqualTo(new BigDecimal(right, exponent).doubleValue());
+    }
+  }
+
+  @Test
+  void dropsDigitsLikeBigDecimal() {
+    for (int i = 0; i < 20_000; i++) {
+      int digitCount = random.nextInt(39);
+      BigInteger generated = generateInteger();
+      // Half of the values are ties or have no fraction.
+      BigInteger half = BigInteger.TEN.pow(digitCount).shiftRight(1).max(BigInteger.ONE);
+      BigInteger operand = i % 2 == 0 ? generated : generated.subtract(generated.remainder(half));
+      for (RoundingMode mode :
+          List.of(
+              RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
+        assertResult(
+            operand,
+            new BigDecimal(operand, digitCount).setScale(0, mode).unscaledValue(),
+            value -> value.dropDigits(digitCount, mode));
+      }
+    }
+  }
+
+  @Test
+  void roundsQuotientsOfWideDivisorsAtTies() {
+    for (int i = 0; i < 50_000; i++) {
+      BigInteger half = new BigInteger(64 + random.nextInt(30), random).setBit(63);
+      BigInteger dividend =
+          half.multiply(BigInteger.valueOf(random.nextInt() >> random.nextInt(32)))
+              .add(BigInteger.valueOf(random.nextInt(-1, 2)));
+      Int128 divisor = new Int128().set(half.shiftLeft(1));
+      assertResult(
+          dividend,
+          new BigDecimal(dividend)
+              .divide(divisor.toBigDecimal(0), 0, RoundingMode.HALF_UP)
+              .unscaledValue(),
+          value -> value.divide(0, divisor.getHigh(), divisor.getLow()));
+    }
+  }
+
+  @Test
+  void convertsDoublesLikeBigDecimal() {
+    for (int i = 0; i < 200_000; i++) {
+      int digits = random.nextBoolean() ? 6 : 15;
+      long limit = Decimals.getPowerOfTen(digits);
+      // Ties, powers of ten and their neighbors are the hard cases.
+      long significand =
+          i % 5 == 0
+              ? limit * 10
+              : random.nextLong(-limit, limit) * 10 + (i % 2 == 0 ? 5 : random.nextInt(10));
+      double center =
+          BigDecimal.valueOf(significand, digits + random.nextInt(-15, 12)).doubleValue();
+      double value = center + random.nextInt(-2, 3) * Math.ulp(center);
+      int scale = random.nextInt(22);
+      assertThat(new Int128().setDouble(value, digits, Type.decimal(38, scale)).toBigDecimal(scale))
+          .isEqualTo(
+              new BigDecimal(value, new MathContext(digits, RoundingMode.HALF_EVEN))
+                  .setScale(scale, RoundingMode.HALF_UP));
     }
   }
 

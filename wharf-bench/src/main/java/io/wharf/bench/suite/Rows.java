@@ -1,6 +1,5 @@
 package io.wharf.bench.suite;
 
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads results in a form that is comparable between engines. */
 public final class Rows {
@@ -54,8 +54,10 @@ public final class Rows {
   static int compareRows(List<Object> left, List<Object> right) {
     int order = 0;
     for (int i = 0; order == 0 && i < left.size(); i++) {
-      order = left.get(i) instanceof BigDecimal first && right.get(i) instanceof BigDecimal second
-          ? first.compareTo(second) : left.get(i).toString().compareTo(right.get(i).toString());
+      order =
+          left.get(i) instanceof BigDecimal first && right.get(i) instanceof BigDecimal second
+              ? first.compareTo(second)
+              : left.get(i).toString().compareTo(right.get(i).toString());
     }
     return order;
   }

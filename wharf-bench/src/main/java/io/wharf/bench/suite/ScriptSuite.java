@@ -6,8 +6,8 @@ import java.util.regex.Pattern;
 
 /**
  * A suite in one SQL resource, where a line "-- table NAME" precedes the DuckDB query that
- * generates a table, "-- statement NAME" a timed statement, and "-- duckdb NAME" its form for DuckDB. {@code $rows} is a million times
- * the scale factor.
+ * generates a table, "-- statement NAME" a timed statement, and "-- duckdb NAME" its form for
+ * DuckDB. {@code $rows} is a million times the scale factor.
  */
 final class ScriptSuite implements Suite {
   private static final Pattern SECTION =

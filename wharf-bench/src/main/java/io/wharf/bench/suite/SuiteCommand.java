@@ -1,26 +1,17 @@
 package io.wharf.bench.suite;
 
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.wharf.bench.driver.Dialect;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,7 +31,7 @@ public final class SuiteCommand implements Callable<Integer> {
     TELEMETRY,
     SOCIAL,
     WEBLOG,
- ANALYST
+    ANALYST
   }
 
   @Parameters(paramLabel = "SUITE", description = "tpch, telemetry, social, weblog or analyst.")
@@ -49,10 +40,16 @@ public final class SuiteCommand implements Callable<Integer> {
   @Option(names = "--url", description = "The JDBC URL of Wharf, DuckDB or Trino.")
   String url = "jdbc:postgresql://127.0.0.1:5433/wharf?user=wharf";
 
-  @Option(names = "--peer-url", description = "The JDBC URL of a second engine, which runs each statement in turn. Different answers are an error.")
+  @Option(
+      names = "--peer-url",
+      description =
+          "The JDBC URL of a second engine, which runs each statement in turn. Different answers are an error.")
   @Nullable String peerUrl;
 
-  @Option(names = "--cluster-directory", description = "The directory of the local cluster at --url, to report the CPU time of its nodes.")
+  @Option(
+      names = "--cluster-directory",
+      description =
+          "The directory of the local cluster at --url, to report the CPU time of its nodes.")
   @Nullable Path clusterDirectory;
 
   @Option(names = "--scale-factor", description = "Default: ${DEFAULT-VALUE}.")
@@ -105,7 +102,8 @@ public final class SuiteCommand implements Callable<Integer> {
         SuiteFiles.generateIfAbsent(
             suite, scaleFactor, dataDirectory.resolve(name + "-" + scaleFactor));
 
-    List<String> names = suite.getStatements().keySet().stream().filter(selectedNames.asMatchPredicate()).toList();
+    List<String> names =
+        suite.getStatements().keySet().stream().filter(selectedNames.asMatchPredicate()).toList();
     try (SuiteSession session = new SuiteSession(url, suite, findNodeProcesses());
         SuiteSession peer = peerUrl == null ? null : new SuiteSession(peerUrl, suite, List.of())) {
       List<SuiteSession> sessions = peer == null ? List.of(session) : List.of(session, peer);
@@ -131,7 +129,9 @@ public final class SuiteCommand implements Callable<Integer> {
       try (Stream<Path> nodes = Files.list(clusterDirectory.resolve("nodes"))) {
         for (Path node : nodes.toList()) {
           long pid = Long.parseLong(Files.readString(node.resolve("pid")).strip());
-          processes.add(ProcessHandle.of(pid).orElseThrow(() -> new IOException("node " + node + " is not running")));
+          processes.add(
+              ProcessHandle.of(pid)
+                  .orElseThrow(() -> new IOException("node " + node + " is not running")));
         }
       }
     }
@@ -139,17 +139,20 @@ public final class SuiteCommand implements Callable<Integer> {
   }
 
   /** Prints the first difference of each statement, and returns whether there was none. */
-  private static boolean compareAnswers(SuiteSession session, SuiteSession peer, List<String> names) throws SQLException {
+  private static boolean compareAnswers(SuiteSession session, SuiteSession peer, List<String> names)
+      throws SQLException {
     boolean answersMatch = true;
     for (String name : names) {
-      Optional<String> difference = Rows.findDifference(peer.readAnswer(name), session.readAnswer(name));
+      Optional<String> difference =
+          Rows.findDifference(peer.readAnswer(name), session.readAnswer(name));
       difference.ifPresent(text -> System.err.printf("%s differs from the peer: %s%n", name, text));
       answersMatch &= difference.isEmpty();
     }
     return answersMatch;
   }
 
-  private static void runPasses(List<SuiteSession> sessions, List<String> names, int passCount) throws SQLException {
+  private static void runPasses(List<SuiteSession> sessions, List<String> names, int passCount)
+      throws SQLException {
     for (int pass = 0; pass < passCount; pass++) {
       for (String name : names) {
         for (SuiteSession session : sessions) {
@@ -160,7 +163,9 @@ public final class SuiteCommand implements Callable<Integer> {
   }
 
   private void printTimings(List<SuiteSession> sessions, List<String> names) {
-    System.out.printf("%-24s%s%n", "statement", " |  median ms   worst ms     CPU ms       rows".repeat(sessions.size()));
+    System.out.printf(
+        "%-24s%s%n",
+        "statement", " |  median ms   worst ms     CPU ms       rows".repeat(sessions.size()));
     double[] elapsedLogarithms = new double[sessions.size()];
     double[] cpuLogarithms = new double[sessions.size()];
     for (String name : names) {
@@ -168,17 +173,28 @@ public final class SuiteCommand implements Callable<Integer> {
       for (int i = 0; i < sessions.size(); i++) {
         SuiteSession session = sessions.get(i);
         double[] millis = session.getSortedFigures(name, SuiteSession.Timing::elapsedMillis);
-        double cpuMillis = session.getSortedFigures(name, SuiteSession.Timing::cpuMillis)[runCount / 2];
+        double cpuMillis =
+            session.getSortedFigures(name, SuiteSession.Timing::cpuMillis)[runCount / 2];
         elapsedLogarithms[i] += Math.log(millis[runCount / 2]);
         cpuLogarithms[i] += Math.log(Math.max(cpuMillis, CPU_TICK_MILLIS));
-        System.out.printf(Locale.ROOT, " | %10.1f %10.1f %10.0f %10.0f", millis[runCount / 2], millis[runCount - 1], cpuMillis,
+        System.out.printf(
+            Locale.ROOT,
+            " | %10.1f %10.1f %10.0f %10.0f",
+            millis[runCount / 2],
+            millis[runCount - 1],
+            cpuMillis,
             session.getSortedFigures(name, SuiteSession.Timing::rowCount)[0]);
       }
       System.out.println();
     }
     System.out.printf("%-24s", "geometric_mean");
     for (int i = 0; i < sessions.size(); i++) {
-      System.out.printf(Locale.ROOT, " | %10.1f %21.0f %10s", Math.exp(elapsedLogarithms[i] / names.size()), Math.exp(cpuLogarithms[i] / names.size()), "");
+      System.out.printf(
+          Locale.ROOT,
+          " | %10.1f %21.0f %10s",
+          Math.exp(elapsedLogarithms[i] / names.size()),
+          Math.exp(cpuLogarithms[i] / names.size()),
+          "");
     }
     System.out.println();
   }

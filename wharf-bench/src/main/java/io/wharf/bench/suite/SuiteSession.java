@@ -1,18 +1,20 @@
 package io.wharf.bench.suite;
 
-import java.util.Map;
-import java.io.IOException;
-import java.util.HashMap;
-import java.sql.Statement;
-import java.util.List;
-import java.sql.Connection;
-import java.util.function.ToDoubleFunction;
-import java.sql.SQLException;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
-import java.sql.DriverManager;
+
 import io.wharf.bench.driver.Dialect;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
 /** One engine's connection, and the times of a suite's statements on it. */
 final class SuiteSession implements AutoCloseable {
   private static final int FETCH_SIZE = 10_000;
@@ -52,7 +54,9 @@ final class SuiteSession implements AutoCloseable {
     String sql = requireNonNull(statements.get(name));
     if (!statement.execute(sql)) {
       // Drivers disagree on the update count of DDL.
-      return sql.matches("(?is)(create|drop)\\b.*") ? List.of() : List.of(List.of(statement.getUpdateCount()));
+      return sql.matches("(?is)(create|drop)\\b.*")
+          ? List.of()
+          : List.of(List.of(statement.getUpdateCount()));
     }
     return Rows.read(statement.getResultSet()).stream().sorted(Rows::compareRows).toList();
   }
@@ -79,8 +83,13 @@ final class SuiteSession implements AutoCloseable {
     if (!connection.getAutoCommit()) {
       connection.commit();
     }
-    timingsByName.computeIfAbsent(name, _ -> new ArrayList<>())
-        .add(new Timing((System.nanoTime() - startNanos) / 1e6, readCpuMillis() - startCpuMillis, rowCount));
+    timingsByName
+        .computeIfAbsent(name, _ -> new ArrayList<>())
+        .add(
+            new Timing(
+                (System.nanoTime() - startNanos) / 1e6,
+                readCpuMillis() - startCpuMillis,
+                rowCount));
   }
 
   void clearTimings() {
@@ -93,10 +102,24 @@ final class SuiteSession implements AutoCloseable {
   }
 
   /** Returns NaN if the engine's processes are unknown. */
- private double readCpuMillis() { return processes.isEmpty() ? Double.NaN : (double) processes.stream()
-        .mapToLong(process -> process.info().totalCpuDuration().orElseThrow(
-            () -> new IllegalStateException("the CPU time of process " + process.pid() + " is not readable")).toMillis())
-        .sum();
+  private double readCpuMillis() {
+    return processes.isEmpty()
+        ? Double.NaN
+        : (double)
+            processes.stream()
+                .mapToLong(
+                    process ->
+                        process
+                            .info()
+                            .totalCpuDuration()
+                            .orElseThrow(
+                                () ->
+                                    new IllegalStateException(
+                                        "the CPU time of process "
+                                            + process.pid()
+                                            + " is not readable"))
+                            .toMillis())
+                .sum();
   }
 
   @Override

@@ -12,7 +12,7 @@ SELECT i AS id, 'TRK' || lpad((i * 7919 % $rows)::varchar, 10, '0') AS tracking,
   created::date AS ship_date, created AT TIME ZONE 'UTC' AS created,
   CASE WHEN hash(i * 7) % 10 > 0 THEN (created + to_seconds((hash(i * 11) % 500000)::bigint)) AT TIME ZONE 'UTC' END AS delivered,
   ['Europe/Berlin', 'America/New_York', 'Asia/Kolkata', 'UTC'][(hash(i * 13) % 4)::integer + 1] AS tz,
-  (hash(i * 17) % 50000 / 100)::decimal(12, 2) AS charge, 0.1 + hash(i * 19) / 4e17 AS weight,
+  (hash(i * 17) % 50000 / 100)::decimal(12, 2) AS charge, (100 + hash(i * 19) % 2000000) / 1000 AS weight,
   '{"carrier":"' || ['road', 'rail', 'air', 'sea', 'courier'][(hash(i * 23) % 5)::integer + 1] || '","priority":' || hash(i * 29) % 4
     || ',"fragile":' || (hash(i * 31) % 2 = 0) || '}' AS attrs
 FROM (

@@ -6,9 +6,11 @@ import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.vector.ColumnBuilder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,6 +44,18 @@ public final class Accumulators {
 
   public static Type getStateType(AggregateCall call) {
     return call.function().getStateType(call.argumentTypes(), call.distinct());
+  }
+
+  /** Appends a sum or an average of the bigint or decimal {@code type}, or throws 22003. */
+  public static void appendExactResult(Int128 result, Type type, ColumnBuilder output) {
+    if (type.kind() == TypeKind.DECIMAL) {
+      result.requirePrecision(type);
+      output.appendInt128(result.getHigh(), result.getLow());
+    } else if (result.fitsLong()) {
+      output.appendLong(result.getLow());
+    } else {
+      throw States.createOverflowError(type);
+    }
   }
 
   private static List<Type> getInputTypes(AggregateCall call) {

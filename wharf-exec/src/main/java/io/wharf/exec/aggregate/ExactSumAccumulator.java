@@ -115,14 +115,7 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
     if (average) {
       result.divide(resultType.scale() - inputScale, 0, words[offset + COUNT]);
     }
-    if (resultType.kind() == TypeKind.DECIMAL) {
-      result.requirePrecision(resultType);
-      output.appendInt128(result.getHigh(), result.getLow());
-    } else if (result.fitsLong()) {
-      output.appendLong(result.getLow());
-    } else {
-      throw States.createOverflowError(resultType);
-    }
+    Accumulators.appendExactResult(result, resultType, output);
   }
 
   /** A sum of 64 bits is within the precision of every result type. */

@@ -1,23 +1,29 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.text.TextBuffer;
 import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
+import java.util.Arrays;
 import java.util.List;
 
 /** The functions of a group's sorted rows: percentiles, {@code mode} and {@code string_agg}. */
 final class OrderedAccumulator extends RowListAccumulator {
+  private static final int MAX_INSERTION_SORT_ROWS = 48;
+
   private final AggregateFunction function;
   private final List<SortColumn> ordering;
+  private final RowComparator comparator;
   private final TypeKind kind;
   private final BatchBuilder rows;
 
@@ -25,6 +31,7 @@ final class OrderedAccumulator extends RowListAccumulator {
     super(inputTypes.size());
     this.ordering = ordering;
     this.function = function;
+    comparator = new RowComparator(ordering);
     kind = inputTypes.getFirst().kind();
     rows = new BatchBuilder(appendGroupType(inputTypes));
   }
@@ -41,26 +48,28 @@ final class OrderedAccumulator extends RowListAccumulator {
 
   @Override
   public void appendResult(int group, ColumnBuilder output) {
-    Batch groupRows = getGroupRows(group);
-    Batch sorted =
-        Batches.gather(groupRows, RowSorter.sort(groupRows, ordering), 0, groupRows.rowCount());
-    if (sorted.rowCount() == 0) {
+    Batch allRows = rows.getView();
+    int[] sorted = sortGroup(group, allRows);
+    if (sorted.length == 0) {
       output.appendNull();
       return;
     }
+    ColumnVector values = allRows.getColumn(0);
     switch (function) {
-      case STRING_AGG -> appendConcatenation(sorted, output);
-      case MODE -> output.appendRow(sorted.getColumn(0), findMode(sorted));
+      case STRING_AGG -> appendConcatenation(allRows, sorted, output);
+      case MODE -> output.appendRow(values, findMode(values, sorted));
       case PERCENTILE_CONT ->
           output.appendDouble(
               PercentileAccumulator.interpolate(
-                  readFraction(sorted),
-                  sorted.rowCount(),
-                  row -> ((DoubleColumn) sorted.getColumn(0)).values()[row]));
+                  readFraction(allRows, sorted[0]),
+                  sorted.length,
+                  index -> ((DoubleColumn) values).values()[sorted[index]]));
       case PERCENTILE_DISC ->
           output.appendRow(
-              sorted.getColumn(0),
-              PercentileAccumulator.findDiscreteIndex(readFraction(sorted), sorted.rowCount()));
+              values,
+              sorted[
+                  PercentileAccumulator.findDiscreteIndex(
+                      readFraction(allRows, sorted[0]), sorted.length)]);
       default -> throw new IllegalArgumentException(function + " does not depend on order");
     }
   }
@@ -70,34 +79,70 @@ final class OrderedAccumulator extends RowListAccumulator {
     return rows.getRetainedBytes() + getSortBytes(rows.getRowCount());
   }
 
-  private static void appendConcatenation(Batch sorted, ColumnBuilder output) {
-    StringAggAccumulator concatenation = new StringAggAccumulator();
-    concatenation.reserveGroups(1);
-    for (int row = 0; row < sorted.rowCount(); row++) {
-      concatenation.addRow(0, sorted, row);
+  /**
+   * Returns the indexes of the group's rows, stably sorted. A small group's rows are not copied.
+   */
+  private int[] sortGroup(int group, Batch allRows) {
+    int[] indexes = listGroupRows(group);
+    if (indexes.length > MAX_INSERTION_SORT_ROWS) {
+      int[] sorted = RowSorter.sort(getGroupRows(group), ordering);
+      Arrays.setAll(sorted, i -> indexes[sorted[i]]);
+      return sorted;
     }
-    concatenation.appendResult(0, output);
+    // A loop of independent loads overlaps their cache misses.
+    long[] prefixes = new long[indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      prefixes[i] = comparator.computePrefix(allRows, indexes[i]);
+    }
+    for (int i = 1; i < indexes.length; i++) {
+      int row = indexes[i];
+      long prefix = prefixes[i];
+      int target = i;
+      while (target > 0
+          && (prefixes[target - 1] > prefix
+              || (prefixes[target - 1] == prefix
+                  && comparator.compare(allRows, indexes[target - 1], allRows, row) > 0))) {
+        indexes[target] = indexes[target - 1];
+        prefixes[target] = prefixes[target - 1];
+        target--;
+      }
+      indexes[target] = row;
+      prefixes[target] = prefix;
+    }
+    return indexes;
+  }
+
+  private static void appendConcatenation(Batch allRows, int[] sorted, ColumnBuilder output) {
+    BytesColumn values = (BytesColumn) allRows.getColumn(0);
+    BytesColumn delimiters = (BytesColumn) allRows.getColumn(1);
+    TextBuffer text = new TextBuffer();
+    for (int row : sorted) {
+      if (row != sorted[0] && !delimiters.isNull(row)) {
+        text.append(delimiters.data(), delimiters.getStart(row), delimiters.getEnd(row));
+      }
+      text.append(values.data(), values.getStart(row), values.getEnd(row));
+    }
+    output.appendBytes(text.getData(), 0, text.getLength());
   }
 
   /** Returns the first row of the first longest run of equal values. */
-  private int findMode(Batch sorted) {
-    ColumnVector values = sorted.getColumn(0);
+  private int findMode(ColumnVector values, int[] sorted) {
     int bestStart = 0;
     int bestLength = 0;
     int start = 0;
-    for (int row = 0; row < sorted.rowCount(); row++) {
-      if (Ordering.compareRows(kind, values, start, values, row) != 0) {
-        start = row;
+    for (int index = 0; index < sorted.length; index++) {
+      if (Ordering.compareRows(kind, values, sorted[start], values, sorted[index]) != 0) {
+        start = index;
       }
-      if (row - start + 1 > bestLength) {
+      if (index - start + 1 > bestLength) {
         bestStart = start;
-        bestLength = row - start + 1;
+        bestLength = index - start + 1;
       }
     }
-    return bestStart;
+    return sorted[bestStart];
   }
 
-  private static double readFraction(Batch sorted) {
-    return ((DoubleColumn) sorted.getColumn(1)).values()[0];
+  private static double readFraction(Batch allRows, int row) {
+    return ((DoubleColumn) allRows.getColumn(1)).values()[row];
   }
 }

@@ -3,7 +3,6 @@ package io.wharf.exec.aggregate;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.sort.RowSorter;
-import io.wharf.exec.sort.SortColumn;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
@@ -71,7 +70,7 @@ abstract class RowListAccumulator implements Accumulator {
     if (order.length == rows.rowCount() && offsets.length == groupCount + 1) {
       return;
     }
-    order = RowSorter.sort(rows, List.of(SortColumn.ascending(inputColumns.length, Type.BIGINT)));
+
     offsets = new int[groupCount + 1];
     long[] groups = ((LongColumn) rows.getColumn(inputColumns.length)).values();
     for (int row = 0; row < rows.rowCount(); row++) {
@@ -79,6 +78,11 @@ abstract class RowListAccumulator implements Accumulator {
     }
     for (int group = 0; group < groupCount; group++) {
       offsets[group + 1] += offsets[group];
+    }
+    order = new int[rows.rowCount()];
+    int[] positions = offsets.clone();
+    for (int row = 0; row < order.length; row++) {
+      order[positions[(int) groups[row]]++] = row;
     }
   }
 
@@ -97,6 +101,11 @@ abstract class RowListAccumulator implements Accumulator {
   final Batch getGroupRows(int group) {
     return Batches.gather(
         getInputColumns(getRows()), order, offsets[group], offsets[group + 1] - offsets[group]);
+  }
+
+  /** Returns the indexes of the group's rows in {@link #getRows}, in ascending order. */
+  final int[] listGroupRows(int group) {
+    return Arrays.copyOfRange(order, offsets[group], offsets[group + 1]);
   }
 
   final Batch getInputColumns(Batch rows) {

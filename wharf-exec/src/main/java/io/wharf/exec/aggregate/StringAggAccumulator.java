@@ -33,7 +33,7 @@ final class StringAggAccumulator implements Accumulator {
     }
   }
 
-  void addRow(int group, Batch arguments, int row) {
+  private void addRow(int group, Batch arguments, int row) {
     BytesColumn values = (BytesColumn) arguments.getColumn(0);
     BytesColumn delimiters = (BytesColumn) arguments.getColumn(1);
     int valueLength = values.getEnd(row) - values.getStart(row);

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /** Builds evaluators. Compilation allocates no row buffers and generates no code. */
 public final class ExpressionCompiler {
@@ -164,6 +165,17 @@ public final class ExpressionCompiler {
     }
     if (FloatArithmeticEvaluator.supports(call)) {
       return new FloatArithmeticEvaluator(call.function(), arguments[0], arguments[1], kernel);
+    }
+    if (ArrayElementEvaluator.supports(call)) {
+      return new ArrayElementEvaluator(arguments[0], arguments[1], kernel);
+    }
+    LongUnaryOperator division = LongFunctionEvaluator.findDivision(call);
+    if (division != null) {
+      return new LongFunctionEvaluator(arguments[0], division, call.type());
+    }
+    Evaluator timestampEvaluator = TimestampEvaluators.findEvaluator(call, arguments, context);
+    if (timestampEvaluator != null) {
+      return timestampEvaluator;
     }
     return batch -> {
       ColumnVector[] columns = new ColumnVector[arguments.length];

@@ -145,10 +145,10 @@ final class MemoizingEvaluator implements Evaluator {
       translateCodes(codes, resultIndexes, indexes, rowCount);
     }
     // Building a dictionary copies all results, so it waits until they stop growing.
-    if (resultView instanceof FlatBytesColumn strings
+    if (resultView instanceof FlatBytesColumn
         && (complete || results.getRowCount() <= SMALL_RESULT_COUNT)) {
       return new DictionaryColumn(
-          getResultDictionary(strings), indexes, gatherResultNulls(indexes, rowCount));
+          getResultDictionary(), indexes, gatherResultNulls(indexes, rowCount));
     }
     return resultGatherer.gather(resultView, indexes, 0, rowCount);
   }
@@ -191,15 +191,20 @@ final class MemoizingEvaluator implements Evaluator {
     resultDictionary = null;
   }
 
-  private Dictionary getResultDictionary(FlatBytesColumn strings) {
+  private Dictionary getResultDictionary() {
     if (resultDictionary == null) {
-      int size = results.getRowCount();
-      int[] offsets = Arrays.copyOf(strings.starts(), size + 1);
-      offsets[size] = strings.getEnd(size - 1);
-      resultDictionary =
-          new Dictionary(Arrays.copyOf(strings.data(), offsets[size]), offsets, size);
+      resultDictionary = copyToDictionary(results);
     }
     return resultDictionary;
+  }
+
+  /** Returns a dictionary whose codes are the row indexes of the non-empty {@code entries}. */
+  static Dictionary copyToDictionary(ColumnBuilder entries) {
+    FlatBytesColumn strings = (FlatBytesColumn) entries.getView();
+    int size = entries.getRowCount();
+    int[] offsets = Arrays.copyOf(strings.starts(), size + 1);
+    offsets[size] = strings.getEnd(size - 1);
+    return new Dictionary(Arrays.copyOf(strings.data(), offsets[size]), offsets, size);
   }
 
   private boolean @Nullable [] gatherResultNulls(int[] indexes, int rowCount) {

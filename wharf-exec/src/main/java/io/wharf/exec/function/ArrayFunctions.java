@@ -2,15 +2,16 @@ package io.wharf.exec.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.text.ArrayElements;
 import io.wharf.text.ArrayText;
 import io.wharf.text.TextBuffer;
+import io.wharf.text.Utf8;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of arrays, which are held as {@link ArrayText}. An instance serves one call. */
@@ -18,19 +19,33 @@ final class ArrayFunctions {
   private static final Pattern NAME_PART =
       Pattern.compile("\\G\\s*+(?:\"((?:[^\"]++|\"\")++)\"\\s*+|([^\".]++))(?:\\.(?!\\z)|\\z)");
 
-  private final ParsedArgument<List<@Nullable String>> array =
-      new ParsedArgument<>(0, ArrayText::parse);
+  private final ArrayElements parsedElements = new ArrayElements();
+  private final ParsedArgument<ArrayElements> array =
+      new ParsedArgument<>(
+          0,
+          (data, start, end) -> {
+            parsedElements.parse(data, start, end);
+            return parsedElements;
+          });
 
   static void construct(Invocation call) {
     List<@Nullable String> elements = new ArrayList<>();
     for (int index = 0; index < call.getArgumentCount(); index++) {
-      elements.add(formatArgument(call, index));
+      elements.add(call.isNull(index) ? null : bufferArgument(call, index).toString());
     }
     call.returnString(ArrayText.format(elements));
   }
 
   static void formatElement(Invocation call) {
-    call.returnString(ArrayText.formatElement(formatArgument(call, 0)));
+    if (call.isNull(0)) {
+      call.returnString(ArrayText.formatElement(null));
+      return;
+    }
+    // The quoted text follows the plain one in the buffer.
+    TextBuffer text = bufferArgument(call, 0);
+    int start = text.getLength();
+    ArrayText.appendElement(text.getData(), 0, start, text);
+    call.getOutput().appendBytes(text.getData(), start, text.getLength());
   }
 
   /** A NULL array counts as empty, unless both are NULL. */
@@ -54,15 +69,35 @@ final class ArrayFunctions {
       call.returnNull();
       return;
     }
-    String text = call.getString(0);
-    if (call.isNull(1)) {
-      call.returnString(ArrayText.format(text.codePoints().mapToObj(Character::toString).toList()));
-      return;
+    byte[] data = call.getData(0);
+    int end = call.getEnd(0);
+    int delimiterLength = call.isNull(1) ? 0 : call.getByteCount(1);
+    TextBuffer text = call.startBuffer();
+    text.appendByte('{');
+    int start = call.getStart(0);
+    for (boolean hasNext = start < end; hasNext; ) {
+      int elementEnd = findElementEnd(call, start, end);
+      ArrayText.appendElement(data, start, elementEnd, text);
+      start = elementEnd + delimiterLength;
+      hasNext = elementEnd < end;
+      if (hasNext) {
+        text.appendByte(',');
+      }
     }
-    String delimiter = call.getString(1);
-    List<String> elements =
-        delimiter.isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(delimiter), -1));
-    call.returnString(ArrayText.format(text.isEmpty() ? List.of() : elements));
+    text.appendByte('}');
+    call.returnBuffer();
+  }
+
+  private static int findElementEnd(Invocation call, int start, int end) {
+    if (call.isNull(1)) {
+      return Utf8.skipCharacters(call.getData(0), start, end, 1);
+    }
+    int index =
+        call.getByteCount(1) == 0
+            ? -1
+            : ByteSearch.findFirst(
+                call.getData(0), start, end, call.getData(1), call.getStart(1), call.getEnd(1));
+    return index < 0 ? end : index;
   }
 
   /**
@@ -90,26 +125,63 @@ final class ArrayFunctions {
   }
 
   void countElements(Invocation call) {
-    call.returnLong(array.getValue(call).size());
+    call.returnLong(array.getValue(call).getCount());
   }
 
   void getElement(Invocation call) {
-    List<@Nullable String> elements = array.getValue(call);
+    ArrayElements elements = array.getValue(call);
     long subscript = call.getLong(1);
-    String element =
-        subscript < 1 || subscript > elements.size() ? null : elements.get((int) subscript - 1);
-    if (element == null) {
+    int index = (int) subscript - 1;
+    if (subscript < 1 || subscript > elements.getCount() || elements.isNull(index)) {
       call.returnNull();
+    } else if (call.getResultType().holdsAnyString()) {
+      call.getOutput()
+          .appendBytes(elements.getData(), elements.getStart(index), elements.getEnd(index));
     } else {
-      call.getOutput().appendValue(call.getCodec().parse(call.getResultType(), element));
+      call.getCodec()
+          .parse(
+              call.getResultType(),
+              elements.getData(),
+              elements.getStart(index),
+              elements.getEnd(index),
+              call.getOutput());
     }
   }
 
+  /** Casts a text to an array of strings, whose elements need no conversion. */
+  void normalizeStrings(Invocation call) {
+    ArrayElements elements = array.getValue(call);
+    TextBuffer text = call.startBuffer();
+    text.appendByte('{');
+    for (int index = 0; index < elements.getCount(); index++) {
+      if (index > 0) {
+        text.appendByte(',');
+      }
+      if (elements.isNull(index)) {
+        text.append(ArrayText.formatElement(null));
+      } else {
+        ArrayText.appendElement(
+            elements.getData(), elements.getStart(index), elements.getEnd(index), text);
+      }
+    }
+    text.appendByte('}');
+    call.returnBuffer();
+  }
+
   void joinElements(Invocation call) {
-    call.returnString(
-        array.getValue(call).stream()
-            .filter(Objects::nonNull)
-            .collect(Collectors.joining(call.getString(1))));
+    ArrayElements elements = array.getValue(call);
+    TextBuffer text = call.startBuffer();
+    boolean isFirst = true;
+    for (int index = 0; index < elements.getCount(); index++) {
+      if (!elements.isNull(index)) {
+        if (!isFirst) {
+          call.appendBytes(1);
+        }
+        isFirst = false;
+        text.append(elements.getData(), elements.getStart(index), elements.getEnd(index));
+      }
+    }
+    call.returnBuffer();
   }
 
   /** Three-valued, like IN. It compares texts, so equal elements must have equal texts. */
@@ -118,27 +190,38 @@ final class ArrayFunctions {
       call.returnNull();
       return;
     }
-    List<@Nullable String> elements = array.getValue(call);
-    String operand = formatArgument(call, 1);
-    if (operand != null && elements.contains(operand)) {
-      call.returnBoolean(true);
-    } else if (!elements.isEmpty() && (operand == null || elements.contains(null))) {
+    ArrayElements elements = array.getValue(call);
+    TextBuffer operand = call.isNull(1) ? null : bufferArgument(call, 1);
+    boolean isUnknown = false;
+    for (int index = 0; index < elements.getCount(); index++) {
+      if (operand == null || elements.isNull(index)) {
+        isUnknown = true;
+      } else if (Arrays.equals(
+          operand.getData(),
+          0,
+          operand.getLength(),
+          elements.getData(),
+          elements.getStart(index),
+          elements.getEnd(index))) {
+        call.returnBoolean(true);
+        return;
+      }
+    }
+    if (isUnknown) {
       call.returnNull();
     } else {
       call.returnBoolean(false);
     }
   }
 
-  /** Returns null for NULL. */
-  private static @Nullable String formatArgument(Invocation call, int index) {
-    if (call.isNull(index)) {
-      return null;
-    }
-    if (call.getType(index).isString()) {
-      return call.getString(index);
-    }
+  /** Returns the call's buffer, set to the text of a non-null argument. */
+  private static TextBuffer bufferArgument(Invocation call, int index) {
     TextBuffer text = call.startBuffer();
-    call.appendText(index);
-    return text.toString();
+    if (call.getType(index).isString()) {
+      call.appendBytes(index);
+    } else {
+      call.appendText(index);
+    }
+    return text;
   }
 }

@@ -11,17 +11,14 @@ import io.wharf.type.DateTimes;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 
 /** The conversions that {@link Coercions} permits. */
 final class CastFunctions {
   // The significant digits that PostgreSQL keeps when a float becomes a numeric.
-  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
-  private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+  private static final int REAL_DIGITS = 6;
+  private static final int DOUBLE_DIGITS = 15;
 
   private CastFunctions() {}
 
@@ -30,6 +27,9 @@ final class CastFunctions {
     Type target = cast.type();
     if (target.isString()) {
       return call -> convertToString(call, cast.explicit());
+    }
+    if (source.isString() && target.isArray() && target.getElementType().holdsAnyString()) {
+      return new ArrayFunctions()::normalizeStrings;
     }
     if (source.isString() || source.isArray() || source.kind() == TypeKind.UNKNOWN) {
       return CastFunctions::parseString;
@@ -146,9 +146,8 @@ final class CastFunctions {
       }
       call.returnLong((long) Math.rint(value));
     } else if (Double.isFinite(value)) {
-      call.returnDecimal(
-          new BigDecimal(
-              value, call.getType(0).kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS));
+      int digits = call.getType(0).kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
+      call.returnExact(call.getAccumulator().setDouble(value, digits, call.getResultType()));
     } else {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot convert %s to numeric", value);

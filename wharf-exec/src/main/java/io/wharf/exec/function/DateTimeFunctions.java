@@ -13,9 +13,13 @@ import io.wharf.type.Intervals;
 import io.wharf.type.TypeKind;
 import io.wharf.type.ZoneConverter;
 import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Functions that construct and convert dates, times and intervals. */
 final class DateTimeFunctions {
+  private static final int MAX_CACHED_ZONE_COUNT = 1024;
+
   private DateTimeFunctions() {}
 
   /** Returns a date or time argument as a timestamp, in {@code zone} if it is a timestamptz. */
@@ -28,7 +32,16 @@ final class DateTimeFunctions {
   }
 
   static ParsedArgument<ZoneConverter> createZoneArgument(int index) {
-    return new ParsedArgument<>(index, name -> new ZoneConverter(TimeZones.parse(name)));
+    Map<String, ZoneConverter> convertersByName = new HashMap<>();
+    return new ParsedArgument<>(
+        index,
+        name -> {
+          if (convertersByName.size() > MAX_CACHED_ZONE_COUNT) {
+            convertersByName.clear();
+          }
+          return convertersByName.computeIfAbsent(
+              name, key -> new ZoneConverter(TimeZones.parse(key)));
+        });
   }
 
   /** Reads the arguments year (negative for BC), month and day. */

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor on the arguments and the result of one row. Arguments are numbered from 0. */
 final class Invocation {
-  private final List<Expression> expressions;
+  private final Type[] argumentTypes;
+  private final boolean[] constantFlags;
   private final Type resultType;
   private final boolean wideResult;
   private final EvaluationContext context;
@@ -41,10 +42,16 @@ final class Invocation {
   private @Nullable TextCodec codec;
 
   private ColumnVector[] arguments = {};
+  private long batchNumber;
   private int row;
 
   Invocation(List<Expression> expressions, Type resultType, EvaluationContext context) {
-    this.expressions = expressions;
+    argumentTypes = new Type[expressions.size()];
+    constantFlags = new boolean[expressions.size()];
+    for (int index = 0; index < argumentTypes.length; index++) {
+      argumentTypes[index] = expressions.get(index).type();
+      constantFlags[index] = expressions.get(index) instanceof Expression.Constant;
+    }
     this.resultType = resultType;
     this.context = context;
     wideResult = resultType.getPhysicalType() == PhysicalType.INT128;
@@ -54,7 +61,12 @@ final class Invocation {
 
   void startBatch(ColumnVector[] newArguments) {
     arguments = newArguments;
+    batchNumber++;
     output.reset();
+  }
+
+  long getBatchNumber() {
+    return batchNumber;
   }
 
   void setRow(int newRow) {
@@ -94,11 +106,11 @@ final class Invocation {
   }
 
   Type getType(int index) {
-    return expressions.get(index).type();
+    return argumentTypes[index];
   }
 
   boolean isConstant(int index) {
-    return expressions.get(index) instanceof Expression.Constant;
+    return constantFlags[index];
   }
 
   ColumnVector getColumn(int index) {

@@ -63,8 +63,13 @@ final class MathFunctions {
           int digitCount =
               Math.clamp(
                   call.getInt(1, 0), -Type.MAX_DECIMAL_PRECISION - 1, Type.MAX_DECIMAL_PRECISION);
-          if (mode == RoundingMode.HALF_UP && digitCount == type.scale()) {
-            call.returnExact(call.loadAccumulator(0).rescale(digitCount - call.getType(0).scale()));
+          int scale = call.getType(0).scale();
+          int keptScale = Math.min(digitCount, scale);
+          if (keptScale >= 0) {
+            call.returnExact(
+                call.loadAccumulator(0)
+                    .dropDigits(scale - keptScale, mode)
+                    .rescale(type.scale() - keptScale));
           } else {
             call.returnDecimal(call.getBigDecimal(0).setScale(digitCount, mode));
           }

@@ -9,6 +9,7 @@ import io.wharf.vector.BatchSource;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
+import io.wharf.vector.LongColumn;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -98,11 +99,36 @@ final class SeriesOperator implements Producer {
     @Override
     public boolean accept(Batch batch) {
       for (int row = 0; row < batch.rowCount(); row++) {
-        if (!expandRow(batch, row)) {
+        if (!tryAppendCounter(batch, row) && !expandRow(batch, row)) {
           return false;
         }
       }
       return flushValues(batch);
+    }
+
+    /** Appends a series of step 1, such as an array's subscripts, if it does not fill the batch. */
+    private boolean tryAppendCounter(Batch batch, int row) {
+      if (node.partitioned()
+          || !(batch.getColumn(argumentColumns[0]) instanceof LongColumn firsts
+              && batch.getColumn(argumentColumns[1]) instanceof LongColumn stops
+              && batch.getColumn(argumentColumns[2]) instanceof LongColumn steps)
+          || firsts.isNull(row)
+          || stops.isNull(row)
+          || steps.isNull(row)
+          || steps.values()[row] != 1) {
+        return false;
+      }
+      long first = firsts.values()[row];
+      long stop = stops.values()[row];
+      int offset = values.getRowCount();
+      if (stop < first || Long.compareUnsigned(stop - first, Batch.MAX_ROWS - offset - 1) >= 0) {
+        return false;
+      }
+      for (int index = 0; index <= (int) (stop - first); index++) {
+        values.appendLong(first + index);
+        inputRows[offset + index] = row;
+      }
+      return true;
     }
 
     private boolean expandRow(Batch batch, int row) {

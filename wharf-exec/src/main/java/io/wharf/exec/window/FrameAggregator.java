@@ -68,6 +68,9 @@ final class FrameAggregator {
   }
 
   ColumnVector evaluate() {
+    if (PrefixSums.tryEvaluate(chunk, call, frames, outerStates.entries, output)) {
+      return output.getView();
+    }
     Level rows =
         new Level(chunk.rows.selectColumns(Batches.findIndexes(inputColumns, chunk.columns)), true);
     if (frames.getRangeCount() == 1 && haveGrowingFrames()) {

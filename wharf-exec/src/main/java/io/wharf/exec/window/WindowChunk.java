@@ -163,18 +163,37 @@ final class WindowChunk {
   }
 
   private static Runs findRuns(Batch rows, List<SortColumn> keys) {
-    RowComparator comparator = new RowComparator(keys);
+    // Until the runs are numbered, an entry is 1 if its row starts one.
     int[] runOfRow = new int[rows.rowCount()];
-    int[] starts = new int[rows.rowCount() + 1];
+    for (SortColumn key : keys) {
+      markChanges(key, rows.getColumn(key.index()), runOfRow);
+    }
+    int[] starts = new int[Arrays.stream(runOfRow).sum() + 2];
     int run = 0;
     for (int row = 1; row < runOfRow.length; row++) {
-      if (comparator.compare(rows, row - 1, rows, row) != 0) {
-        starts[++run] = row;
-      }
+      starts[run + 1] = row;
+      run += runOfRow[row];
       runOfRow[row] = run;
     }
     starts[run + 1] = runOfRow.length;
     return new Runs(runOfRow, starts);
+  }
+
+  /** Sets {@code changes} to 1 for each row whose {@code key} differs from the previous row's. */
+  static void markChanges(SortColumn key, ColumnVector column, int[] changes) {
+    int rowCount = changes.length;
+    if (column instanceof LongColumn longs && longs.nulls() == null) {
+      long[] values = longs.values();
+      for (int row = 1; row < rowCount; row++) {
+        changes[row] |= Long.signum(values[row] ^ values[row - 1]) & 1;
+      }
+      return;
+    }
+    for (int row = 1; row < rowCount; row++) {
+      if (changes[row] == 0 && RowComparator.compare(key, column, row - 1, column, row) != 0) {
+        changes[row] = 1;
+      }
+    }
   }
 
   /** Returns each frame's first row or, if {@code isEnd}, the row after its last. */

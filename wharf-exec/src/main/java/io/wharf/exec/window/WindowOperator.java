@@ -111,9 +111,12 @@ public final class WindowOperator implements Producer {
       if (previousRow != null && partitionComparator.compare(previousRow, 0, batch, 0) != 0) {
         numbers[0] = 1;
       }
+      int[] changes = new int[batch.rowCount()];
+      for (SortColumn key : partitioning) {
+        WindowChunk.markChanges(key, batch.getColumn(key.index()), changes);
+      }
       for (int row = 1; row < batch.rowCount(); row++) {
-        numbers[row] =
-            partitionComparator.compare(batch, row - 1, batch, row) == 0 ? numbers[row - 1] + 1 : 1;
+        numbers[row] = numbers[row - 1] * (1 - changes[row]) + 1;
       }
       rowCount.set(numbers[batch.rowCount() - 1]);
       BatchBuilder copy = new BatchBuilder(Expressions.getTypes(columns));

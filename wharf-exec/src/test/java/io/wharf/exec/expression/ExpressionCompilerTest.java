@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.WharfException;
+import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
@@ -14,6 +15,7 @@ import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.text.DateOrder;
+import io.wharf.text.TextCodec;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
@@ -27,6 +29,7 @@ import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -121,6 +124,76 @@ class ExpressionCompilerTest {
             evaluator.evaluate(new Batch(timestamps.length, new LongColumn(timestamps, null)));
     assertThat(dates.values())
         .isEqualTo(Arrays.stream(timestamps).map(DateTimes::getDate).toArray());
+  }
+
+  @Test
+  void computesTimestampFunctionsLikeTheirRowKernels() {
+    for (String zone : List.of("America/Sao_Paulo", "Australia/Lord_Howe")) {
+      EvaluationContext context = new EvaluationContext(ZoneId.of(zone), DateOrder.UNSPECIFIED, 0);
+      for (Type type : List.of(Type.TIMESTAMP, Type.TIMESTAMPTZ)) {
+        Variable timestamp = new Variable(0, "timestamp", type);
+        for (String unit :
+            "second minute hour day week month quarter year century dow doy isoyear epoch"
+                .split(" ", -1)) {
+          List<Expression> arguments =
+              List.of(new Expression.Constant(Type.TEXT, Value.of(unit)), timestamp);
+          assertRowKernelAgreement(
+              FunctionCatalog.resolveFunction("extract", arguments), timestamp, context);
+          assertRowKernelAgreement(
+              FunctionCatalog.resolveFunction("date_part", arguments), timestamp, context);
+          if (!unit.matches("do.|isoyear|epoch")) {
+            assertRowKernelAgreement(
+                FunctionCatalog.resolveFunction("date_trunc", arguments), timestamp, context);
+          }
+        }
+        Expression interval =
+            new Expression.Constant(
+                Type.INTERVAL,
+                new TextCodec(ZoneOffset.UTC, DateOrder.UNSPECIFIED)
+                    .parse(Type.INTERVAL, "13 months -2 days 25 hours"));
+        for (String operator : List.of("+", "-")) {
+          assertRowKernelAgreement(
+              FunctionCatalog.resolveOperator(operator, List.of(timestamp, interval)),
+              timestamp,
+              context);
+        }
+      }
+    }
+  }
+
+  private void assertRowKernelAgreement(
+      Expression expression, Variable timestamp, EvaluationContext context) {
+    Expression.Call call = (Expression.Call) expression;
+    Evaluator evaluator = ExpressionCompiler.compile(call, List.of(timestamp), context);
+    for (long firstDate : new long[] {-720_000, -200, 17_000}) {
+      long[] values =
+          random
+              .longs(
+                  2000,
+                  firstDate * DateTimes.MICROSECONDS_PER_DAY,
+                  (firstDate + 1200) * DateTimes.MICROSECONDS_PER_DAY)
+              .toArray();
+      boolean[] nulls = new boolean[values.length];
+      nulls[7] = true;
+      values[7] = Long.MAX_VALUE;
+      Batch batch = new Batch(values.length, new LongColumn(values, nulls));
+      ColumnVector expected =
+          RowKernel.createForCall(call, context)
+              .apply(
+                  values.length,
+                  call.arguments().stream()
+                      .map(
+                          argument ->
+                              ExpressionCompiler.compile(argument, List.of(timestamp), context)
+                                  .evaluate(batch))
+                      .toArray(ColumnVector[]::new));
+      assertThat(
+              IntStream.range(0, values.length)
+                  .mapToObj(evaluator.evaluate(batch)::getValue)
+                  .toList())
+          .as("%s in %s", call, context.timeZone())
+          .isEqualTo(IntStream.range(0, values.length).mapToObj(expected::getValue).toList());
+    }
   }
 
   private static void assertAgreement(

@@ -84,7 +84,16 @@ public final class Optimizer {
     // The target of a modification must be scanned exactly once.
     if (targetScanId.isEmpty()) {
       root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));
+      root =
+          runPass(
+              "WindowAggregateJoiner", root, plan -> WindowAggregateJoiner.rewrite(plan, context));
+      root =
+          runPass(
+              "DisjunctiveJoinRewriter",
+              root,
+              plan -> DisjunctiveJoinRewriter.rewrite(plan, context));
     }
+    root = runPass("UnnestedArrayReuse", root, plan -> UnnestedArrayReuse.rewrite(plan, context));
     // The passes above read only a join's condition, so keys are extracted last.
     return runPass(
         "HashJoinPlanner", root, plan -> HashJoinPlanner.rewrite(plan, context, targetScanId));

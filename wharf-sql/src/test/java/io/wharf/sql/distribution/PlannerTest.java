@@ -104,6 +104,37 @@ class PlannerTest {
   }
 
   @Test
+  void aggregatesWholePartitionsWithoutAWindow() {
+    assertThat(
+            collect(
+                plan(
+                    "SELECT charge / sum(charge) OVER (), max(id) OVER (PARTITION BY hub_id) FROM shipments"),
+                PlanNode.Window.class))
+        .isEmpty();
+  }
+
+  @Test
+  void hashesAJoinOnAlternativeEqualities() {
+    assertThat(
+            collect(
+                plan(
+                    "SELECT count(*) FROM shipments s JOIN customers c ON s.customer_id = c.customer_id OR hub_id = region"),
+                PlanNode.Join.class))
+        .singleElement()
+        .satisfies(join -> assertThat(join.keys()).hasSize(2));
+  }
+
+  @Test
+  void computesAnUnnestedArrayOnce() {
+    assertThat(
+            String.join(
+                "\n",
+                explain(
+                    "SELECT tag FROM shipments, unnest(string_to_array(note, ',')) tag WHERE tag <> ''")))
+        .containsOnlyOnce("string_to_array");
+  }
+
+  @Test
   void keepsTopRowsBeforeGatheringThem() {
     DistributedPlan plan = plan("SELECT id + 1 FROM shipments ORDER BY charge LIMIT 10 OFFSET 5");
 

@@ -22,3 +22,32 @@ SELECT written::date, TIMESTAMP '01/02/2026 10:00' FROM t; -- rows: 2026-06-05|2
 SET DateStyle = 'ISO, MDY';
 UPDATE t SET day = DEFAULT;
 SELECT t.day, v.* FROM t, v; -- rows: 2026-04-03|2026-02-01|2026-02-01
+
+-- case: a DateStyle without an order keeps the present one
+SET DateStyle = 'ISO, DMY';
+SET DateStyle = 'ISO';
+SELECT current_setting('DateStyle'), DATE '01/02/2026'; -- rows: ISO, DMY|2026-02-01
+
+-- Wharf-only case: a cached result is not reused under another DateStyle
+CREATE TABLE t AS SELECT '01/02/2026' AS written FROM generate_series(1, 100000);
+SET DateStyle = 'ISO, DMY';
+SELECT max(written::date) FROM t; -- rows: 2026-02-01
+SELECT max(written::date) FROM t; -- rows: 2026-02-01
+SELECT max(written::date) FROM t; -- rows: 2026-02-01
+SET DateStyle = 'ISO, MDY';
+SELECT max(written::date) FROM t; -- error: 22007
+
+-- case: a column or a cast rounds fractional seconds to its precision, and a comparison does not
+CREATE TABLE t (id integer, a timestamp(0), b time(2), c timestamptz(3));
+INSERT INTO t VALUES (1, '2026-01-01 10:00:00.5', '10:00:00.126', '2026-01-01 10:00:00.1236');
+INSERT INTO t SELECT 2, x, x, x FROM (SELECT TIMESTAMP '1999-01-01 10:00:00.5' AS x) s;
+SELECT a, b, c FROM t ORDER BY id; -- rows: 2026-01-01 10:00:01|10:00:00.13|2026-01-01 10:00:00.124+00 1999-01-01 10:00:00|10:00:00.5|1999-01-01 10:00:00.5+00
+SELECT id FROM t WHERE a = '2026-01-01 10:00:00.9' OR b IN ('10:00:00.131', '11:00') OR c <= '1999-01-01 10:00:00.4999'; -- rows:
+SELECT a + interval '0.25 s', greatest(a, '2027-01-01 00:00:00.25'), lag(a, 5, '2027-01-01 00:00:00.25') OVER (), c::timestamp(1) FROM t WHERE id = 1; -- rows: 2026-01-01 10:00:01.25|2027-01-01 00:00:00.25|2027-01-01 00:00:00.25|2026-01-01 10:00:00.1
+SELECT max(g) FROM t, generate_series(a, '2026-01-01 10:00:01.3', interval '0.25 s') g WHERE id = 1; -- rows: 2026-01-01 10:00:01.25
+UPDATE t SET a = a + interval '0.75 s' WHERE id = 1 RETURNING a; -- rows: 2026-01-01 10:00:02
+SELECT count(*) FROM t x JOIN t y ON x.a = date_trunc('second', y.c::timestamp); -- rows: 1
+CREATE TABLE plain AS SELECT max(a) AS a FROM t;
+MERGE INTO t USING plain p ON t.a = p.a WHEN MATCHED THEN DELETE; -- count: 1
+UPDATE plain SET a = '2026-01-01 00:00:00.25' RETURNING a; -- rows: 2026-01-01 00:00:00.25
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'a'; -- rows: timestamp(0) without time zone

@@ -51,3 +51,10 @@ SELECT (var_pop(n * 0.5) OVER (ORDER BY n ROWS 1 PRECEDING))::float8 FROM genera
 -- case: CREATE TABLE AS converts its own rows to the scale of the new column
 CREATE TABLE t AS SELECT 1234.56 AS literal, n * 0.5 AS product FROM generate_series(3, 3) AS g(n);
 SELECT literal::float8, product::float8 FROM t; -- rows: 1234.56|1.5
+
+-- case: CREATE TABLE AS keeps no declared precision through a function
+CREATE TABLE source AS SELECT 1::numeric(5,1) AS n, 'a'::varchar(2) AS s;
+CREATE TABLE t AS WITH c AS (SELECT n, max(n) AS a, max(s) AS s FROM source GROUP BY n)
+  SELECT n, a, -n AS b, abs(n) AS c, lag(n) OVER () AS d, (SELECT min(n) FROM source) AS e, s FROM c;
+UPDATE t SET n = 1.25, a = 1.25, b = 1.25, c = 1.25, d = 1.25, e = 1.25, s = 'long';
+TABLE t; -- rows: 1.3|1.25|1.25|1.25|1.25|1.25|long

@@ -210,3 +210,9 @@ SELECT CASE n
   WHEN 33 THEN (SELECT 33 / n FROM t) WHEN 34 THEN (SELECT 34 / n FROM t) WHEN 35 THEN (SELECT 35 / n FROM t)
   WHEN 36 THEN (SELECT 36 / n FROM t) WHEN 37 THEN (SELECT 37 / n FROM t) WHEN 38 THEN (SELECT 38 / n FROM t)
 END FROM t; -- rows: 1
+
+-- Wharf-only case: a FULL join refuses a subquery that is volatile for each pair of rows
+CREATE TABLE t AS SELECT 1 AS k;
+SELECT * FROM t a FULL JOIN t b ON a.k = b.k AND EXISTS (SELECT FROM t WHERE k = a.k AND random() < 0.5); -- error: 0A000
+SELECT * FROM t a FULL JOIN t b ON a.k = b.k AND random(0, 1) IN (SELECT k FROM t); -- error: 0A000
+SELECT * FROM t a FULL JOIN t b ON a.k = b.k AND a.k > (SELECT random() FROM t); -- rows: 1|1

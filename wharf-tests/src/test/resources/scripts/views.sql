@@ -87,3 +87,23 @@ SET TIME ZONE 'Asia/Tokyo';
 SELECT pg_sleep(0.01);
 INSERT INTO t (id) VALUES (1);
 SELECT t.fixed = at, v.fixed = at, called > at, noon FROM t, v, creation; -- rows: t|t|t|2026-07-01 21:00:00+09
+
+-- Wharf-only case: a rename gives no other column a name that a view uses
+CREATE TABLE t AS SELECT 1 AS id, 'public' AS nick, 'secret' AS passport;
+CREATE VIEW v AS SELECT nick FROM t;
+ALTER TABLE t RENAME nick TO old_nick;
+ALTER TABLE t RENAME passport TO nick;
+SELECT * FROM v; -- error: 42703
+ALTER TABLE t DROP old_nick;
+SELECT * FROM v; -- error: 42703
+ALTER TABLE t RENAME nick TO passport;
+ALTER TABLE t ADD nick text;
+SELECT * FROM v; -- rows: NULL
+
+-- case: a regclass literal is resolved at creation
+CREATE TABLE t (id integer);
+CREATE VIEW v AS SELECT attname FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0;
+CREATE SCHEMA other;
+CREATE TABLE other.t (note text);
+SET search_path = other, script;
+SELECT * FROM v; -- rows: id

@@ -17,6 +17,12 @@ public record ViewDefinition(
     List<String> columnNames,
     String queryText,
     @Nullable List<Source> sources) {
-  /** The columns that the FROM entry at the 0-based {@code offset} of the query's text had. */
-  public record Source(int offset, List<String> columnNames) {}
+  /**
+   * The columns that the FROM entry at the 0-based {@code offset} of the query's text had.
+   *
+   * @param tableId 0 unless the entry was a table
+   * @param fieldIds one for each column if the entry was a table, and otherwise empty
+   */
+  public record Source(
+      int offset, List<String> columnNames, long tableId, List<Integer> fieldIds) {}
 }

@@ -80,7 +80,7 @@ public final class TextCodec {
         output.appendBytes(scratch.getData(), 0, scratch.getLength());
       }
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
-          output.appendLong(dateTimeParser.parse(kind, data, start, end));
+          output.appendLong(type.roundMicroseconds(dateTimeParser.parse(kind, data, start, end)));
       case INTERVAL -> {
         IntervalParser.parse(Utf8.decode(data, start, end), wide);
         output.appendInt128(wide.getHigh(), wide.getLow());

@@ -40,6 +40,9 @@ public record PostgresType(int oid, String name, int length, int arrayOid) {
 
   /** Returns {@code atttypmod}, which is -1 for a type without modifiers. */
   public static int getModifier(Type type) {
+    if (type.isRounded()) {
+      return type.precision();
+    }
     if (type.precision() == 0 || type.isUnconstrained() || type.isArray()) {
       return -1;
     }

@@ -26,11 +26,15 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
      */
     UNCONSTRAINED,
     /** {@code char(n)}: a VARCHAR that is held without trailing spaces, and padded on output. */
-    BLANK_PADDED
+    BLANK_PADDED,
+    /** A time or a timestamp that rounds its input to {@code precision} fractional digits. */
+    ROUNDED
   }
 
   public static final int MAX_DECIMAL_PRECISION = 38;
   public static final int MAX_LONG_DECIMAL_PRECISION = 18;
+  public static final int MAX_SECOND_PRECISION = 6;
+  private static final long YEAR_2000_MICROSECONDS = 946_684_800_000_000L;
 
   public static final Type UNKNOWN = of(TypeKind.UNKNOWN);
   public static final Type BOOLEAN = of(TypeKind.BOOLEAN);
@@ -84,6 +88,21 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
 
   public boolean isUnconstrained() {
     return variant == Variant.UNCONSTRAINED;
+  }
+
+  public boolean isRounded() {
+    return variant == Variant.ROUNDED;
+  }
+
+  /** Rounds a value of this type to its precision: away from the year 2000, as PostgreSQL does. */
+  public long roundMicroseconds(long microseconds) {
+    if (!isRounded()) {
+      return microseconds;
+    }
+    long unit = Math.powExact(10L, MAX_SECOND_PRECISION - precision);
+    boolean roundsTiesUp = kind == TypeKind.TIME || microseconds >= YEAR_2000_MICROSECONDS;
+    return Math.floorDiv(Math.addExact(microseconds, unit / 2 - (roundsTiesUp ? 0 : 1)), unit)
+        * unit;
   }
 
   public boolean isBlankPadded() {
@@ -148,6 +167,6 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
       return "numeric(" + precision + "," + scale + ")";
     }
     String name = isBlankPadded() ? "character" : kind.getSqlName();
-    return precision == 0 || isArray() ? name : name + "(" + precision + ")";
+    return (precision == 0 && !isRounded()) || isArray() ? name : name + "(" + precision + ")";
   }
 }

@@ -129,7 +129,8 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
     }
   }
 
-  void requireOwner(ViewDefinition view) {
+  @Override
+  public void requireOwner(ViewDefinition view) {
     requireOnSchema(view.schemaName(), Privilege.USAGE);
     requireOwner(identifyView(view), "view " + view.name());
   }

@@ -95,7 +95,7 @@ public record Monitoring(
                 / 1e9);
   }
 
-  private static boolean isClientChange(Change change) {
+  static boolean isClientChange(Change change) {
     return switch (change) {
       case Change.Rewrite _,
           Change.Fold _,

@@ -218,12 +218,16 @@ public record Setting(
     return text;
   }
 
+  /**
+   * Returns "ISO" if {@code text} has no order, for which {@link Settings#with} keeps the present
+   * one.
+   */
   private static String normalizeDateStyle(String text) {
     String style = text.toUpperCase(Locale.ROOT);
     if (!style.matches("ISO|(ISO, *)?(MDY|DMY|YMD)")) {
       throw new IllegalArgumentException("expected ISO, with the order MDY, DMY or YMD");
     }
-    return "ISO, " + (style.equals("ISO") ? "MDY" : style.substring(style.length() - 3));
+    return style.equals("ISO") ? style : "ISO, " + style.substring(style.length() - 3);
   }
 
   private static String normalizeBoolean(String text) {

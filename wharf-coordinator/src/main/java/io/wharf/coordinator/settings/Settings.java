@@ -79,6 +79,9 @@ public final class Settings {
   }
 
   public Settings with(Setting setting, String value) {
+    if (setting.equals(Setting.DATE_STYLE) && value.equals("ISO")) {
+      return this;
+    }
     if (get(setting).equals(value)) {
       return this;
     }

@@ -84,9 +84,7 @@ final class CopyModification implements ModificationKind {
     try {
       FileImport files =
           new FileImport(
-              options.format() == CopyOptions.Format.PARQUET
-                  ? HiveLayout.listDataFiles(externalFiles, copy.location())
-                  : externalFiles.expand(copy.location()),
+              HiveLayout.listDataFiles(externalFiles, copy.location()),
               copy.fields(),
               copy.options());
       return new PlanInputs(tableInputs.fileLister(), LocalInputs.NONE, files);

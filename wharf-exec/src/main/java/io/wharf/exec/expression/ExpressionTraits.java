@@ -48,6 +48,7 @@ final class ExpressionTraits {
           && (target.isInteger() || source.precision() <= target.precision());
     }
     return source.equals(target)
+        || (source.isRounded() && target.equals(Type.of(source.kind())))
         || (source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE);
   }
 

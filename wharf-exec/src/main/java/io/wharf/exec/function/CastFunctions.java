@@ -69,7 +69,7 @@ final class CastFunctions {
   /** Returns a timestamptz value as the call's date or time type, in the session's time zone. */
   static void returnInstant(Invocation call, long instant) {
     if (call.getResultType().kind() == TypeKind.TIMESTAMPTZ) {
-      call.returnLong(instant);
+      call.returnLong(call.getResultType().roundMicroseconds(instant));
     } else {
       returnLocalTimestamp(call, DateTimes.requireTimestamp(call.getZone().toLocal(instant)));
     }
@@ -78,12 +78,14 @@ final class CastFunctions {
   /** Returns a timestamp value as the call's date or time type, in the session's time zone. */
   static void returnLocalTimestamp(Invocation call, long timestamp) {
     call.returnLong(
-        switch (call.getResultType().kind()) {
-          case DATE -> DateTimes.getDate(timestamp);
-          case TIME -> DateTimes.getTime(timestamp);
-          case TIMESTAMPTZ -> call.getZone().toUtc(timestamp);
-          default -> timestamp;
-        });
+        call.getResultType()
+            .roundMicroseconds(
+                switch (call.getResultType().kind()) {
+                  case DATE -> DateTimes.getDate(timestamp);
+                  case TIME -> DateTimes.getTime(timestamp);
+                  case TIMESTAMPTZ -> call.getZone().toUtc(timestamp);
+                  default -> timestamp;
+                }));
   }
 
   private static void convertToString(Invocation call, boolean truncates) {

@@ -19,6 +19,7 @@ import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.text.Utf8;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
@@ -93,7 +94,7 @@ final class ColumnImport {
     }
     // INT96 is in UTC then, as in an adopted file, whatever the session's time zone.
     boolean isInstant =
-        field.type().equals(Type.TIMESTAMPTZ) && column.isReadableAs(Type.TIMESTAMPTZ);
+        field.type().kind() == TypeKind.TIMESTAMPTZ && column.isReadableAs(Type.TIMESTAMPTZ);
     return compileCast(isInstant ? Type.TIMESTAMPTZ : column.getType())::evaluate;
   }
 

@@ -23,6 +23,10 @@ final class AccessChecker {
     this.policy = policy;
   }
 
+  void requireOwner(ViewDefinition view) {
+    policy.requireOwner(view);
+  }
+
   void require(TableDefinition table, Privilege... privileges) {
     for (Privilege privilege : privileges) {
       policy.requirePrivilege(table, privilege);

@@ -13,12 +13,17 @@ public interface AccessPolicy {
         public void requirePrivilege(TableDefinition table, Privilege privilege) {}
 
         @Override
+        public void requireOwner(ViewDefinition view) {}
+
+        @Override
         public AccessPolicy enterView(ViewDefinition view) {
           return this;
         }
       };
 
   void requirePrivilege(TableDefinition table, Privilege privilege);
+
+  void requireOwner(ViewDefinition view);
 
   /** Requires SELECT on {@code view}, and returns the policy for its query: that of its owner. */
   AccessPolicy enterView(ViewDefinition view);

@@ -14,7 +14,6 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
-import io.wharf.type.Decimals;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -147,12 +146,12 @@ final class DefinitionBinder {
     if (definition == null) {
       return new BoundStatement.NoOperation("CREATE TABLE AS");
     }
+    ResultColumnTypes types = new ResultColumnTypes(query.plan());
     query
         .columns()
         .forEach(
             column ->
-                definition.addColumn(
-                    column.name(), Decimals.toColumnType(column.value().type()), true));
+                definition.addColumn(column.name(), types.getColumnType(column.value()), true));
     create.header().options().forEach(definition::setOption);
     TableDefinition table = definition.build();
     if (!create.withData()) {
@@ -204,6 +203,7 @@ final class DefinitionBinder {
     if (!create.orReplace()) {
       checkNameAvailable(schemaName, name);
     } else if (existing instanceof Catalog.View(ViewDefinition replaced)) {
+      state.getAccess().requireOwner(replaced);
       StoredDefinitions.checkReplacement(replaced, query.columns(), state.getContext());
     } else if (existing != null) {
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", name);

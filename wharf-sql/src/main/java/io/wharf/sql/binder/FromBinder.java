@@ -83,6 +83,7 @@ final class FromBinder {
               .selectVisibleColumns(
                   call.position(),
                   call.name(),
+                  null,
                   state
                       .getRelations()
                       .bindWithoutRecording(() -> HistoryBinder.bindChanges(call, state)));

@@ -68,7 +68,13 @@ final class RelationBinder {
               exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
         };
     return createSource(
-        state.getRelations().selectVisibleColumns(name.position(), name.name(), relation),
+        state
+            .getRelations()
+            .selectVisibleColumns(
+                name.position(),
+                name.name(),
+                match.relation() instanceof Catalog.Table(TableDefinition table) ? table : null,
+                relation),
         match.schemaName(),
         reference);
   }

@@ -108,11 +108,13 @@ final class RelationResolver {
   /**
    * Returns {@code relation}, the FROM entry at {@code position}, as the text being bound sees it.
    */
-  BoundQuery selectVisibleColumns(int position, String relationName, BoundQuery relation) {
+  BoundQuery selectVisibleColumns(
+      int position, String relationName, @Nullable TableDefinition table, BoundQuery relation) {
     return viewSources == null
         ? relation
         : new BoundQuery(
-            relation.plan(), viewSources.selectColumns(position, relationName, relation.columns()));
+            relation.plan(),
+            viewSources.selectColumns(position, relationName, table, relation.columns()));
   }
 
   /**

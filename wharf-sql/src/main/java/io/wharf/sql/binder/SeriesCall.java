@@ -5,7 +5,6 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.CastContext;
 import io.wharf.sql.function.Coercions;
@@ -65,8 +64,8 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
         || !convertAll(arguments.subList(2, 3), Type.INTERVAL)) {
       return null;
     }
-    List<Type> types = Expressions.getTypes(bounds);
-    return types.contains(Type.TIMESTAMP) && !types.contains(Type.TIMESTAMPTZ)
+    List<TypeKind> kinds = Lists.mapAll(bounds, bound -> bound.type().kind());
+    return kinds.contains(TypeKind.TIMESTAMP) && !kinds.contains(TypeKind.TIMESTAMPTZ)
         ? Type.TIMESTAMP
         : Type.TIMESTAMPTZ;
   }

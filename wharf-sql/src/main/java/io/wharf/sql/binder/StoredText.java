@@ -3,6 +3,8 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.expression.Expressions;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rewrites the SQL text of a view or a default so that it means the same in every session. It
  * observes the binding of that text, then adds schema names, and replaces each literal that depends
- * on the time zone, DateStyle or the clock by its value. Not thread-safe.
+ * on the time zone, DateStyle, the search path or the clock by its value. Not thread-safe.
  */
 final class StoredText {
   /**
@@ -58,7 +60,23 @@ final class StoredText {
         unconverted.remove(value);
       }
     }
+    if (expression instanceof Expr.Cast(Expr.Literal literal, TypeName type, _)
+        && type.name().equals("regclass")
+        && relations.isInStatementText()
+        && literal.kind() == Expr.LiteralKind.STRING
+        && !literal.text().matches("\\d+")) {
+      QualifiedName name = Parser.parseName(literal.text());
+      String schemaName =
+          relations
+              .bindWithoutRecording(() -> relations.resolveRelation(name, context.getCatalog()))
+              .schemaName();
+      evaluatedTexts.put(literal, quoteIdentifier(schemaName) + "." + quoteIdentifier(name.name()));
+    }
     observeConversions(bound);
+  }
+
+  private static String quoteIdentifier(String name) {
+    return "\"" + name.replace("\"", "\"\"") + "\"";
   }
 
   void observeLiteral(Value value, Expr.Literal literal, int elementIndex) {
@@ -94,7 +112,9 @@ final class StoredText {
           int offset = literal.position() - 1;
           editsByOffset.put(
               offset,
-              new Edit(Parser.measureFirstToken(text.substring(offset)), "'" + value + "'"));
+              new Edit(
+                  Parser.measureFirstToken(text.substring(offset)),
+                  "'" + value.replace("'", "''") + "'"));
         });
     for (RelationResolver.Reference reference : relations.getReferences()) {
       if (reference.schemaName().equals(context.getTemporarySchemaName())) {
@@ -106,7 +126,7 @@ final class StoredText {
       if (reference.name().schemaName() == null) {
         editsByOffset.put(
             reference.name().position() - 1,
-            new Edit(0, "\"" + reference.schemaName().replace("\"", "\"\"") + "\"."));
+            new Edit(0, quoteIdentifier(reference.schemaName()) + "."));
       }
     }
     StringBuilder result = new StringBuilder(text);

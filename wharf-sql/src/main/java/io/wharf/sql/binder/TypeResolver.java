@@ -16,7 +16,6 @@ import java.util.regex.Pattern;
 final class TypeResolver {
 
   private static final int MAX_VARCHAR_LENGTH = 10_485_760;
-  private static final int FRACTIONAL_SECOND_DIGITS = 6;
   private static final Pattern UNSUPPORTED_TYPES =
       Pattern.compile(
           "jsonb?|xml|(small|big)?serial[248]?|timetz|(var)?bit|money|inet|cidr|macaddr8?|point|line"
@@ -39,10 +38,10 @@ final class TypeResolver {
         case "numeric" -> resolveNumeric(type);
         case "varchar" -> resolveVarchar(type);
         case "bpchar" -> Type.character(resolveVarchar(type).precision());
-        case "time" -> checkModifierCount(type, 1, Type.TIME);
-        case "timestamp" -> checkModifierCount(type, 1, Type.TIMESTAMP);
-        case "timestamptz" -> checkModifierCount(type, 1, Type.TIMESTAMPTZ);
-        case "interval" -> checkModifierCount(type, 1, Type.INTERVAL);
+        case "time" -> resolveSecondPrecision(type, Type.TIME);
+        case "timestamp" -> resolveSecondPrecision(type, Type.TIMESTAMP);
+        case "timestamptz" -> resolveSecondPrecision(type, Type.TIMESTAMPTZ);
+        case "interval" -> resolveSecondPrecision(type, Type.INTERVAL);
         default -> checkModifierCount(type, 0, resolvePlainType(type.name()));
       };
     } catch (WharfException e) {
@@ -70,15 +69,6 @@ final class TypeResolver {
     if (type.isArray() && type.kind() == operand.type().kind()) {
       // An array of numerics keeps the scale of its elements.
       return operand;
-    }
-    if (type.precision() == 0
-        && !typeName.modifiers().isEmpty()
-        && typeName.modifiers().getFirst() < FRACTIONAL_SECOND_DIGITS) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a cast to %s(%d) is not supported: use date_trunc",
-          typeName.name(),
-          typeName.modifiers().getFirst());
     }
     return Coercions.coerce(operand, type, CastContext.EXPLICIT);
   }
@@ -112,6 +102,22 @@ final class TypeResolver {
             type,
             2,
             Type.decimal(modifiers.getFirst(), modifiers.size() > 1 ? modifiers.get(1) : 0));
+  }
+
+  private static Type resolveSecondPrecision(TypeName name, Type plainType) {
+    Type type = checkModifierCount(name, 1, plainType);
+    if (name.modifiers().isEmpty() || name.modifiers().getFirst() >= Type.MAX_SECOND_PRECISION) {
+      return type;
+    }
+    int precision = name.modifiers().getFirst();
+    if (precision < 0 || type.equals(Type.INTERVAL)) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "type %s(%d) is not supported: use date_trunc",
+          name.name(),
+          precision);
+    }
+    return new Type(type.kind(), precision, 0, Type.Variant.ROUNDED);
   }
 
   private static Type resolveVarchar(TypeName type) {

@@ -292,6 +292,7 @@ public final class Coercions {
         switch (common.kind()) {
           case DECIMAL -> getCommonNumericType(operands);
           case UNKNOWN, VARCHAR -> Type.TEXT;
+          case TIME, TIMESTAMP, TIMESTAMPTZ -> Type.of(common.kind());
           default -> common;
         };
     return Lists.mapAll(

@@ -96,10 +96,23 @@ final class SubqueryRemover {
    * Neither input of a FULL join can be lateral, so each subquery becomes a column of one input.
    */
   private PlanNode rewriteFullJoin(Join join) {
+    if (Expressions.containsMatch(join.condition(), SubqueryRemover::isVolatileForEachRow)) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a subquery cannot call a volatile function for each pair of rows in the ON condition of a FULL"
+              + " join, or of a MERGE with both NOT MATCHED and NOT MATCHED BY SOURCE actions");
+    }
     SubqueryJoiner left = new SubqueryJoiner(join.left(), context);
     SubqueryJoiner right = new SubqueryJoiner(join.right(), context);
     Expression condition = joinWithInputs(join.condition(), left, right);
     return createJoin(JoinKind.FULL, left.getPlan(), right.getPlan(), condition);
+  }
+
+  private static boolean isVolatileForEachRow(Expression expression) {
+    return expression instanceof Subquery subquery
+        && ((subquery.test() != null && ExpressionAnalysis.isVolatile(subquery.test()))
+            || (Plans.containsVolatileCall(subquery.plan())
+                && !PlanVariables.collectFree(subquery.plan()).isEmpty()));
   }
 
   private static Expression joinWithInputs(

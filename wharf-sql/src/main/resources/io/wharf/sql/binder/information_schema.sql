@@ -40,7 +40,7 @@ SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.nam
     AS numeric_precision_radix,
   CASE WHEN t.name = 'numeric' THEN (c.type_modifier::int - 4) & 65535
     WHEN t.name ~ '^int[248]' THEN 0 END AS numeric_scale,
-  CASE WHEN t.name = 'date' THEN 0 WHEN t.name ~ '^(time|interval)' THEN 6 END
+  CASE WHEN t.name = 'date' THEN 0 WHEN t.name ~ '^(time|interval)' THEN coalesce(nullif(c.type_modifier, -1)::int, 6) END
     AS datetime_precision,
   NULL::name AS collation_name, NULL::name AS domain_name, current_database() AS udt_catalog,
   'pg_catalog' AS udt_schema, t.name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated

@@ -93,7 +93,9 @@ public final class ParquetColumn {
               && stored.getPhysicalType() == target.getPhysicalType();
       case VARCHAR -> stored.isString() && target.holdsAnyString();
       // INT96 does not say whether it is an instant.
-      case TIMESTAMPTZ -> stored.equals(target) || getFormat().storedType() == StoredType.INT96;
+      case TIMESTAMPTZ ->
+          stored.kind() == target.kind() || getFormat().storedType() == StoredType.INT96;
+      case TIME, TIMESTAMP -> stored.kind() == target.kind();
       default -> stored.equals(target);
     };
   }

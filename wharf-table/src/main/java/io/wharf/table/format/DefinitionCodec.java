@@ -83,6 +83,8 @@ public final class DefinitionCodec {
                         Stored.ViewDefinition.Source.newBuilder()
                             .setOffset(source.offset())
                             .addAllColumnNames(source.columnNames())
+                            .setTableId(source.tableId())
+                            .addAllFieldIds(source.fieldIds())
                             .build()))
         .build();
   }
@@ -98,7 +100,10 @@ public final class DefinitionCodec {
                 view.getSourcesList(),
                 source ->
                     new ViewDefinition.Source(
-                        source.getOffset(), List.copyOf(source.getColumnNamesList())))
+                        source.getOffset(),
+                        List.copyOf(source.getColumnNamesList()),
+                        source.getTableId(),
+                        List.copyOf(source.getFieldIdsList())))
             : null);
   }
 

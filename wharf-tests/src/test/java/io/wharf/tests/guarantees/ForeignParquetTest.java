@@ -75,6 +75,22 @@ class ForeignParquetTest {
   }
 
   @Test
+  void copySkipsHiddenTextFiles() throws IOException {
+    for (String name : List.of("a.csv", ".a.csv", "_a.csv")) {
+      Files.writeString(directory.resolve(name), "1\n");
+    }
+    client.execute("CREATE TABLE t (id integer)");
+    assertThat(client.execute("COPY t FROM '" + directory + "/*.csv' (FORMAT csv)")).isOne();
+  }
+
+  @Test
+  void copyRoundsTimestampsToTheColumnsPrecision() throws IOException {
+    writeFile("a.parquet", "SELECT TIMESTAMP '2026-01-01 10:00:00.6' AS at");
+    client.execute("CREATE TABLE t (at timestamp(0))", formatCopy("a.parquet"));
+    assertThat(client.query("SELECT at::text FROM t")).isEqualTo("2026-01-01 10:00:01");
+  }
+
+  @Test
   void skipsHiddenFilesAndReadsEveryExtension() throws Exception {
     for (String name :
         List.of(

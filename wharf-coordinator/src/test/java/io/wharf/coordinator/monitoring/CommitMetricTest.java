@@ -1,0 +1,16 @@
+package io.wharf.coordinator.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.table.Change;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CommitMetricTest {
+  @Test
+  void countsErasureButNotIndexMaintenance() {
+    assertThat(Monitoring.isClientChange(new Change.Erase(1, 1))).isTrue();
+    assertThat(Monitoring.isClientChange(new Change.ReplaceIndexes(1, List.of(2L), null)))
+        .isFalse();
+  }
+}

@@ -52,7 +52,7 @@ final class StoredText {
   }
 
   void observeBinding(Expr expression, Expression bound) {
-    if (bound instanceof Constant(_, Value.BytesValue value)) {
+    if (bound instanceof Constant constant && constant.value() instanceof Value.BytesValue value) {
       if (expression instanceof Expr.Literal literal) {
         observeLiteral(value, literal, WHOLE_LITERAL);
       } else {

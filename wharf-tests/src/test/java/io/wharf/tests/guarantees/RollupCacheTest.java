@@ -1,5 +1,7 @@
 package io.wharf.tests.guarantees;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,12 +13,16 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinators' cache of partition states changes no answer. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RollupCacheTest {
   private static final int ROUND_COUNT = Integer.getInteger("wharf.rollupCache.rounds", 12);
   private static final int SEED = Integer.getInteger("wharf.rollupCache.seed", 1);
@@ -83,6 +89,8 @@ class RollupCacheTest {
     List<SqlClient> clients = List.of(client, cluster.connect(1));
     List<Reader> readers = new ArrayList<>();
     List<Long> versions = new ArrayList<>();
+    String usualRange = RANGES.get(random.nextInt(RANGES.size()));
+    clients.forEach(session -> assertSameAnswers(session, "events WHERE " + usualRange));
     double initialHitCount = readMetric("wharf_rollup_hits_total");
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {
@@ -90,7 +98,7 @@ class RollupCacheTest {
         clients.get(random.nextInt(2)).execute(drawStatement(random, versions));
       }
       if (random.nextInt(3) == 0) {
-        SqlClient reader = cluster.connect(random.nextInt(2));
+        SqlClient reader = cluster.connect(random.nextInt(4) / 3);
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM sites");
         if (random.nextInt(4) == 0) {
           reader.execute("DELETE FROM events WHERE id % 97 = 1");
@@ -100,8 +108,9 @@ class RollupCacheTest {
       if (random.nextInt(8) == 0) {
         client.execute("SET TIME ZONE '%s'".formatted(random.nextBoolean() ? "UTC" : "Asia/Tokyo"));
       }
-      String rows = "events WHERE " + RANGES.get(random.nextInt(RANGES.size()));
-      assertSameAnswers(clients.get(random.nextInt(2)), rows);
+      String range = random.nextInt(4) == 0 ? RANGES.get(random.nextInt(RANGES.size())) : usualRange;
+      String rows = "events WHERE " + range;
+      assertSameAnswers(clients.get(random.nextInt(4) / 3), rows);
       for (Reader reader : readers) {
         if (reader.endRound() == round) {
           assertSameAnswers(reader.client(), rows);
@@ -177,7 +186,44 @@ class RollupCacheTest {
   }
 
   @Test
-  void aPurgeAndADroppedTableLeaveNothing() {
+  void scansAPartitionWhoseChangedRowsCouldNotBeFetched() {
+    createEvents("day");
+    String query = "SELECT sum(id) FROM events WHERE id < 3";
+    cacheStates(query);
+    double discardedCount = readMetric("wharf_rollup_discarded_changes_total");
+    cluster.setInterceptor(
+        call -> {
+          if (call.objectName().endsWith(".parquet") && !call.writes(".parquet")) {
+            throw new WharfException(SqlState.DATA_CORRUPTED, "injected failure");
+          }
+          return call.action().call();
+        });
+
+    client.execute("INSERT INTO events (id, day) VALUES (-10, 1), (-20, 1)");
+    Concurrency.waitUntil(
+        "the fetch has failed",
+        () -> readMetric("wharf_rollup_discarded_changes_total") > discardedCount);
+    cluster.removeInterceptor();
+
+    assertCounts(query, DAY_COUNT, 0, 1);
+    assertThat(client.queryLong(query)).isEqualTo(-27);
+  }
+
+  @Test
+  void aDroppedTableLeavesNothing() {
+    createEvents("day");
+    cacheStates("SELECT kind, count(*) FROM events GROUP BY 1");
+    assertThat(readMetric("wharf_rollup_bytes")).isPositive();
+
+    client.execute("DELETE FROM events WHERE id = 8", "DROP TABLE events");
+
+    Concurrency.waitUntil("the cache is empty", () -> readMetric("wharf_rollup_bytes") == 0);
+  }
+
+  /** It runs last, because the committer may repeat the purge's eviction a moment later. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aPurgeLeavesNothing() {
     createEvents("day");
     String query = "SELECT kind, count(*) FROM events WHERE id = 7 GROUP BY 1";
     cacheStates(query);
@@ -186,10 +232,6 @@ class RollupCacheTest {
 
     cluster.connect(1).execute("VACUUM events");
     assertThat(readMetric("wharf_rollup_bytes")).isZero();
-
-    cacheStates(query);
-    client.execute("DELETE FROM events WHERE id = 8", "DROP TABLE events");
-    Concurrency.waitUntil("the cache is empty", () -> readMetric("wharf_rollup_bytes") == 0);
   }
 
   private void createEvents(String partitioning) {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.rollup;
 
+import java.util.concurrent.TimeUnit;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -23,8 +24,14 @@ final class ChangeFetcher {
   private static final int FILES_PER_FETCH = 32;
 
   private static final int ROWS_PER_FETCH = 32_768;
+
+  /** The limits of each queue. */
   private static final int MAX_CONCURRENT_FETCHES = 4;
-  private static final int MAX_QUEUED_REQUESTS = 4096;
+
+  private static final int MAX_QUEUED_REQUESTS = 1024;
+
+  /** Workers probably have the columns of a partition that was used this recently in memory. */
+  private static final long RECENT_USE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The budget, in files a second. So many rows count as one more file. */
   private static final int FILES_PER_SECOND = 2000;
@@ -37,21 +44,28 @@ final class ChangeFetcher {
 
   private record Fetched(TrackedTable table, List<PartitionChange> changes, long retainedBytes) {}
 
+  /** Guarded by the fetcher. */
+  private static final class FetchQueue {
+    final ArrayDeque<Request> requests = new ArrayDeque<>();
+    int runningCount;
+  }
+
   private final ChangeScanner scanner;
   private final long maxRetainedBytes;
   private final LongAdder discardedCount = new LongAdder();
 
   @GuardedBy("this")
-  private final ArrayDeque<Request> queue = new ArrayDeque<>();
+  private final FetchQueue recentQueue = new FetchQueue();
+
+  /** For the other partitions, whose reads of the store must not delay those of recent ones. */
+  @GuardedBy("this")
+  private final FetchQueue idleQueue = new FetchQueue();
 
   @GuardedBy("this")
   private final ArrayDeque<Fetched> retained = new ArrayDeque<>();
 
   @GuardedBy("this")
   private long retainedBytes;
-
-  @GuardedBy("this")
-  private int runningCount;
 
   @GuardedBy("this")
   private double availableFileCount = FILES_PER_SECOND * BURST_SECONDS;
@@ -75,18 +89,20 @@ final class ChangeFetcher {
     for (Request request :
         requests.stream().sorted(Comparator.comparingLong(Request::idleNanos)).toList()) {
       double cost = request.files().size() + (double) request.change().rowCount / ROWS_PER_FILE;
-      if (cost <= availableFileCount && queue.size() < MAX_QUEUED_REQUESTS) {
+FetchQueue queue = request.idleNanos() < RECENT_USE_NANOS ? recentQueue : idleQueue;
+      if (cost <= availableFileCount && queue.requests.size() < MAX_QUEUED_REQUESTS) {
         availableFileCount -= cost;
-        queue.addLast(request);
+        queue.requests.addLast(request);
       } else {
         discard(request);
       }
     }
-    startFetches();
+    startFetches(recentQueue);
+ startFetches(idleQueue);
   }
 
   synchronized int getRunningCount() {
-    return runningCount;
+    return recentQueue.runningCount + idleQueue.runningCount;
   }
 
   synchronized long getRetainedBytes() {
@@ -104,27 +120,27 @@ final class ChangeFetcher {
   }
 
   @GuardedBy("this")
-  private void startFetches() {
-    while (runningCount < MAX_CONCURRENT_FETCHES && !queue.isEmpty()) {
-      TrackedTable table = queue.getFirst().change().partition.table;
+  private void startFetches(FetchQueue queue) {
+    while (queue.runningCount < MAX_CONCURRENT_FETCHES && !queue.requests.isEmpty()) {
+      TrackedTable table = queue.requests.getFirst().change().partition.table;
       List<Request> requests = new ArrayList<>();
       int fileCount = 0;
       int rowCount = 0;
       while (fileCount < FILES_PER_FETCH
           && rowCount < ROWS_PER_FETCH
-          && !queue.isEmpty()
-          && queue.getFirst().change().partition.table.equals(table)) {
-        Request request = queue.removeFirst();
+          && !queue.requests.isEmpty()
+          && queue.requests.getFirst().change().partition.table.equals(table)) {
+        Request request = queue.requests.removeFirst();
         requests.add(request);
         fileCount += request.files().size();
         rowCount += request.change().rowCount;
       }
-      runningCount++;
-      Thread.startVirtualThread(() -> fetchRows(table, requests));
+      queue.runningCount++;
+      Thread.startVirtualThread(() -> fetchRows(queue, table, requests));
     }
   }
 
-  private void fetchRows(TrackedTable table, List<Request> requests) {
+  private void fetchRows(FetchQueue queue, TrackedTable table, List<Request> requests) {
     try {
       if (!table.isClosed()) {
         long bytes = scanner.readChanges(table, requests);
@@ -144,8 +160,8 @@ final class ChangeFetcher {
     } finally {
       requests.stream().filter(request -> !request.change().rows.isDone()).forEach(this::discard);
       synchronized (this) {
-        runningCount--;
-        startFetches();
+        queue.runningCount--;
+        startFetches(queue);
       }
     }
   }

@@ -19,6 +19,7 @@ final class PartitionChange {
   final Partition partition;
   final long sequence;
   final int rowCount;
+  final long creationNanos = System.nanoTime();
 
   /** Completes with an empty value if the rows could not be fetched. */
   final CompletableFuture<Optional<Rows>> rows = new CompletableFuture<>();

@@ -31,9 +31,10 @@ import org.slf4j.LoggerFactory;
 final class RollupLookup {
   private static final Logger LOGGER = LoggerFactory.getLogger(RollupLookup.class);
 
-  /** How long a query waits for changed rows, and for other queries' scans, before it scans. */
+  /** It counts from the commit, so that no query waits for a fetcher that has fallen behind. */
   private static final Duration FETCH_TIMEOUT = Duration.ofMillis(200);
 
+  /** How long a query waits for other queries' scans of its partitions. */
   private static final Duration SHARED_SCAN_TIMEOUT = Duration.ofSeconds(1);
 
   /** Bounds on the work of one query, which runs on one thread of the coordinator. */
@@ -80,14 +81,11 @@ final class RollupLookup {
     slots.forEach(slot -> slot.partition().recordUse(nowNanos));
     readEntries(slots);
     readEntries(awaitRunningScans());
-    if (sumStates(GroupStates::retainedBytes) > MAX_STATE_BYTES) {
-      return null;
-    }
     // Of more misses than one query may fetch, each query caches a part.
     List<RollupStore.Slot> misses =
         listMisses().stream().limit(MAX_STATE_BYTES / slots.getFirst().rollup().scanBytes).toList();
-    if (!misses.isEmpty() && !store.runScan(misses, () -> scanPartitions(misses))) {
-      misses.forEach(slot -> slot.rollup().isRejected = true);
+    if (!(misses.isEmpty() ? fitsLimits() : store.runScan(misses, () -> scanPartitions(misses)))) {
+      slots.forEach(slot -> slot.rollup().isRejected = true);
     }
     return statesBySlot.size() < slots.size()
         ? null
@@ -98,12 +96,16 @@ final class RollupLookup {
     return slots.stream().filter(slot -> !statesBySlot.containsKey(slot)).toList();
   }
 
+  private boolean fitsLimits() {
+    return sumStates(GroupStates::retainedBytes) <= MAX_STATE_BYTES
+        && statesBySlot.values().stream().allMatch(states -> states.retainedBytes() <= MAX_ENTRY_BYTES);
+  }
+
   private long sumStates(ToLongFunction<GroupStates> figure) {
     return statesBySlot.values().stream().mapToLong(figure).sum();
   }
 
   private void readEntries(List<RollupStore.Slot> candidates) {
-    long deadlineNanos = System.nanoTime() + FETCH_TIMEOUT.toNanos();
     List<RollupStore.Slot> outdated = new ArrayList<>();
     List<StateRunner.Update> updates = new ArrayList<>();
     for (RollupStore.Slot slot : candidates) {
@@ -112,7 +114,7 @@ final class RollupLookup {
         continue;
       }
       List<PartitionChange.Rows> rows =
-          awaitChangedRows(slot.partition(), entry.sequence(), deadlineNanos);
+          awaitChangedRows(slot.partition(), entry.sequence());
       if (rows != null && rows.isEmpty()) {
         statesBySlot.put(slot, entry.states());
       } else if (rows != null) {
@@ -127,7 +129,7 @@ final class RollupLookup {
 
   /** Returns the rows that differ from {@code entrySequence}, or null if any is unavailable. */
   private @Nullable List<PartitionChange.Rows> awaitChangedRows(
-      Partition partition, long entrySequence, long deadlineNanos) {
+      Partition partition, long entrySequence) {
     List<PartitionChange> changes = partition.findChanges(entrySequence, sequence);
     if (changes == null) {
       return null;
@@ -138,6 +140,7 @@ final class RollupLookup {
     }
     List<PartitionChange.Rows> allRows = new ArrayList<>();
     for (PartitionChange change : changes) {
+long deadlineNanos = change.creationNanos + FETCH_TIMEOUT.toNanos();
       PartitionChange.Rows rows =
           awaitCompletion(change.rows, deadlineNanos) ? change.rows.join().orElse(null) : null;
       if (rows == null || !rows.fields().containsAll(fields)) {
@@ -210,7 +213,7 @@ final class RollupLookup {
     for (int index = 0; index < misses.size(); index++) {
       statesBySlot.put(misses.get(index), results.get(index));
     }
-    if (results.stream().anyMatch(states -> states.retainedBytes() > MAX_ENTRY_BYTES)
+    if (!fitsLimits()
         || !GroupStates.reducesRows(
             sumStates(GroupStates::groupCount) / statesBySlot.size(),
             sumStates(GroupStates::rowCount) / statesBySlot.size())) {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.rollup;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.ResultCursor;
@@ -32,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the states of one {@link RollupPlan} for one query, from files or from changed rows. */
 final class StateRunner {
-  /** States beyond this size are not read, since they could not be cached. */
-  private static final long MAX_AGGREGATOR_BYTES = 4 << 20;
+  /** Of all aggregators together. Further states are not read, since they could not be cached. */
+  private static final long MAX_AGGREGATOR_BYTES = 64 << 20;
 
   /** The rows that lead from an entry's {@code states} to a query's snapshot. */
   record Update(GroupStates states, List<PartitionChange.Rows> changes, boolean isBackward) {}
@@ -140,7 +141,7 @@ final class StateRunner {
     PartitionSplitter splitter = new PartitionSplitter(tagged.tags(), columns);
     Gatherer[] gatherers = Gatherer.createArray(stateColumns.length);
     Map<List<Value>, GroupedAggregator> groups = new HashMap<>();
-    AtomicBoolean isTooLarge = new AtomicBoolean();
+    AtomicLong retainedBytes = new AtomicLong();
     try (Execution execution = statement.executor().apply(fragments, inputs)) {
       ResultCursor cursor = execution.openCursor();
       for (Batch batch = cursor.nextBatch(); batch != null; batch = cursor.nextBatch()) {
@@ -150,12 +151,11 @@ final class StateRunner {
             (tags, rows, offset, count) -> {
               GroupedAggregator aggregator =
                   groups.computeIfAbsent(tags, _ -> new GroupedAggregator(plan.extended()));
+long previousBytes = aggregator.getRetainedBytes();
               aggregator.addStates(Gatherer.gatherBatch(gatherers, states, rows, offset, count));
-              if (aggregator.getRetainedBytes() > MAX_AGGREGATOR_BYTES) {
-                isTooLarge.set(true);
-              }
+retainedBytes.addAndGet(aggregator.getRetainedBytes() - previousBytes);
             });
-        if (isTooLarge.get()) {
+        if (retainedBytes.get() > MAX_AGGREGATOR_BYTES) {
           return null;
         }
       }

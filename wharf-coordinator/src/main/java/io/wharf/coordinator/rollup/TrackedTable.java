@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: it lists every partition that has had a row in that time.
  */
 final class TrackedTable {
-  /** A query visits every partition. */
-  private static final int MAX_PARTITION_COUNT = 10_000;
+  /** A query visits every partition, and may have an aggregator for each. */
+  private static final int MAX_PARTITION_COUNT = 4096;
 
   final TableDefinition definition;
   final long startSequence;

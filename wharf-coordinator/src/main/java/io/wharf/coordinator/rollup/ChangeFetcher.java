@@ -1,6 +1,5 @@
 package io.wharf.coordinator.rollup;
 
-import java.util.concurrent.TimeUnit;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,7 +89,7 @@ final class ChangeFetcher {
     for (Request request :
         requests.stream().sorted(Comparator.comparingLong(Request::idleNanos)).toList()) {
       double cost = request.files().size() + (double) request.change().rowCount / ROWS_PER_FILE;
-FetchQueue queue = request.idleNanos() < RECENT_USE_NANOS ? recentQueue : idleQueue;
+      FetchQueue queue = request.idleNanos() < RECENT_USE_NANOS ? recentQueue : idleQueue;
       if (cost <= availableFileCount && queue.requests.size() < MAX_QUEUED_REQUESTS) {
         availableFileCount -= cost;
         queue.requests.addLast(request);
@@ -98,7 +98,7 @@ FetchQueue queue = request.idleNanos() < RECENT_USE_NANOS ? recentQueue : idleQu
       }
     }
     startFetches(recentQueue);
- startFetches(idleQueue);
+    startFetches(idleQueue);
   }
 
   synchronized int getRunningCount() {

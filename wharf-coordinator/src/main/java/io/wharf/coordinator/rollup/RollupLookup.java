@@ -98,7 +98,8 @@ final class RollupLookup {
 
   private boolean fitsLimits() {
     return sumStates(GroupStates::retainedBytes) <= MAX_STATE_BYTES
-        && statesBySlot.values().stream().allMatch(states -> states.retainedBytes() <= MAX_ENTRY_BYTES);
+        && statesBySlot.values().stream()
+            .allMatch(states -> states.retainedBytes() <= MAX_ENTRY_BYTES);
   }
 
   private long sumStates(ToLongFunction<GroupStates> figure) {
@@ -113,8 +114,7 @@ final class RollupLookup {
       if (entry == null) {
         continue;
       }
-      List<PartitionChange.Rows> rows =
-          awaitChangedRows(slot.partition(), entry.sequence());
+      List<PartitionChange.Rows> rows = awaitChangedRows(slot.partition(), entry.sequence());
       if (rows != null && rows.isEmpty()) {
         statesBySlot.put(slot, entry.states());
       } else if (rows != null) {
@@ -140,7 +140,7 @@ final class RollupLookup {
     }
     List<PartitionChange.Rows> allRows = new ArrayList<>();
     for (PartitionChange change : changes) {
-long deadlineNanos = change.creationNanos + FETCH_TIMEOUT.toNanos();
+      long deadlineNanos = change.creationNanos + FETCH_TIMEOUT.toNanos();
       PartitionChange.Rows rows =
           awaitCompletion(change.rows, deadlineNanos) ? change.rows.join().orElse(null) : null;
       if (rows == null || !rows.fields().containsAll(fields)) {

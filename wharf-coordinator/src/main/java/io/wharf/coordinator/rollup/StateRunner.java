@@ -1,6 +1,5 @@
 package io.wharf.coordinator.rollup;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.ResultCursor;
@@ -28,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the states of one {@link RollupPlan} for one query, from files or from changed rows. */
@@ -151,9 +150,9 @@ final class StateRunner {
             (tags, rows, offset, count) -> {
               GroupedAggregator aggregator =
                   groups.computeIfAbsent(tags, _ -> new GroupedAggregator(plan.extended()));
-long previousBytes = aggregator.getRetainedBytes();
+              long previousBytes = aggregator.getRetainedBytes();
               aggregator.addStates(Gatherer.gatherBatch(gatherers, states, rows, offset, count));
-retainedBytes.addAndGet(aggregator.getRetainedBytes() - previousBytes);
+              retainedBytes.addAndGet(aggregator.getRetainedBytes() - previousBytes);
             });
         if (retainedBytes.get() > MAX_AGGREGATOR_BYTES) {
           return null;

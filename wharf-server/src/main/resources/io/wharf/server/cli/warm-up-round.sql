@@ -2,6 +2,7 @@
 SET wharf.result_cache = on;
 SELECT few, count(*), sum(amount) FROM facts WHERE day >= DATE '2020-01-01' + :n % 2 GROUP BY 1;
 SELECT day, many, count(*), sum(amount), avg(small) FROM facts WHERE few = 'f' || :n % 2 GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT few, count(*), sum(amount), avg(small) FROM facts WHERE id >= 0 - :n GROUP BY 1;
 SET wharf.result_cache = off;
 SELECT few, count(*), sum(tiny), sum(small), sum(medium), max(id), count(moment) FROM facts GROUP BY 1;
 SELECT tiny, count(*), sum(medium), min(small), max(amount) FROM facts WHERE small > :n * 300 GROUP BY 1;

@@ -1,9 +1,9 @@
 package io.wharf.tests.guarantees;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -90,7 +90,9 @@ class RollupCacheTest {
     List<Reader> readers = new ArrayList<>();
     List<Long> versions = new ArrayList<>();
     String usualRange = RANGES.get(random.nextInt(RANGES.size()));
-    clients.forEach(session -> assertSameAnswers(session, "events WHERE " + usualRange));
+    for (int use = 0; use < 2; use++) {
+      clients.forEach(session -> assertSameAnswers(session, "events WHERE " + usualRange));
+    }
     double initialHitCount = readMetric("wharf_rollup_hits_total");
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {
@@ -108,7 +110,8 @@ class RollupCacheTest {
       if (random.nextInt(8) == 0) {
         client.execute("SET TIME ZONE '%s'".formatted(random.nextBoolean() ? "UTC" : "Asia/Tokyo"));
       }
-      String range = random.nextInt(4) == 0 ? RANGES.get(random.nextInt(RANGES.size())) : usualRange;
+      String range =
+          random.nextInt(4) == 0 ? RANGES.get(random.nextInt(RANGES.size())) : usualRange;
       String rows = "events WHERE " + range;
       assertSameAnswers(clients.get(random.nextInt(4) / 3), rows);
       for (Reader reader : readers) {
@@ -303,11 +306,7 @@ class RollupCacheTest {
       session.execute("SET wharf.result_cache = off");
       List<String> expected = session.queryRows(query);
       session.execute("SET wharf.result_cache = on");
-      for (int use = 0; use < 2; use++) {
-        assertThat(session.queryRows(query))
-            .as(query)
-            .containsExactlyInAnyOrderElementsOf(expected);
-      }
+      assertThat(session.queryRows(query)).as(query).containsExactlyInAnyOrderElementsOf(expected);
     }
   }
 

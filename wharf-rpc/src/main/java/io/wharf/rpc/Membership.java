@@ -142,6 +142,7 @@ public final class Membership implements AutoCloseable {
       // A coordinator that reaches no worker is probably cut off, so that time is no absence.
       boolean countsTick =
           !reachableMembers.isEmpty() || worker.silentTickCount.get() < SUSPICION_TICKS;
+      worker.decayLateness();
       int silentTickCount = worker.silentTickCount.addAndGet(countsTick ? 1 : 0);
       if (silentTickCount > FORGET_TICKS && !roster.workers().contains(worker.getProcess())) {
         workers.remove(worker.getAddress());

@@ -9,7 +9,20 @@ import org.jspecify.annotations.Nullable;
  * its lock, and any thread reads it.
  */
 public final class WorkerState {
+  /** The weight of one task in {@link #lateness}. */
+  private static final double LATENESS_WEIGHT = 0.03;
+
+  /** A worker that is avoided gets no task, so its lateness halves in about 20 s of ticks. */
+  private static final double LATENESS_DECAY = 0.9965;
+
+  /** A worker whose tasks are all late counts as this much slower. */
+  private static final double MAX_EXTRA_COST = 5;
+
   private final Roster.Entry process;
+
+  /** The recent fraction of its tasks that were stragglers. A race only loses a sample. */
+  private volatile double lateness;
+
   private final AtomicInteger runningTaskCount = new AtomicInteger();
 
   /** Null until the worker has answered a probe. */
@@ -66,6 +79,22 @@ public final class WorkerState {
 
   public void addRunningTasks(int count) {
     runningTaskCount.addAndGet(count);
+  }
+
+  /** Returns 1 for a worker that is never a straggler, and more for a slow or disturbed one. */
+  public double getRelativeCost() {
+    return 1 + MAX_EXTRA_COST * lateness;
+  }
+
+  /** Records whether a task took much longer than the others of its stage. */
+  public void recordTask(boolean wasLate) {
+    double previous = lateness;
+    lateness = previous + LATENESS_WEIGHT * ((wasLate ? 1 : 0) - previous);
+  }
+
+  void decayLateness() {
+    double previous = lateness;
+    lateness = previous * LATENESS_DECAY;
   }
 
   /** Records a reply to any request, which shows as well as a probe that the worker is alive. */

@@ -52,7 +52,10 @@ final class CacheReplicator {
   private static final double MIN_COMPLETE_FRACTION = 0.9;
 
   /** A copy that no query reads would lose its place in the cache unless it is sent again. */
-  private static final int REFRESH_ROUND_COUNT = 120;
+  private static final int REFRESH_ROUND_COUNT = 31;
+
+  /** Once the copies are complete, only one round in this many checks them. */
+  private static final int COMPLETE_ROUND_INTERVAL = 4;
 
   /** Further scans between two rounds are not counted. */
   private static final int MAX_SAMPLED_SCAN_COUNT = 256;
@@ -125,7 +128,8 @@ final class CacheReplicator {
     Roster roster = rosters.get();
     boolean isSettled = roster.version() == previousRoster.version();
     previousRoster = roster;
-    if (!hasHotFiles || !isSettled) {
+    boolean isComplete = replication.equals(new Membership.Replication(roster.version(), true));
+    if (!hasHotFiles || !isSettled || (isComplete && roundCount % COMPLETE_ROUND_INTERVAL != 0)) {
       return;
     }
     if (!assignment.getWorkers().equals(roster.listAddresses())) {

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.rpc.NodeAddress;
@@ -63,12 +65,27 @@ final class HedgingPolicy {
 
   /** Learns from {@code stage}, which has just become complete. */
   void recordEnd(Stage stage) {
-    if (stage.initialTaskCount < MIN_WIDE_STAGE_TASK_COUNT) {
+    if (stage.initialTaskCount >= MIN_WIDE_STAGE_TASK_COUNT) {
+      StageTimes times = requireNonNull(StageTimes.measure(stage));
       for (Task task : stage.tasks) {
-        if (canStartWarm(task)) {
-          getHistory(task).recordDuration(task.getResult().durationNanos());
-        }
+        recordTask(
+            task.getResult().node(),
+            task.getResult().durationNanos()
+                > WARM_DELAY_FACTOR * times.estimateMedianNanos(task) + MIN_WARM_DELAY_NANOS);
       }
+      return;
+    }
+    for (Task task : stage.tasks) {
+      if (canStartWarm(task)) {
+        getHistory(task).recordDuration(task.getResult().durationNanos());
+      }
+    }
+  }
+
+  private void recordTask(NodeAddress node, boolean wasLate) {
+    WorkerState worker = nodes.findWorker(node);
+    if (worker != null) {
+      worker.recordTask(wasLate);
     }
   }
 
@@ -93,6 +110,7 @@ final class HedgingPolicy {
             && budget.tryAcquire(elapsedNanos > URGENT_FACTOR * delayNanos)) {
           Set<NodeAddress> excluded = new HashSet<>(task.failedNodes);
           excluded.add(attempt.node);
+          recordTask(attempt.node, true);
           shares = nodes.moveShare(stage, task.getShare(), excluded);
           task.hedgeCount += shares.isEmpty() ? 1 : 0;
         }

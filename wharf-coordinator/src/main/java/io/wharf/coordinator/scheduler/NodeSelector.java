@@ -7,6 +7,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.FileVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,22 @@ final class NodeSelector {
 
   List<Membership.Member> listWorkers() {
     return membership.getReachableMembers();
+  }
+
+  /** Returns at least {@code count} workers, if there are that many, without the slowest fifth. */
+  List<Membership.Member> listFastWorkers(int count) {
+    List<Membership.Member> workers = listWorkers();
+    return workers.stream()
+        .map(
+            member -> {
+              WorkerState worker = findWorker(member.address());
+              return Map.entry(
+                  member, worker == null ? Double.MAX_VALUE : worker.getRelativeCost());
+            })
+        .sorted(Map.Entry.comparingByValue())
+        .limit(Math.max(count, workers.size() - workers.size() / 5))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns null for the coordinator, and for an unknown node. */

@@ -37,6 +37,9 @@ final class Router implements AutoCloseable {
   /** A worker keeps all of its files up to this multiple of the mean load. */
   private static final double MAX_RELATIVE_LOAD = 1.1;
 
+  /** A second copy has seen fewer queries, and so has fewer cached partial results. */
+  private static final double MOVED_FILE_COST = 1.4;
+
   /** The workers that cache a shard; null where there is none. */
   private record Holders(@Nullable WorkerState primary, @Nullable WorkerState secondary) {
     static final Holders NONE = new Holders(null, null);
@@ -71,7 +74,8 @@ final class Router implements AutoCloseable {
   /**
    * Divides {@code files} among the workers that are not {@code excluded}. Returns no share if
    * there is no such worker. A worker with more than its share of this scan and of other running
-   * tasks leaves files to their second copies, if those are warm.
+   * tasks leaves files to their second copies, if those are warm. So does one that is often a
+   * straggler.
    */
   Map<NodeAddress, List<FileVersion>> divideFiles(
       List<FileVersion> files, Set<NodeAddress> excluded) {
@@ -194,7 +198,8 @@ final class Router implements AutoCloseable {
     double maxRowCount = MAX_RELATIVE_LOAD * 2 * rowsPerRunningTask;
     for (WorkerState worker : List.copyOf(loads.keySet())) {
       Load load = requireNonNull(loads.get(worker));
-      if (load.rowCount <= maxRowCount || !worker.hasWarmReplicas()) {
+      double cost = worker.getRelativeCost();
+      if (cost * load.rowCount <= maxRowCount || !worker.hasWarmReplicas()) {
         continue;
       }
       load.files.removeIf(
@@ -205,7 +210,7 @@ final class Router implements AutoCloseable {
             // Small files are not replicated.
             if (secondary == null
                 || secondary.equals(worker)
-                || load.rowCount <= maxRowCount
+                || cost * load.rowCount <= maxRowCount
                 || FileBundler.isSmall(version.file())) {
               return false;
             }
@@ -215,7 +220,8 @@ final class Router implements AutoCloseable {
               other.rowCount = rowsPerRunningTask * secondary.getRunningTaskCount();
               loads.put(secondary, other);
             }
-            if (other.rowCount + MAX_RELATIVE_LOAD * rowCount >= load.rowCount) {
+            if (secondary.getRelativeCost() * (other.rowCount + MOVED_FILE_COST * rowCount)
+                >= cost * load.rowCount) {
               return false;
             }
             other.files.add(version);

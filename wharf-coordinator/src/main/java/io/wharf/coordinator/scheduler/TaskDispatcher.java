@@ -156,14 +156,17 @@ final class TaskDispatcher implements TaskCommands {
                 });
   }
 
-  /** Returns the member with the fewest running tasks. Ties rotate with the statement. */
+  /** Returns the fastest and least busy member. Ties rotate with the statement. */
   private static Call chooseRelay(List<Call> calls) {
     List<Call> rotated = new ArrayList<>(calls);
     Collections.rotate(rotated, calls.getFirst().attempt.getId().statementId().hashCode());
     return Collections.min(
         rotated,
-        Comparator.comparingInt(
-            call -> call.worker == null ? Integer.MAX_VALUE : call.worker.getRunningTaskCount()));
+        Comparator.comparingDouble(
+            call ->
+                call.worker == null
+                    ? Double.MAX_VALUE
+                    : call.worker.getRelativeCost() * (1 + call.worker.getRunningTaskCount())));
   }
 
   private void handleGroupReply(Call relay, List<Call> calls, RunTaskGroup.Reply group) {

@@ -300,11 +300,12 @@ final class TaskFactory {
     }
     int shareCount =
         Math.min(chooseConsumerCount(inputBytes, producerCount, bucketCount), workers.size());
+    List<Membership.Member> consumers = scheduler.getNodes().listFastWorkers(shareCount);
     List<Share> shares = new ArrayList<>();
-    for (int index = 0; index < shareCount; index++) {
+    for (int index = 0; index < shareCount && !consumers.isEmpty(); index++) {
       NodeAddress worker =
-          workers
-              .get(Math.floorMod((long) context.statementId().hashCode() + index, workers.size()))
+          consumers
+              .get(Math.floorMod((long) context.statementId().hashCode() + index, consumers.size()))
               .address();
       shares.add(
           Share.createWhole(worker, files, bucketCount, null)

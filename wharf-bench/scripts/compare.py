@@ -152,7 +152,7 @@ def find_rate(options, case):
 def run_wharf(options, cluster, case, result_file):
     shared_arguments, wharf_arguments, _ = CASES[case]
     arguments = f"{shared_arguments} {wharf_arguments} --vacuum".split() + cluster.get_url_arguments()
-    cluster.start("--pre-touch --cache-percent 0" if case == "cold" else "--pre-touch")
+    cluster.start("--cache-percent 0" if case == "cold" else "")
     killed_pids = cluster.find_pids(KILLED_NODES[case]) if case in KILLED_NODES else []
     if case in RATE_SOURCES:
         arguments.append(f"--rate={find_rate(options, case):.0f}")

@@ -91,6 +91,22 @@ public final class DeletedSet {
         : uniteBitmaps(bitmap, RoaringBitmap.bitmapOf(listedPositions));
   }
 
+  /** Returns in ascending order the inline positions that the subset {@code earlier} lacks. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the content would cost what this saves.
+  public int[] listAddedPositions(DeletedSet earlier) {
+    if (bitmap != earlier.bitmap) {
+      return subtractBitmap(inlinePositions(), earlier.inlinePositions());
+    }
+    int[] known = earlier.listedPositions;
+    int[] added = new int[listedPositions.length - known.length];
+    for (int i = 0, addedCount = 0; addedCount < added.length; i++) {
+      if (i - addedCount == known.length || listedPositions[i] != known[i - addedCount]) {
+        added[addedCount++] = listedPositions[i];
+      }
+    }
+    return added;
+  }
+
   public int getInlineCardinality() {
     return bitmap.getCardinality() + listedPositions.length;
   }
@@ -210,6 +226,26 @@ public final class DeletedSet {
       }
     }
     return union;
+  }
+
+  /** {@code earlier} is a subset of {@code later}, so containers of equal sizes are equal. */
+  private static int[] subtractBitmap(RoaringBitmap later, RoaringBitmap earlier) {
+    RoaringBitmap added = new RoaringBitmap();
+    ContainerPointer known = earlier.getContainerPointer();
+    for (ContainerPointer all = later.getContainerPointer();
+        all.getContainer() != null;
+        all.advance()) {
+      Container container = all.getContainer();
+      if (known.getContainer() == null || known.key() != all.key()) {
+        added.append(all.key(), container);
+        continue;
+      }
+      if (known.getCardinality() < all.getCardinality()) {
+        added.append(all.key(), container.andNot(known.getContainer()));
+      }
+      known.advance();
+    }
+    return added.toArray();
   }
 
   private static IllegalArgumentException createOverlapError() {

@@ -54,6 +54,14 @@ public final class ByteRanges {
     return length;
   }
 
+  public int findMaxLength(int rowCount) {
+    int length = 0;
+    for (int row = 0; row < rowCount; row++) {
+      length = Math.max(length, getEnd(row) - getStart(row));
+    }
+    return length;
+  }
+
   public long hashRow(int row) {
     return Hashing.hashBytes(data, getStart(row), getEnd(row));
   }

@@ -9,9 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import org.roaringbitmap.Container;
-import org.roaringbitmap.ContainerPointer;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The positions that recent versions of files added to their deleted sets, so that a task carries
@@ -84,32 +81,12 @@ final class RecentDeletions {
     if (previous.cardinality() == deleted.cardinality()) {
       return index;
     }
-    int[] added = subtract(deleted.inlinePositions(), previous.deleted().inlinePositions());
+    int[] added = deleted.listAddedPositions(previous.deleted());
     versions.add(++index, new Version(deleted, deleted.cardinality(), added));
     if (versions.size() <= VERSIONS_PER_FILE) {
       return index;
     }
     versions.removeFirst();
     return index - 1;
-  }
-
-  /** {@code earlier} is a subset of {@code later}, so containers of equal sizes are equal. */
-  private static int[] subtract(RoaringBitmap later, RoaringBitmap earlier) {
-    RoaringBitmap added = new RoaringBitmap();
-    ContainerPointer known = earlier.getContainerPointer();
-    for (ContainerPointer all = later.getContainerPointer();
-        all.getContainer() != null;
-        all.advance()) {
-      Container container = all.getContainer();
-      if (known.getContainer() == null || known.key() != all.key()) {
-        added.append(all.key(), container);
-        continue;
-      }
-      if (known.getCardinality() < all.getCardinality()) {
-        added.append(all.key(), container.andNot(known.getContainer()));
-      }
-      known.advance();
-    }
-    return added.toArray();
   }
 }

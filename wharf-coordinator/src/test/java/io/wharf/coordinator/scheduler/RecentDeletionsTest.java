@@ -22,10 +22,14 @@ class RecentDeletionsTest {
     RecentDeletions deletions = new RecentDeletions();
     RoaringBitmap positions = RoaringBitmap.bitmapOfRange(0, 20);
     List<DeletedSet> history = new ArrayList<>();
+    DeletedSet latest = DeletedSet.of(positions.clone());
     int deltaCount = 0;
     for (int round = 0; round < 500; round++) {
-      positions.add(random.nextInt(FILE.rowCount()));
-      history.add(DeletedSet.of(positions.clone()));
+      int position = random.nextInt(FILE.rowCount());
+      if (positions.checkedAdd(position)) {
+        latest = latest.addMarkers(DeletedSet.of(RoaringBitmap.bitmapOf(position)));
+      }
+      history.add(round % 7 == 0 ? DeletedSet.of(positions.clone()) : latest);
       DeletedSet current = history.get(Math.max(0, round - random.nextInt(4)));
       DeletedSet known = history.get(Math.max(0, round - random.nextInt(50)));
       RoaringBitmap added = new RoaringBitmap();

@@ -1,5 +1,6 @@
 package io.wharf.exec.join;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.vector.Batch;
@@ -23,7 +24,8 @@ final class BuildPages {
   private final Batch[] pages;
   private final int rowCount;
 
-  /** 0 until it is first needed. Racing threads compute equal values. */
+  /** 0 until it is first needed. */
+  @GuardedBy("this")
   private int maxGatherRowCount;
 
   BuildPages(List<Batch> pages) {
@@ -69,7 +71,7 @@ final class BuildPages {
   }
 
   /** Returns how many rows fit into one batch, even if each is a copy of the widest. */
-  int getMaxGatherRowCount() {
+  synchronized int getMaxGatherRowCount() {
     int count = maxGatherRowCount;
     if (count == 0) {
       long rowBytes = 1;
@@ -86,10 +88,7 @@ final class BuildPages {
     int length = 0;
     for (Batch page : pages) {
       if (page.getColumn(columnIndex) instanceof BytesColumn strings) {
-        ByteRanges ranges = new ByteRanges(strings);
-        for (int row = 0; row < page.rowCount(); row++) {
-          length = Math.max(length, ranges.getEnd(row) - ranges.getStart(row));
-        }
+        length = Math.max(length, new ByteRanges(strings).findMaxLength(page.rowCount()));
       }
     }
     return length;

@@ -70,13 +70,11 @@ final class ClusterOptions {
   List<String> jvmOptions = new ArrayList<>();
 
   /**
-   * Page faults on a growing heap stall queries for hundreds of milliseconds during a large MERGE.
-   * This is off because it takes the whole heap at once, about a second for each GiB: turn it on if
-   * the live data outgrows the part that {@link HeapSizer} touches. See journal/jvm.md.
+   * A lack of memory then shows at start-up. This is off because it takes about a second for each
+   * GiB, and {@link HeapSizer} gives the same latency. Turn it on to reserve memory beside other
+   * programs. See journal/jvm.md.
    */
-  @Option(
-      names = "--pre-touch",
-      description = "Allocates every heap at start-up, which shortens the latency tail.")
+  @Option(names = "--pre-touch", description = "Allocates every heap before its node starts.")
   boolean touchesHeap;
 
   @Mixin NodeOptions nodeOptions = new NodeOptions();

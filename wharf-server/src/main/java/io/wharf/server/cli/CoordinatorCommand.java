@@ -71,6 +71,7 @@ final class CoordinatorCommand extends NodeCommand {
     if (onlyChecks) {
       return 0;
     }
+    prepareHeap();
     Node node = Node.open(configuration);
     Coordinator coordinator =
         Coordinator.start(

@@ -6,33 +6,31 @@ import com.sun.management.VMOption;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.PeriodicTask;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
-import java.lang.ref.SoftReference;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 
 /**
  * Keeps queries from allocating memory that the process has never touched, which costs up to 1 ms
- * for each MiB on a virtual machine. It touches part of the heap at start-up, and sets the soft
- * heap limit so that ZGC reuses that part for as long as the live data fits. Left alone, ZGC fills
+ * for each MiB on a virtual machine. It populates the heap in the background, far ahead of the live
+ * data, and sets the soft heap limit so that ZGC reuses the populated part. Left alone, ZGC fills
  * the whole heap before it collects. See journal/jvm.md.
  */
 final class HeapSizer {
   private static final Duration INTERVAL = Duration.ofMillis(250);
-  private static final int TOUCHED_PERCENT = 40;
+  private static final int MIN_POPULATED_PERCENT = 40;
+
+  /** A large MERGE can multiply the live data within a second. */
+  private static final int POPULATED_BYTES_PER_LIVE_BYTE = 8;
 
   /** A collection that starts at the soft limit finishes within the committed memory. */
   private static final int SOFT_LIMIT_PERCENT = 85;
 
   private static final long MIN_HEADROOM_BYTES = 512L << 20;
-
-  /** ZGC never moves an array above 4 MiB. */
-  private static final int TOUCHED_ARRAY_BYTES = 8 << 20;
 
   /** What a node keeps resident outside its heap: code, metadata, stacks and network buffers. */
   private static final long NATIVE_MEMORY_BYTES = 448L << 20;
@@ -62,39 +60,31 @@ final class HeapSizer {
     }
   }
 
-  /** Runs in the background until the process exits. */
-  static void start() {
-    Thread.ofPlatform()
-        .daemon()
-        .name("heap-sizer")
-        .start(
-            () -> {
-              touchHeap();
-              PeriodicTask _ = PeriodicTask.start("heap sizer", INTERVAL, HeapSizer::setSoftLimit);
+  /** Runs in the background until the process exits. Does nothing without ZGC on Linux. */
+  static void start() throws IOException {
+    HeapFile.find()
+        .ifPresent(
+            file -> {
+              PeriodicTask _ =
+                  PeriodicTask.start("heap population", INTERVAL, () -> populateHeap(file));
+              PeriodicTask _ =
+                  PeriodicTask.start("soft heap limit", INTERVAL, () -> setSoftLimit(file));
             });
   }
 
-  /** The references are soft, so that a statement that needs the memory meanwhile gets it. */
-  private static void touchHeap() {
+  private static void populateHeap(HeapFile file) {
     Runtime runtime = Runtime.getRuntime();
-    long targetBytes = runtime.maxMemory() / 100 * TOUCHED_PERCENT;
-    List<SoftReference<byte[]>> arrays = new ArrayList<>();
-    while (runtime.totalMemory() < targetBytes
-        && arrays.size() < targetBytes / TOUCHED_ARRAY_BYTES) {
-      arrays.add(new SoftReference<>(new byte[TOUCHED_ARRAY_BYTES]));
-    }
-    if (!arrays.isEmpty()) {
-      arrays.clear();
-      System.gc();
-    }
+    long minBytes =
+        Math.max(runtime.maxMemory() / 100 * MIN_POPULATED_PERCENT, runtime.totalMemory());
+    file.populatePrefix(Math.max(minBytes, POPULATED_BYTES_PER_LIVE_BYTE * measureLiveBytes()));
   }
 
-  private static void setSoftLimit() {
+  private static void setSoftLimit(HeapFile file) {
     Runtime runtime = Runtime.getRuntime();
     long liveBytes = measureLiveBytes();
     long limitBytes =
         Math.max(
-            runtime.totalMemory() / 100 * SOFT_LIMIT_PERCENT,
+            Math.max(file.getPopulatedBytes(), runtime.totalMemory()) / 100 * SOFT_LIMIT_PERCENT,
             liveBytes + Math.max(MIN_HEADROOM_BYTES, liveBytes / 2));
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption(

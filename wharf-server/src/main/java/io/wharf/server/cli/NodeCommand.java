@@ -105,12 +105,15 @@ abstract class NodeCommand implements Callable<Integer> {
     return Duration.ofSeconds(options.drainTimeoutSeconds);
   }
 
-  final void warmUp(NodeConfiguration configuration) {
+  final void prepareHeap() throws IOException {
     HeapSizer.verifyDefaultHeap();
     if (options.warmUpSeconds > 0) {
       HeapSizer.start();
     }
     HeapGuard.start();
+  }
+
+  final void warmUp(NodeConfiguration configuration) {
     CompilerWarmUp.run(configuration, Duration.ofSeconds(options.warmUpSeconds));
   }
 }

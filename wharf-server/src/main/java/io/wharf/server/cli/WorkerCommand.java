@@ -19,6 +19,7 @@ final class WorkerCommand extends NodeCommand {
     if (onlyChecks) {
       return 0;
     }
+    prepareHeap();
     warmUp(configuration);
     NodeLifecycle lifecycle = new NodeLifecycle();
     WorkerSupervisor worker = new WorkerSupervisor(configuration, lifecycle::registerHandler);

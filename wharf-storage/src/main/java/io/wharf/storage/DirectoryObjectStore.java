@@ -143,6 +143,12 @@ public final class DirectoryObjectStore implements ObjectStore {
       Files.createLink(path, temporaryFile);
     } catch (FileAlreadyExistsException _) {
       return false;
+    } catch (NoSuchFileException e) {
+      if (Files.exists(temporaryFile)) {
+        throw e;
+      }
+      // removeAbandonedWrites deleted the staged file.
+      return putIfAbsent(name, content);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }

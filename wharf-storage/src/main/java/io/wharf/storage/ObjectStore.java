@@ -68,7 +68,7 @@ public interface ObjectStore extends AutoCloseable {
 
   /**
    * Frees the space of writes that started more than {@code minimumAge} ago and never completed. It
-   * is always safe: at worst, a write that is still running fails.
+   * is always safe: a write that is still running starts again.
    */
   default void removeAbandonedWrites(Duration minimumAge) throws IOException {}
 

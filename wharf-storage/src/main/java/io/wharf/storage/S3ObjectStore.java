@@ -48,6 +48,7 @@ public final class S3ObjectStore implements ObjectStore {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(55);
 
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
+  private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -111,14 +112,14 @@ public final class S3ObjectStore implements ObjectStore {
       if (Ranges.computeSize(parts) <= PART_BYTES) {
         client.putObject(describePut(name).build(), toBody(Ranges.concatenate(parts)));
       } else {
-        putMultipart(keyPrefix + name, parts);
+        putMultipart(keyPrefix + name, parts, 1);
       }
     } catch (SdkException e) {
       throw createFailure("write", name, e);
     }
   }
 
-  private void putMultipart(String key, List<ByteBuffer> parts) throws IOException {
+  private void putMultipart(String key, List<ByteBuffer> parts, int attempt) throws IOException {
     String uploadId =
         client.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
     try {
@@ -146,6 +147,11 @@ public final class S3ObjectStore implements ObjectStore {
                   .uploadId(uploadId)
                   .multipartUpload(upload -> upload.parts(completed)));
     } catch (SdkException e) {
+      // removeAbandonedWrites aborted the upload.
+      if (hasStatus(e, NOT_FOUND) && attempt < MAX_CONFLICT_ATTEMPTS) {
+        putMultipart(key, parts, attempt + 1);
+        return;
+      }
       try {
         abortUpload(key, uploadId);
       } catch (SdkException abortFailure) {

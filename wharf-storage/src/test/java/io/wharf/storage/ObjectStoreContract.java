@@ -91,6 +91,25 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void runningWritesSurviveRemovalOfAbandonedOnes() throws Exception {
+    byte[] content = new byte[20 << 20];
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<Boolean> writes =
+          executor.submit(
+              () -> {
+                store.put("data/1", List.of(ByteBuffer.wrap(content)));
+                return store.putIfAbsent("log/1", content);
+              });
+      for (int removal = 0; removal < 7; removal++) {
+        Thread.sleep(1L << removal);
+        store.removeAbandonedWrites(Duration.ZERO);
+      }
+      assertThat(writes.get()).isTrue();
+    }
+    assertThat(store.list("")).map(ObjectInfo::size).containsExactly(20L << 20, 20L << 20);
+  }
+
+  @Test
   void racingCreatorsHaveOneWinnerWhoseContentAllOfThemRead() throws Exception {
     int writerCount = 8;
     try (ExecutorService executor = Executors.newFixedThreadPool(writerCount)) {

@@ -4,7 +4,6 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.ErasureBatch;
 import io.wharf.table.Snapshot;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.log.LogStore;
@@ -18,9 +17,6 @@ import java.util.Set;
  * Deletes the copies of a table's rows that no log entry names, which garbage collection leaves.
  */
 final class UntrackedCopies {
-  /** An unfinished write that is younger than this may be a running one of another table. */
-  private static final Duration MIN_ABANDONED_WRITE_AGE = Duration.ofMinutes(1);
-
   private UntrackedCopies() {}
 
   /**
@@ -30,13 +26,6 @@ final class UntrackedCopies {
   static void deleteAll(ObjectStore store, Snapshot snapshot, Set<Long> tableIds) {
     List<String> prefixes =
         new ArrayList<>(List.of(LogStore.SLOT_PREFIX, LogStore.CHECKPOINT_PREFIX));
-    long rewriteMillis =
-        tableIds.stream()
-            .flatMap(tableId -> snapshot.getErasures(tableId).stream())
-            .filter(batch -> !batch.isInLiveFiles())
-            .mapToLong(ErasureBatch::stateMillis)
-            .max()
-            .orElseThrow();
     try {
       for (long tableId : tableIds) {
         for (String prefix :
@@ -47,10 +36,7 @@ final class UntrackedCopies {
         }
         prefixes.add(PublicationLease.getTablePrefix(tableId));
       }
-      store.removeAbandonedWrites(
-          Duration.ofMillis(
-              Math.max(
-                  MIN_ABANDONED_WRITE_AGE.toMillis(), System.currentTimeMillis() - rewriteMillis)));
+      store.removeAbandonedWrites(Duration.ZERO);
       for (String prefix : prefixes) {
         store.deleteNoncurrentVersions(prefix);
       }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.CodedOutputStream;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.exec.cache.DiskCache;
+import io.wharf.storage.DirectoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.index.SpanningIndex;
@@ -212,6 +213,23 @@ class PurgeTest {
         .isEqualTo("closed 1 t, purged 4 healthy3");
     assertThat(purger.countOverdueBatches(nowMillis + Duration.ofDays(29).toMillis())).isZero();
     assertThat(purger.countOverdueBatches(nowMillis + Duration.ofDays(31).toMillis())).isOne();
+  }
+
+  @Test
+  void purgeDeletesWriteThatWasJustAbandoned() throws IOException {
+    Path store = directory.resolve("store");
+    try (InProcessCluster onDirectory =
+        new InProcessCluster(directory.resolve("nodes"), new DirectoryObjectStore(store))) {
+      Path abandoned = Files.writeString(store.resolve(".temporary/abandoned"), NAME);
+      onDirectory
+          .connect(0)
+          .execute(
+              "CREATE TABLE t WITH (erase_key = 'id') AS SELECT 1 AS id",
+              "ERASE FROM t WHERE id = 1",
+              "OPTIMIZE t PURGE",
+              "VACUUM t");
+      assertThat(abandoned).doesNotExist();
+    }
   }
 
   @Test

@@ -44,9 +44,8 @@ public final class CachedQuery {
     Execution execution =
         executor.apply(fragments, new PlanInputs(inputs.fileLister(), localInputs, null));
     for (RollupSelection candidate : candidates) {
-      execution
-          .findExchangeBytes(candidate.plan().exchange().id())
-          .ifPresent(bytes -> candidate.offerKeys(store, bytes));
+      candidate.offerKeys(
+          store, execution.summarizeExchangeBytes(candidate.plan().exchange().id()));
     }
     return execution;
   }

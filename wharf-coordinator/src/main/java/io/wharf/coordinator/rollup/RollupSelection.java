@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +21,19 @@ import org.jspecify.annotations.Nullable;
  * The partitions that one fragment of a query reads, by the key of their states.
  *
  * @param partitionCount of all keys together
+ * @param filesPerPartition the average of the table
  */
 record RollupSelection(
     RollupPlan plan,
     TrackedTable table,
     Map<RollupStore.Key, List<Partition>> partitionsByKey,
-    int partitionCount) {
+    int partitionCount,
+    int filesPerPartition) {
   /** A smaller table is scanned about as fast as its changes are fetched and applied. */
   private static final int MIN_TABLE_ROW_COUNT = 10_000;
+
+  /** The coordinator builds the join tables that changed rows probe. */
+  private static final int MAX_JOINED_ROW_COUNT = 2_000_000;
 
   /** The most bytes that workers may send for one partition of an admitted rollup. */
   private static final long MAX_SCAN_BYTES = 512 << 10;
@@ -36,16 +42,15 @@ record RollupSelection(
   static @Nullable RollupSelection tryCreate(
       Fragment fragment, RollupStatement statement, ChangeLog log) {
     RollupPlan plan = RollupPlan.tryCreate(fragment);
-    if (plan == null) {
+    if (plan == null
+        || countRows(plan.scan(), statement) < MIN_TABLE_ROW_COUNT
+        || plan.listJoinedScans().stream()
+            .anyMatch(scan -> countRows(scan, statement) > MAX_JOINED_ROW_COUNT)) {
       return null;
     }
     long tableId = plan.scan().tableId();
     long sequence = statement.snapshot().getSequence();
-    TrackedTable table =
-        requireNonNull(statement.snapshot().findTable(tableId)).getLiveRowCount()
-                < MIN_TABLE_ROW_COUNT
-            ? null
-            : log.trackTable(tableId, sequence);
+    TrackedTable table = log.trackTable(tableId, sequence);
     if (table == null || hasAmbiguousPartitions(table.definition)) {
       return null;
     }
@@ -76,7 +81,18 @@ record RollupSelection(
     }
     return selected.isEmpty()
         ? null
-        : new RollupSelection(plan, table, partitionsByKey, selected.size());
+        : new RollupSelection(
+            plan,
+            table,
+            partitionsByKey,
+            selected.size(),
+            Math.ceilDiv(
+                requireNonNull(statement.snapshot().findTable(tableId)).getFileCount(),
+                partitions.size()));
+  }
+
+  private static long countRows(PlanNode.Scan scan, RollupStatement statement) {
+    return requireNonNull(statement.snapshot().findTable(scan.tableId())).getLiveRowCount();
   }
 
   /** Values such as 0 and -0 are one group, but may be the values of two partitions. */
@@ -85,11 +101,17 @@ record RollupSelection(
         .anyMatch(field -> table.getField(field.fieldId()).type().hasUnequalEquivalents());
   }
 
-  /** Admits the keys for their next use, if the fragment's {@code outputBytes} were few. */
-  void offerKeys(RollupStore store, long outputBytes) {
+  /**
+   * Admits the keys for their next use, if the fragment's tasks output few {@code taskBytes}.
+   * Unless it groups by partition, each task would output its groups once for each of its
+   * partitions.
+   */
+  void offerKeys(RollupStore store, LongSummaryStatistics taskBytes) {
     long scanBytes =
-        plan.groupsByPartition(table.definition) ? outputBytes / partitionCount : outputBytes;
-    if (scanBytes <= MAX_SCAN_BYTES) {
+        plan.groupsByPartition(table.definition)
+            ? taskBytes.getSum() / partitionCount
+            : taskBytes.getMax() * Math.min(taskBytes.getCount(), filesPerPartition);
+    if (taskBytes.getCount() > 0 && scanBytes <= MAX_SCAN_BYTES) {
       partitionsByKey.keySet().forEach(key -> store.admitRollup(key, Math.max(1, scanBytes)));
     }
   }

@@ -10,8 +10,8 @@ import io.wharf.sql.plan.Fragment;
 import io.wharf.worker.protocol.StatementContext;
 import io.wharf.worker.protocol.TaskOutput;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -104,13 +104,15 @@ public final class Execution implements AutoCloseable {
         .orElseGet(() -> requireNonNull(knownKeySets.get(filterId)));
   }
 
-  /** Returns the bytes that were written to an exchange, unless its producer is incomplete. */
-  public OptionalLong findExchangeBytes(int exchangeId) {
+  /** Summarizes the bytes that each task wrote to an exchange; of none if any is unfinished. */
+  public LongSummaryStatistics summarizeExchangeBytes(int exchangeId) {
     return stages.stream()
         .flatMap(stage -> Stream.ofNullable(stage.exchangeProducers.get(exchangeId)))
         .filter(Stage::isComplete)
-        .mapToLong(producer -> producer.sumOutputBytes(exchangeId, 0, producer.bucketCount))
-        .findFirst();
+        .flatMap(producer -> producer.tasks.stream())
+        .map(task -> task.getOutput(exchangeId).byteOffsets())
+        .mapToLong(offsets -> offsets[offsets.length - 1])
+        .summaryStatistics();
   }
 
   /** Describes the accepted attempts of {@code fragment}, for EXPLAIN ANALYZE. */

@@ -93,7 +93,7 @@ public final class ExchangeOutputBuilder {
         ExchangeWriter.createDivider(
             exchange, bucketCount, (page, bucket) -> buckets.get(bucket).add(page));
     BatchCodec codec = new BatchCodec();
-    output.inlinePages().forEach(page -> writer.accept(codec.decode(page)));
+    output.inlinePages().forEach(page -> writer.accept(codec.decodeTransient(page)));
     writer.finish();
     return buckets;
   }

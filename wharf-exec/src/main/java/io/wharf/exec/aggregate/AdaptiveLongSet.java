@@ -63,12 +63,20 @@ final class AdaptiveLongSet {
     if (pendingCount == MAX_PENDING_COUNT) {
       flushPending();
     } else if (pendingCount == pending.length) {
-      pending = Arrays.copyOf(pending, Math.max(4, 4 * pendingCount));
+      growPending(pendingCount);
     }
     pending[pendingCount++] = value;
   }
 
-  /** Moves the pending values into the window, if that stays dense enough, or else the table. */
+  void addValues(long[] values, int start, int end) {
+ int count = pendingCount + end - start;
+ if (words.length > 0 || count > MAX_PENDING_COUNT) { for (int i = start; i < end; i++) { add(values[i]); } return; }
+ if (count > pending.length) { growPending(count); }
+ System.arraycopy(values, start, pending, pendingCount, end - start); pendingCount = count; }
+
+ private void growPending(int count) { pending = Arrays.copyOf(pending, Math.clamp(4L * count, 4, MAX_PENDING_COUNT)); }
+
+ /** Moves the pending values into the window, if that stays dense enough, or else the table. */
   private void flushPending() {
     int count = pendingCount;
     pendingCount = 0;
@@ -158,9 +166,7 @@ final class AdaptiveLongSet {
   /** Adds the values of a result of {@link #serialize}. */
   void addSerialized(byte[] data, int start, int end) {
     if (data[start] == RangeSetCodec.TAG) {
-      for (long value : RangeSetCodec.decode(data, start, end)) {
-        add(value);
-      }
+      long[] values = RangeSetCodec.decode(data, start, end); addValues(values, 0, values.length);
       return;
     }
     ByteBuffer input =
@@ -184,9 +190,7 @@ final class AdaptiveLongSet {
       addWords(other.firstWord, otherWords, 0, otherWords.length);
     }
     forEachTableValue(other.slots, other.hasZero, this::add);
-    for (int i = 0; i < other.pendingCount; i++) {
-      add(other.pending[i]);
-    }
+    addValues(other.pending, 0, other.pendingCount);
   }
 
   /**

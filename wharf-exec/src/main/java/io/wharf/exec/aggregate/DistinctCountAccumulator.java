@@ -15,7 +15,13 @@ final class DistinctCountAccumulator implements Accumulator {
   private static final int EAGER_WORDS_PER_VALUE = 64;
   private static final int COMPACT_WORDS_PER_VALUE = 2;
 
-  private AdaptiveLongSet[] sets = {};
+  /** Fewer sets fit the CPU cache, and more would get too few values from each buffer. */
+ private static final int MIN_BUFFERED_GROUP_COUNT = 256;
+
+ private static final int MAX_BUFFERED_GROUP_COUNT = 8192;
+
+ private final GroupedValueBuffer buffer = new GroupedValueBuffer();
+ private AdaptiveLongSet[] sets = {};
   private int setCount;
 
   /** Values that {@link #prepareOutput} moves to the sets. Null unless their range is narrow. */
@@ -49,7 +55,10 @@ final class DistinctCountAccumulator implements Accumulator {
       bitsets.addValues(ids, values, rowCount);
       return;
     }
-    for (int row = addToWindows(sets, ids, values, 0, rowCount);
+    int firstMiss = addToWindows(sets, ids, values, 0, rowCount);
+ if (setCount >= MIN_BUFFERED_GROUP_COUNT && setCount <= MAX_BUFFERED_GROUP_COUNT) {
+ if (buffer.appendRows(ids, values, firstMiss, rowCount)) { drainBuffer(); } return; }
+ for (int row = firstMiss;
         row < rowCount;
         row = addToWindows(sets, ids, values, row + 1, rowCount)) {
       AdaptiveLongSet set = sets[ids[row]];
@@ -73,8 +82,10 @@ final class DistinctCountAccumulator implements Accumulator {
     }
   }
 
-  @Override
-  public void prepareOutput() {
+  private void drainBuffer() { buffer.drainRuns(setCount, (group, values, start, end) -> {
+ setBytes -= sets[group].getRetainedBytes(); sets[group].addValues(values, start, end); setBytes += sets[group].getRetainedBytes(); }); }
+
+ @Override public void prepareOutput() { drainBuffer();
     for (int group = 0; bitsets != null && group < bitsets.getGroupCount(); group++) {
       setBytes -= sets[group].getRetainedBytes();
       bitsets.copyGroup(group, sets[group]);

@@ -69,14 +69,25 @@ final class AdaptiveLongSet {
   }
 
   void addValues(long[] values, int start, int end) {
- int count = pendingCount + end - start;
- if (words.length > 0 || count > MAX_PENDING_COUNT) { for (int i = start; i < end; i++) { add(values[i]); } return; }
- if (count > pending.length) { growPending(count); }
- System.arraycopy(values, start, pending, pendingCount, end - start); pendingCount = count; }
+    int count = pendingCount + end - start;
+    if (words.length > 0 || count > MAX_PENDING_COUNT) {
+      for (int i = start; i < end; i++) {
+        add(values[i]);
+      }
+      return;
+    }
+    if (count > pending.length) {
+      growPending(count);
+    }
+    System.arraycopy(values, start, pending, pendingCount, end - start);
+    pendingCount = count;
+  }
 
- private void growPending(int count) { pending = Arrays.copyOf(pending, Math.clamp(4L * count, 4, MAX_PENDING_COUNT)); }
+  private void growPending(int count) {
+    pending = Arrays.copyOf(pending, Math.clamp(4L * count, 4, MAX_PENDING_COUNT));
+  }
 
- /** Moves the pending values into the window, if that stays dense enough, or else the table. */
+  /** Moves the pending values into the window, if that stays dense enough, or else the table. */
   private void flushPending() {
     int count = pendingCount;
     pendingCount = 0;
@@ -166,7 +177,8 @@ final class AdaptiveLongSet {
   /** Adds the values of a result of {@link #serialize}. */
   void addSerialized(byte[] data, int start, int end) {
     if (data[start] == RangeSetCodec.TAG) {
-      long[] values = RangeSetCodec.decode(data, start, end); addValues(values, 0, values.length);
+      long[] values = RangeSetCodec.decode(data, start, end);
+      addValues(values, 0, values.length);
       return;
     }
     ByteBuffer input =

@@ -16,12 +16,12 @@ final class DistinctCountAccumulator implements Accumulator {
   private static final int COMPACT_WORDS_PER_VALUE = 2;
 
   /** Fewer sets fit the CPU cache, and more would get too few values from each buffer. */
- private static final int MIN_BUFFERED_GROUP_COUNT = 256;
+  private static final int MIN_BUFFERED_GROUP_COUNT = 256;
 
- private static final int MAX_BUFFERED_GROUP_COUNT = 8192;
+  private static final int MAX_BUFFERED_GROUP_COUNT = 8192;
 
- private final GroupedValueBuffer buffer = new GroupedValueBuffer();
- private AdaptiveLongSet[] sets = {};
+  private final GroupedValueBuffer buffer = new GroupedValueBuffer();
+  private AdaptiveLongSet[] sets = {};
   private int setCount;
 
   /** Values that {@link #prepareOutput} moves to the sets. Null unless their range is narrow. */
@@ -56,9 +56,13 @@ final class DistinctCountAccumulator implements Accumulator {
       return;
     }
     int firstMiss = addToWindows(sets, ids, values, 0, rowCount);
- if (setCount >= MIN_BUFFERED_GROUP_COUNT && setCount <= MAX_BUFFERED_GROUP_COUNT) {
- if (buffer.appendRows(ids, values, firstMiss, rowCount)) { drainBuffer(); } return; }
- for (int row = firstMiss;
+    if (setCount >= MIN_BUFFERED_GROUP_COUNT && setCount <= MAX_BUFFERED_GROUP_COUNT) {
+      if (buffer.appendRows(ids, values, firstMiss, rowCount)) {
+        drainBuffer();
+      }
+      return;
+    }
+    for (int row = firstMiss;
         row < rowCount;
         row = addToWindows(sets, ids, values, row + 1, rowCount)) {
       AdaptiveLongSet set = sets[ids[row]];
@@ -82,10 +86,19 @@ final class DistinctCountAccumulator implements Accumulator {
     }
   }
 
-  private void drainBuffer() { buffer.drainRuns(setCount, (group, values, start, end) -> {
- setBytes -= sets[group].getRetainedBytes(); sets[group].addValues(values, start, end); setBytes += sets[group].getRetainedBytes(); }); }
+  private void drainBuffer() {
+    buffer.drainRuns(
+        setCount,
+        (group, values, start, end) -> {
+          setBytes -= sets[group].getRetainedBytes();
+          sets[group].addValues(values, start, end);
+          setBytes += sets[group].getRetainedBytes();
+        });
+  }
 
- @Override public void prepareOutput() { drainBuffer();
+  @Override
+  public void prepareOutput() {
+    drainBuffer();
     for (int group = 0; bitsets != null && group < bitsets.getGroupCount(); group++) {
       setBytes -= sets[group].getRetainedBytes();
       bitsets.copyGroup(group, sets[group]);

@@ -168,13 +168,19 @@ class AggregationTest extends OperatorTestBase {
   }
 
   @Test
- void countsDistinctValuesOfManyGroupsAcrossBuffers() {
- PlanNode input = createLongInput(200, row -> row % 1000, row -> row % 300_000 * 7);
- PlanNode.Aggregate counts = group(input, 1, List.of(createCall(AggregateFunction.COUNT, input, 1, true)));
- for (PlanNode plan : List.of(counts, split(counts))) {
- assertThat(fixture.execute(plan)).hasSize(1000).allMatch(row -> row.getLast().equals(Value.of(300))); } }
+  void countsDistinctValuesOfManyGroupsAcrossBuffers() {
+    PlanNode input = createLongInput(200, row -> row % 1000, row -> row % 300_000 * 7);
+    PlanNode.Aggregate counts =
+        group(input, 1, List.of(createCall(AggregateFunction.COUNT, input, 1, true)));
+    for (PlanNode plan : List.of(counts, split(counts))) {
+      assertThat(fixture.execute(plan))
+          .hasSize(1000)
+          .allMatch(row -> row.getLast().equals(Value.of(300)));
+    }
+  }
 
- @Test void estimatesDistinctCountsWithinFivePercent() {
+  @Test
+  void estimatesDistinctCountsWithinFivePercent() {
     PlanNode input = createLongInput(50, row -> 0, row -> row / 2);
     AggregateCall call = createCall(AggregateFunction.APPROX_COUNT_DISTINCT, input, 1, false);
     Value estimate = fixture.execute(split(group(input, 0, List.of(call)))).getFirst().getFirst();

@@ -37,7 +37,8 @@ final class DistinctSplitter {
   private static final double MAX_GATHERED_BYTES = 4 << 20;
 
   /**
-   * A range's set is a bitset of 8 KiB, or under two bytes a value, while x spans at most 2^26 values.
+   * A range's set is a bitset of 8 KiB, or under two bytes a value, while x spans at most 2^26
+   * values.
    */
   private static final int RANGE_BITS = 16;
 

@@ -102,9 +102,9 @@ final class Fragmenter {
       case Series _, Project _, Expand _ ->
           appendToAll(distribute(PlanNodes.getChildren(node).getFirst()), node);
       case Aggregate aggregate -> {
-        PlanNode expanded = DistinctExpander.tryExpand(aggregate, context);
-        yield expanded != null
-            ? distribute(expanded)
+        PlanNode separated = DistinctCallSeparator.trySeparate(aggregate, context, keyFilters);
+        yield separated != null
+            ? distribute(separated)
             : List.of(distributeAggregate(aggregate, distribute(aggregate.input())));
       }
       case Join join -> List.of(joins.distribute(join));
@@ -147,7 +147,9 @@ final class Fragmenter {
   private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
     List<Variable> keys = aggregate.keys();
     if (isGroupedBy(inputs, keys)
-        || !aggregate.calls().stream().allMatch(DistinctExpander::isDecomposable)) {
+        || !aggregate.calls().stream()
+            .allMatch(
+                call -> call.function().isDecomposable(call.argumentTypes(), call.distinct()))) {
       return groupRows(inputs, keys).append(aggregate);
     }
     boolean hasSketch =

@@ -114,6 +114,11 @@ final class KeyFilterPlanner {
         scan.outputs());
   }
 
+  boolean filtersAnyScan(PlanNode root) {
+    return PlanNodes.containsMatch(
+        root, node -> node instanceof Scan scan && filtersByScanId.containsKey(scan.scanId()));
+  }
+
   private boolean isTarget(Scan scan) {
     return targetScanId.equals(OptionalInt.of(scan.scanId()));
   }

@@ -113,7 +113,7 @@ public final class OptimizerContext {
    * Registers {@code plan}, which has no subquery or free variable, and returns a reference with
    * the same outputs.
    */
-  CteReference share(PlanNode plan) {
+  public CteReference share(PlanNode plan) {
     int index = sharedPlans.size();
     sharedPlans.add(plan);
     return new CteReference(index, new ExchangeInput(index, plan.outputs()), plan.outputs());
@@ -138,7 +138,7 @@ public final class OptimizerContext {
    * Returns a plan with the outputs of {@code plan} whose copies all produce the same rows. A large
    * plan is shared too, because copies of copies would grow exponentially.
    */
-  PlanNode makeRepeatable(PlanNode plan) {
+  public PlanNode makeRepeatable(PlanNode plan) {
     if (isCopyable(plan)) {
       return plan;
     }

@@ -1,11 +1,13 @@
 package io.wharf.tests.guarantees;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,7 +70,6 @@ class FewBytesTest {
     }
   }
 
-  /** An ordered-set aggregate has no partial step, and so keeps all calls in one aggregation. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -77,19 +78,36 @@ class FewBytesTest {
         "GROUP BY part ORDER BY part",
         "GROUP BY k > 9 ORDER BY k > 9"
       })
-  void computesDistinctCallsBesideOthersInPartialSteps(String clauses) {
-    String template =
-        """
-        SELECT count(DISTINCT name), count(DISTINCT name) FILTER (WHERE v > 5), sum(DISTINCT v), count(DISTINCT k),
-          count(*), count(k) FILTER (WHERE v < 1), max(name), avg(v), var_pop(v), approx_count_distinct(k), %s
-        FROM (SELECT * FROM t WHERE part < 20) t %s
-        """;
-    String sql = template.formatted("min(id)", clauses);
-    assertThat(client.query("EXPLAIN " + sql)).contains("Expand").doesNotContain("DISTINCT");
-    assertThat(client.query(sql))
-        .isEqualTo(
-            client.query(
-                template.formatted("percentile_disc(0) WITHIN GROUP (ORDER BY id)", clauses)));
+  void computesDistinctCallsBesideOthersAsEachAlone(String clauses) {
+    List<String> calls =
+        List.of(
+            "count(DISTINCT name)",
+            "count(DISTINCT name) FILTER (WHERE v > 9)",
+            "sum(DISTINCT v)",
+            "avg(DISTINCT v)",
+            "count(DISTINCT k)",
+            "count(*)",
+            "max(name)",
+            "percentile_disc(0.5) WITHIN GROUP (ORDER BY id)");
+    String template = "SELECT %s FROM (SELECT * FROM t WHERE part < 40 AND %s) t %s";
+    List<List<String>> columns =
+        calls.stream()
+            .map(
+                call ->
+                    List.of(client.query(template.formatted(call, "true", clauses)).split(", ")))
+            .toList();
+    String expected =
+        IntStream.range(0, columns.getFirst().size())
+            .mapToObj(row -> columns.stream().map(column -> column.get(row)).collect(joining(" ")))
+            .collect(joining(", "));
+    // A volatile input is evaluated once and shared, instead of copied.
+    for (String predicate : List.of("true", "random() <> 2")) {
+      String sql = template.formatted(String.join(", ", calls), predicate, clauses);
+      assertThat(client.query("EXPLAIN " + sql))
+          .contains("any_value")
+          .doesNotContain("DISTINCT name");
+      assertThat(client.query(sql)).isEqualTo(expected);
+    }
   }
 
   /** Most tasks have 50 groups and leave them undivided, while others need several consumers. */

@@ -1,0 +1,132 @@
+package io.wharf.sql.distribution;
+
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
+
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.optimizer.OptimizerContext;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a partial step to the DISTINCT calls of few groups that have none. Otherwise one task would
+ * receive all rows of a group and hold all of its values.
+ *
+ * <p>Each DISTINCT argument gets its own copy of the input, which is grouped by that argument
+ * first. The other calls share one copy. The results are then united, and combined by their keys.
+ */
+final class DistinctCallSeparator {
+  /** One task aggregates fewer rows sooner than a further stage starts. */
+  private static final double MIN_ROW_COUNT = 50_000;
+
+  private DistinctCallSeparator() {}
+
+  /** Returns a plan with the outputs of {@code aggregate}, or null if it is best left as it is. */
+  static @Nullable PlanNode trySeparate(
+      Aggregate aggregate, OptimizerContext context, KeyFilterPlanner keyFilters) {
+    if (aggregate.calls().stream().noneMatch(DistinctCallSeparator::needsGrouping)
+        || context.getEstimator().estimateRowCount(aggregate.input()) < MIN_ROW_COUNT
+        || !DistinctSplitter.hasFewGroups(aggregate, context.getEstimator())) {
+      return null;
+    }
+    Map<List<Variable>, List<AggregateCall>> callsByInputs = new LinkedHashMap<>();
+    for (AggregateCall call : aggregate.calls()) {
+      callsByInputs.computeIfAbsent(listGroupedInputs(call), _ -> new ArrayList<>()).add(call);
+    }
+    // A copy of a scan would get no key filter, and widen the read set.
+    PlanNode input =
+        keyFilters.filtersAnyScan(aggregate.input())
+            ? context.share(aggregate.input())
+            : context.makeRepeatable(aggregate.input());
+    List<PlanNode> branches = new ArrayList<>();
+    callsByInputs.forEach(
+        (groupedInputs, calls) -> {
+          PlanNode branch =
+              padWithNulls(
+                  aggregateCalls(input, aggregate.keys(), groupedInputs, calls),
+                  aggregate.outputs());
+          branches.add(context.copyPlan(branch));
+        });
+    List<Variable> columns = new ArrayList<>(aggregate.keys());
+    List<AggregateCall> results = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      Variable column = context.allocate(call.output().name(), call.output().type());
+      columns.add(column);
+      results.add(
+          new AggregateCall(
+              call.output(),
+              AggregateFunction.ANY_VALUE,
+              List.of(column),
+              List.of(column.type()),
+              false,
+              null,
+              List.of()));
+    }
+    return new Aggregate(
+        new PlanNode.UnionAll(branches, columns), aggregate.keys(), results, Step.SINGLE);
+  }
+
+  private static boolean needsGrouping(AggregateCall call) {
+    return call.distinct()
+        && !call.function().isDecomposable(call.argumentTypes(), true)
+        && call.function().isDecomposable(call.argumentTypes(), false);
+  }
+
+  private static List<Variable> listGroupedInputs(AggregateCall call) {
+    if (!needsGrouping(call)) {
+      return List.of();
+    }
+    return call.filter() == null
+        ? call.arguments()
+        : concatenate(call.arguments(), List.of(call.filter()));
+  }
+
+  private static Aggregate aggregateCalls(
+      PlanNode input,
+      List<Variable> keys,
+      List<Variable> groupedInputs,
+      List<AggregateCall> calls) {
+    if (groupedInputs.isEmpty()) {
+      return new Aggregate(input, keys, calls, Step.SINGLE);
+    }
+    List<Variable> distinctKeys = concatenate(keys, groupedInputs).stream().distinct().toList();
+    return new Aggregate(
+        new Aggregate(input, distinctKeys, List.of(), Step.SINGLE),
+        keys,
+        mapAll(
+            calls,
+            call ->
+                new AggregateCall(
+                    call.output(),
+                    call.function(),
+                    call.arguments(),
+                    call.argumentTypes(),
+                    false,
+                    call.filter(),
+                    List.of())),
+        Step.SINGLE);
+  }
+
+  private static Project padWithNulls(PlanNode input, List<Variable> columns) {
+    List<Expression> values =
+        mapAll(
+            columns,
+            column ->
+                input.outputs().contains(column)
+                    ? column
+                    : new Expression.Constant(column.type(), Value.NULL));
+    return new Project(input, Plans.assignAll(columns, values));
+  }
+}

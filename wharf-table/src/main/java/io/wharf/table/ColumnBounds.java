@@ -7,6 +7,7 @@ import io.wharf.table.format.PackedStatistics;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Ordering;
 import io.wharf.type.PhysicalType;
+import io.wharf.type.PrefixKeys;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -65,8 +66,8 @@ final class ColumnBounds {
             type.getPhysicalType() == PhysicalType.DOUBLE && statistics.nanCount() != 0;
         bounds.setRange(
             slot,
-            KeyRanges.toKey(type, statistics.minimum(), Long.MIN_VALUE),
-            KeyRanges.toKey(type, mayHaveNan ? NAN : statistics.maximum(), Long.MAX_VALUE));
+            PrefixKeys.computeKey(type, statistics.minimum(), Long.MIN_VALUE),
+            PrefixKeys.computeKey(type, mayHaveNan ? NAN : statistics.maximum(), Long.MAX_VALUE));
         ranges.add(statistics);
       }
     }

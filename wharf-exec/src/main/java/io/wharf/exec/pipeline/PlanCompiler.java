@@ -7,6 +7,7 @@ import io.wharf.exec.aggregate.PartialAggregation;
 import io.wharf.exec.aggregate.TopKeysOperator;
 import io.wharf.exec.join.HashJoin;
 import io.wharf.exec.result.CachedAggregation;
+import io.wharf.exec.scan.TableScan;
 import io.wharf.exec.sort.ExternalSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.exec.window.WindowOperator;
@@ -18,10 +19,12 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Value;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns plan nodes into producers. A task's pipelines run one after another, each in parallel. */
 final class PlanCompiler {
@@ -54,11 +57,15 @@ final class PlanCompiler {
       case PlanNode.Values values ->
           sinks -> runtime.runInOrder(new ValuesSource(values, evaluationContext), sinks);
       case PlanNode.Series series -> new SeriesOperator(runtime, series, compile(series.input()));
-      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _ -> compileRowOperator(node);
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _ ->
+          compileRowOperator(node, compile(PlanNodes.getChildren(node).getFirst()));
       case PlanNode.Aggregate aggregate ->
           aggregate.step() == PlanNode.Step.PARTIAL
               ? compilePartialAggregation(aggregate)
-              : new CompleteAggregation(runtime, aggregate, compile(aggregate.input()));
+              : new CompleteAggregation(
+                  runtime,
+                  aggregate,
+                  compileInput(aggregate.input(), ThresholdPushdown.findSelector(aggregate)));
       case PlanNode.TopKeys top ->
           new TopKeysOperator(
               runtime, top, compile(top.input()), top.step() == PlanNode.Step.FINAL);
@@ -77,19 +84,45 @@ final class PlanCompiler {
     };
   }
 
-  private Producer compileRowOperator(PlanNode node) {
-    Producer input = compile(PlanNodes.getChildren(node).getFirst());
+  /**
+   * Compiles projections of a scan whose rows {@code selector} chooses, or any node if it is null.
+   */
+  private Producer compileInput(PlanNode node, ThresholdPushdown.@Nullable RowSelector selector) {
+    if (selector == null) {
+      return compile(node);
+    }
+    return compileMeasured(
+        node,
+        compiler ->
+            node instanceof PlanNode.Project project
+                ? compiler.compileRowOperator(
+                    node, compiler.compileInput(project.input(), selector))
+                : compiler.compileScan((PlanNode.Scan) node, selector));
+  }
+
+  private Producer compileScan(PlanNode.Scan node, ThresholdPushdown.RowSelector selector) {
+    return sinks -> {
+      BatchSource source = runtime.openScan(node);
+      return runtime.run(
+          source instanceof TableScan scan ? selector.selectRows(scan) : source, sinks);
+    };
+  }
+
+  private Producer compileRowOperator(PlanNode node, Producer input) {
     UnaryOperator<BatchSink> operator = RowOperators.compile(node, evaluationContext);
     return sinks -> input.produce(() -> operator.apply(sinks.get()));
   }
 
   private Producer compilePartialAggregation(PlanNode.Aggregate node) {
-    Producer cached = CachedAggregation.tryCreate(runtime, node);
-    return cached != null ? cached : new PartialAggregation(runtime, node, compile(node.input()));
+    ThresholdPushdown.RowSelector selector = ThresholdPushdown.findSelector(node);
+    Producer cached = selector == null ? CachedAggregation.tryCreate(runtime, node) : null;
+    return cached != null
+        ? cached
+        : new PartialAggregation(runtime, node, compileInput(node.input(), selector));
   }
 
   private Producer compileSort(PlanNode.Sort sort, long rowLimit) {
-    Producer input = compile(sort.input());
+    Producer input = compileInput(sort.input(), ThresholdPushdown.findSelector(sort, rowLimit));
     List<Variable> columns = sort.outputs();
     ExternalSorter sorter =
         new ExternalSorter(

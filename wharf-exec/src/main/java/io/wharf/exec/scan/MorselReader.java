@@ -15,6 +15,7 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import io.wharf.vector.ColumnVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -29,10 +30,12 @@ public final class MorselReader implements BatchSource.Reader {
 
   private final TableScan scan;
   private final SegmentFilter filter;
+  private final ScanThresholds thresholds;
   private @Nullable TinyFileRows tinyRows;
   private @Nullable BatchBuilder pendingRows;
 
-  MorselReader(TableScan scan) {
+  MorselReader(TableScan scan, ScanThresholds thresholds) {
+    this.thresholds = thresholds;
     this.scan = scan;
     this.filter = new SegmentFilter(scan);
   }
@@ -65,6 +68,9 @@ public final class MorselReader implements BatchSource.Reader {
     boolean readFiles() {
       for (FileVersion version : morsel.files()) {
         scan.context.checkCanceled();
+        if (thresholds.excludesFile(version.file())) {
+          continue;
+        }
         FileBundler.Selection selection = scan.findSelection(version);
         if (selection != null) {
           if (!readBundle(selection, version)) {
@@ -152,7 +158,10 @@ public final class MorselReader implements BatchSource.Reader {
         }
         try (SegmentColumns columns =
             new SegmentColumns(scan, workspace, version, file, segment, input)) {
-          if (selectLiveRows(columns, candidates, deletedParts) && !emitMatches(columns)) {
+          boolean isExcluded = thresholds.excludesSegment(columns);
+          if ((!isExcluded || thresholds.keepsRowCount)
+              && selectLiveRows(columns, candidates, deletedParts)
+              && !(isExcluded ? emitNullRows(workspace.mask.countRows()) : emitMatches(columns))) {
             return false;
           }
         }
@@ -213,6 +222,7 @@ public final class MorselReader implements BatchSource.Reader {
 
     private boolean emitMatches(ScanColumns columns) {
       MorselScheduler.yieldIfPreempted();
+      thresholds.pruneRows(columns, workspace);
       int scannedCount = workspace.mask.countRows();
       int matchCount = filter.apply(columns, workspace, scannedCount);
       scan.addRowCounts(scannedCount, matchCount);
@@ -220,9 +230,9 @@ public final class MorselReader implements BatchSource.Reader {
         return true;
       }
       if (scan.outputIndexes.length == 0) {
-        return emitRowCount(matchCount);
+        return emitNullRows(matchCount);
       }
-      columns.prepare(scan.outputIndexes, matchCount);
+      matchCount = thresholds.prepareRows(columns, scan.outputIndexes, workspace, matchCount);
       boolean coalescing = matchCount < MIN_DIRECT_ROW_COUNT && morsel.files().size() > 1;
       if (!coalescing && !flushPendingRows()) {
         return false;
@@ -237,9 +247,13 @@ public final class MorselReader implements BatchSource.Reader {
       return true;
     }
 
-    private boolean emitRowCount(int rowCount) {
+    private boolean emitNullRows(int rowCount) {
+      ColumnVector[] nulls =
+          scan.getOutputTypes().stream()
+              .map(type -> ColumnCursor.Absent.of(type.getPhysicalType()).nulls())
+              .toArray(ColumnVector[]::new);
       for (int remaining = rowCount; remaining > 0; remaining -= Batch.MAX_ROWS) {
-        if (!sink.accept(new Batch(Math.min(remaining, Batch.MAX_ROWS)))) {
+        if (!sink.accept(new Batch(Math.min(remaining, Batch.MAX_ROWS), nulls))) {
           return false;
         }
       }

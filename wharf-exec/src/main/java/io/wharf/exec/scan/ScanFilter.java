@@ -274,7 +274,7 @@ public final class ScanFilter {
     };
   }
 
-  private boolean isTableColumn(int columnIndex) {
+  boolean isTableColumn(int columnIndex) {
     return !SystemColumns.isSystemField(fields.get(columnIndex));
   }
 

@@ -109,7 +109,7 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     return cursor;
   }
 
-  private ColumnStatistics getStatistics(int columnIndex) {
+  ColumnStatistics getStatistics(int columnIndex) {
     Field field = scan.filter.getFields().get(columnIndex);
     ColumnChunk chunk = file.findChunk(segment, field);
     return chunk != null

@@ -68,6 +68,11 @@ final class StoredColumn implements ColumnCursor {
     }
   }
 
+  /** Returns null unless the column is in memory. */
+  @Nullable PackedColumn findPacked() {
+    return packed;
+  }
+
   private void prunePages(ScanFilter.Restriction restriction, RowMask mask) {
     PageIndex pages = chunk.getPageIndex(owner.openInput());
     for (int page = 0; page < pages.getPageCount(); page++) {

@@ -181,10 +181,14 @@ public final class TableScan implements BatchSource {
 
   /** Returns the rows of some results of {@link #planMorsels}. */
   public BatchSource selectMorsels(List<Morsel> selected) {
+    return selectMorsels(selected, ScanThresholds.NONE);
+  }
+
+  BatchSource selectMorsels(List<Morsel> selected, ScanThresholds thresholds) {
     return new MorselSource(
         selected.size(),
         () -> {
-          MorselReader reader = openReader();
+          MorselReader reader = new MorselReader(this, thresholds);
           return (index, sink) -> reader.read(selected.get(index), sink);
         });
   }
@@ -236,7 +240,7 @@ public final class TableScan implements BatchSource {
 
   @Override
   public MorselReader openReader() {
-    return new MorselReader(this);
+    return new MorselReader(this, ScanThresholds.NONE);
   }
 
   /** Returns the work of the morsels that have been read. */

@@ -8,6 +8,7 @@ import io.wharf.schema.Field;
 import io.wharf.sql.expression.ComparisonOperator;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.storage.FileVersion;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
@@ -148,5 +149,20 @@ final class ScanCachingTest {
     assertThat(scan.getStatistics().storeBytes())
         .as("bytes of footers")
         .isLessThan(ParquetFooter.SMALL_FILE_BYTES);
+  }
+
+  @Test
+  void thresholdsSkipSegmentsAndMaterializeOnlyTheFirstRows() {
+    ScanService service = new ScanService(StoreReader.ofLocalStore(warehouse.store), 1 << 30);
+    SortKey key = new SortKey(warehouse.variables.getFirst(), true, false);
+    TableScan top = openScan(service, Expression.TRUE);
+    assertThat(TestWarehouse.readRows(ScanThresholds.selectFirstRows(top, key, 3)))
+        .isEqualTo(rows.subList(ROW_COUNT - 3, ROW_COUNT));
+    assertThat(top.getStatistics().storeBytes()).isLessThan(file.file().byteSize() / 4);
+
+    TableScan maximum = openScan(service, Expression.TRUE);
+    assertThat(TestWarehouse.readRows(ScanThresholds.selectExtrema(maximum, List.of(key), false)))
+        .containsExactly(rows.getLast());
+    assertThat(maximum.getStatistics().scannedRowCount()).isLessThan(ROW_COUNT / 2);
   }
 }

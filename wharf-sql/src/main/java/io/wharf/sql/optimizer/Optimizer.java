@@ -81,6 +81,7 @@ public final class Optimizer {
             plan -> SemiJoinPushdown.rewrite(plan, context.getEstimator()));
     root = runPass("JoinOrderer", root, plan -> JoinOrderer.rewrite(plan, context));
     root = runPass("BarrierRemoval", root, Plans::removeBarriers);
+    root = runPass("MonotonicBounds", root, plan -> MonotonicBounds.rewrite(plan, context));
     // The target of a modification must be scanned exactly once.
     if (targetScanId.isEmpty()) {
       root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));

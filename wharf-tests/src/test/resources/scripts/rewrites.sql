@@ -38,3 +38,22 @@ SELECT DISTINCT total FROM (SELECT k, max(n) OVER (PARTITION BY k ORDER BY n ROW
 SELECT sum(c) FROM (SELECT count(*) OVER (ROWS UNBOUNDED PRECEDING) c FROM t) x; -- rows: 5050
 SELECT count(*) = max(c) FROM (SELECT count(*) OVER () c FROM t WHERE random() < 0.5) x; -- rows: t
 SELECT count(*) OVER () FROM t WHERE n % 100 = 100; -- rows:
+
+-- case: the first element of an ordered array_agg
+CREATE TABLE t AS SELECT n, n % 3 AS k, nullif(n, 9999)::varchar(9) AS v, 'long prefix ' || n AS label FROM generate_series(1, 10000) g(n);
+SELECT (array_agg(v ORDER BY n DESC))[1], (array_agg(v ORDER BY n DESC))[2] FROM t GROUP BY k ORDER BY k; -- rows: NULL|9996 10000|9997 9998|9995
+SELECT (array_agg(n ORDER BY label DESC))[1], (array_agg(n ORDER BY v NULLS FIRST))[1], (array_agg(n ORDER BY k DESC, n))[1] FROM t; -- rows: 9999|9999|2
+SELECT (array_agg(n ORDER BY n) FILTER (WHERE k = 1 AND n > 1))[1] FROM t GROUP BY k ORDER BY k; -- rows: NULL 4 NULL
+SELECT (SELECT (array_agg(n ORDER BY n DESC))[1] FROM t WHERE k = m) FROM generate_series(2, 3) g(m) ORDER BY m; -- rows: 9998 NULL
+
+-- case: sums and extremes of wide decimals
+CREATE TABLE t AS SELECT (n * 30000000000000000001)::numeric(38, 0) AS v FROM generate_series(-5000, 5001) g(n);
+SELECT sum(v), min(v), max(v), sum(v * 1000000000) FROM t; -- rows: 150030000000000000005001|-150000000000000000005000|150030000000000000005001|150030000000000000005001000000000
+
+-- case: buckets and rounding of decimals
+CREATE TABLE t (n int, v numeric(38, 6), f float8);
+INSERT INTO t VALUES (1, -0.000001, 2.675), (2, 3599.999999, -1e-20), (3, 3600, 0.125), (4, -7200, -1e18), (5, NULL, NULL);
+SELECT floor(v / 3600), floor(v / 0.5), floor(v / -3600), ceil(v), trunc(v, 1), round(f::numeric, 2) FROM t ORDER BY n; -- rows: -1|-1|0|0|0.0|2.68 0|7199|-1|3600|3599.9|0.00 1|7200|-1|3600|3600.0|0.13 -2|-14400|2|-7200|-7200.0|-1000000000000000000.00 NULL|NULL|NULL|NULL|NULL|NULL
+INSERT INTO t VALUES (6, -36000000000000000001, 'NaN');
+SELECT floor(v / 3600) FROM t ORDER BY n; -- rows: -1 0 1 -2 NULL -10000000000000001
+SELECT upper(v), lower(v) FROM (VALUES ('@AZ[`az{ 0123 Mixed')) x(v); -- rows: @AZ[`AZ{ 0123 MIXED|@az[`az{ 0123 mixed

@@ -82,6 +82,11 @@ public final class Decimals {
     };
   }
 
+  /** Returns the digits that PostgreSQL keeps when a value of {@code floatType} becomes a numeric. */
+  public static int getSignificantDigits(Type floatType) {
+    return floatType.kind() == TypeKind.REAL ? 6 : 15;
+  }
+
   public static int getIntegerDigits(Type type) {
     return type.precision() - type.scale();
   }

@@ -18,7 +18,8 @@ public final class Int128 {
   private static final long[] POWER_LOWS = new long[Type.MAX_DECIMAL_PRECISION + 1];
   private static final double[] POWER_DOUBLES = new double[Type.MAX_DECIMAL_PRECISION + 1];
   private static final int MAX_EXACT_DOUBLE_EXPONENT = 22;
-  private static final int MAX_LONG_EXPONENT = Type.MAX_LONG_DECIMAL_PRECISION;
+  private static final int MIN_USES_FOR_RECIPROCAL = 4;
+ private static final int MAX_LONG_EXPONENT = Type.MAX_LONG_DECIMAL_PRECISION;
 
   static {
     for (int exponent = 0; exponent < POWER_LOWS.length; exponent++) {
@@ -31,6 +32,14 @@ public final class Int128 {
 
   private long high;
   private long low;
+
+  /** The divisor of the last division of a value of more than 64 bits. */
+  private long lastDivisor;
+
+  /** floor((2^128 - 1) / d) - 2^64 for the normalized {@link #lastDivisor} d, or 0 until it is computed. */
+  private long reciprocal;
+
+  private int divisorUseCount;
 
   public long getHigh() {
     return high;
@@ -87,7 +96,7 @@ public final class Int128 {
   @CanIgnoreReturnValue
   public Int128 add(long otherHigh, long otherLow) {
     long sumLow = low + otherLow;
-    long sumHigh = high + otherHigh + (Long.compareUnsigned(sumLow, low) < 0 ? 1 : 0);
+    long sumHigh = high + otherHigh + getBorrow(sumLow, low);
     if (((high ^ sumHigh) & (otherHigh ^ sumHigh)) < 0) {
       throw createOverflowError();
     }
@@ -176,9 +185,7 @@ public final class Int128 {
     boolean negative = (high ^ divisorHigh) < 0;
     long divisor = Math.abs(divisorLow);
     long remainder = abs().divideMagnitude(divisor);
-    if (remainder >= divisor - remainder) {
-      add(0, 1);
-    }
+    add(0, 1 - getBorrow(remainder, divisor - remainder));
     return negative ? negate() : this;
   }
 
@@ -218,7 +225,7 @@ public final class Int128 {
       long productLow = stepLow * magnitudeLow;
       remainderHigh -=
           multiplyWrapping(stepHigh, stepLow, magnitudeHigh, magnitudeLow)
-              + (Long.compareUnsigned(remainderLow, productLow) < 0 ? 1 : 0);
+              + getBorrow(remainderLow, productLow);
       remainderLow -= productLow;
       if (remainderHigh >= 0 && isLess(remainderHigh, remainderLow, magnitudeHigh, magnitudeLow)) {
         break;
@@ -260,19 +267,19 @@ public final class Int128 {
   public Int128 dropDigits(int digitCount, RoundingMode mode) {
     boolean negative = high < 0;
     boolean isInexact = false;
-    boolean reachesHalf = false;
+    long halfIncrement = 0;
     abs();
     for (int remaining = digitCount; remaining > 0; remaining -= MAX_LONG_EXPONENT) {
       long divisor = POWER_LOWS[Math.min(remaining, MAX_LONG_EXPONENT)];
       long remainder = divideMagnitude(divisor);
       isInexact |= remainder != 0;
-      reachesHalf = remainder >= divisor - remainder;
+      halfIncrement = 1 - getBorrow(remainder, divisor - remainder);
     }
-    boolean increments =
-        mode == RoundingMode.HALF_UP
-            ? reachesHalf
-            : isInexact && mode == (negative ? RoundingMode.FLOOR : RoundingMode.CEILING);
-    add(0, increments ? 1 : 0);
+    if (mode == RoundingMode.HALF_UP) {
+      add(0, halfIncrement);
+    } else if (isInexact && mode == (negative ? RoundingMode.FLOOR : RoundingMode.CEILING)) {
+      add(0, 1);
+    }
     return negative ? negate() : this;
   }
 
@@ -308,19 +315,39 @@ public final class Int128 {
       low = Long.divideUnsigned(low, divisor);
     } else {
       long quotientHigh = high < divisor ? 0 : high / divisor;
-      // Long division in base 2^32 with a normalized divisor (Knuth's algorithm D).
       int shift = Long.numberOfLeadingZeros(divisor);
       long normalizedDivisor = divisor << shift;
       long upper = ((high - quotientHigh * divisor) << shift) | (low >>> (Long.SIZE - shift));
-      long lower = low << shift;
-      long firstDigit = computeQuotientDigit(upper, lower >>> 32, normalizedDivisor);
-      long partialRemainder = ((upper << 32) | (lower >>> 32)) - firstDigit * normalizedDivisor;
-      set(
-          quotientHigh,
-          (firstDigit << 32)
-              | computeQuotientDigit(partialRemainder, lower & 0xFFFFFFFFL, normalizedDivisor));
+      if (divisor != lastDivisor) {
+        lastDivisor = divisor;
+        reciprocal = 0;
+        divisorUseCount = 0;
+      } else if (reciprocal == 0 && ++divisorUseCount == MIN_USES_FOR_RECIPROCAL) {
+        reciprocal = divideWords(~normalizedDivisor, -1, normalizedDivisor);
+      }
+      set(quotientHigh, reciprocal == 0 ? divideWords(upper, low << shift, normalizedDivisor) : multiplyByReciprocal(upper, low << shift, normalizedDivisor));
     }
     return dividendLow - low * divisor;
+  }
+
+  /** Returns the result of {@link #divideWords}, by Möller and Granlund's method for invariant divisors. */
+  private long multiplyByReciprocal(long upper, long lower, long divisor) {
+    long fraction = reciprocal * upper + lower;
+    long quotient = Math.unsignedMultiplyHigh(reciprocal, upper) + upper + getBorrow(fraction, lower) + 1;
+    quotient -= getBorrow(fraction, lower - quotient * divisor);
+    return quotient + 1 - getBorrow(lower - quotient * divisor, divisor);
+  }
+
+  /** Returns 1 if {@code left} is less than {@code right} as unsigned numbers, else 0, without a branch. */
+  private static long getBorrow(long left, long right) {
+    return ((~left & right) | (~(left ^ right) & (left - right))) >>> 63;
+  }
+
+  /** Divides two unsigned words by a normalized {@code divisor} above {@code upper} (Knuth's algorithm D). */
+  private static long divideWords(long upper, long lower, long divisor) {
+    long firstDigit = computeQuotientDigit(upper, lower >>> 32, divisor);
+    long partialRemainder = ((upper << 32) | (lower >>> 32)) - firstDigit * divisor;
+    return (firstDigit << 32) | computeQuotientDigit(partialRemainder, lower & 0xFFFFFFFFL, divisor);
   }
 
   private static long computeQuotientDigit(long upper, long nextDigit, long divisor) {

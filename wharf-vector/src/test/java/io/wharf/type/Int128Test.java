@@ -46,6 +46,20 @@ class Int128Test {
   }
 
   @Test
+  void dividesByARepeatedDivisor() {
+    Int128 value = new Int128();
+    for (int i = 0; i < 5000; i++) {
+      long divisor = Math.max(1, generateInteger().longValue() & Long.MAX_VALUE);
+      for (int use = 0; use < 30; use++) {
+        BigInteger dividend = generateInteger().abs();
+        long remainder = value.set(dividend).divideMagnitude(divisor);
+        assertThat(new BigInteger[] {Int128.toBigInteger(value.getHigh(), value.getLow()), BigInteger.valueOf(remainder)})
+            .isEqualTo(dividend.divideAndRemainder(BigInteger.valueOf(divisor)));
+      }
+    }
+  }
+
+  @Test
   void dropsDigitsLikeBigDecimal() {
     for (int i = 0; i < 20_000; i++) {
       int digitCount = random.nextInt(39);

@@ -118,8 +118,8 @@ public final class Accumulators {
               : new ExactVarianceAccumulator(function, types.getFirst().scale(), resultType);
       case STRING_AGG -> new StringAggAccumulator();
       case APPROX_COUNT_DISTINCT -> new SketchAccumulator(types);
-      case PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
-          throw new IllegalArgumentException(function.getSqlName() + " has no WITHIN GROUP");
+      case PERCENTILE_CONT, PERCENTILE_DISC, MODE, FIRST_ELEMENT ->
+          throw new IllegalArgumentException(function.getSqlName() + " has no ordering");
     };
   }
 }

@@ -33,7 +33,7 @@ public final class CallInput {
     inputColumns = Batches.findIndexes(Accumulators.getInputs(call), columns);
     // A NULL delimiter is an empty one.
     strictInputCount =
-        call.function() == AggregateFunction.STRING_AGG ? 1 : call.arguments().size();
+        switch (call.function()) { case FIRST_ELEMENT -> 0; case STRING_AGG -> 1; default -> call.arguments().size(); };
     filterColumn = call.filter() == null ? NO_FILTER : columns.indexOf(call.filter());
     gatherers = Gatherer.createArray(inputColumns.length);
   }

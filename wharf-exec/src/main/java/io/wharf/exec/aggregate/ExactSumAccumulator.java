@@ -166,13 +166,33 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
   }
 
   private void addWideValues(GroupIds groups, Int128Column column) {
-    int[] ids = groups.getIds();
     long[] highs = column.high();
     long[] lows = column.low();
     int rowCount = groups.getRowCount();
+    if (groups.isConstant() && tryAddAll(groups.getConstantGroup(), highs, lows, rowCount)) {
+      return;
+    }
+    int[] ids = groups.getIds();
     for (int row = 0; row < rowCount; row++) {
       addWide(ids[row], highs[row], lows[row], 1);
     }
+  }
+
+  /** Sums in parts of 32 bits, which need no carries, or returns false if a value exceeds 96 bits. */
+  private boolean tryAddAll(int group, long[] highs, long[] lows, int rowCount) {
+    long excessBits = 0;
+    long middle = 0;
+    long bottom = 0;
+    for (int row = 0; row < rowCount; row++) {
+      excessBits |= (highs[row] + (1L << 31)) >>> 32;
+      middle += lows[row] >>> 32;
+      bottom += lows[row] & 0xFFFFFFFFL;
+    }
+    if (excessBits == 0) {
+      addWide(group, sum(highs, rowCount) + (middle >>> 32), middle << 32, rowCount);
+      add(group, bottom, 0);
+    }
+    return excessBits == 0;
   }
 
   /** Adds a value in two's complement. */

@@ -1,5 +1,6 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.vector.Int128Column;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.type.Ordering;
 import io.wharf.type.Type;
@@ -48,8 +49,14 @@ final class ExtremeAccumulator implements Accumulator {
   @Override
   public void addStates(GroupIds groups, ColumnVector states) {
     int[] ids = groups.getIds();
+    int start = 0;
+    int end = groups.getRowCount();
+    if (groups.isConstant() && end > 0) {
+      start = findBestRow(states, end);
+      end = start + 1;
+    }
     ColumnVector best = candidates.getView();
-    for (int row = 0; row < groups.getRowCount(); row++) {
+    for (int row = start; row < end; row++) {
       int bestRow = bestRows[ids[row]] - 1;
       if (bestRow < 0 || isImprovement(states, row, best, bestRow)) {
         presentCount += bestRow < 0 ? 1 : 0;
@@ -81,6 +88,21 @@ final class ExtremeAccumulator implements Accumulator {
   @Override
   public long getRetainedBytes() {
     return 4L * bestRows.length + candidates.getRetainedBytes();
+  }
+
+  private int findBestRow(ColumnVector values, int rowCount) {
+    int bestRow = 0;
+    if (values instanceof Int128Column(long[] highs, long[] lows, var _)) {
+      for (int row = 1; row < rowCount; row++) {
+        int order = Ordering.compareInt128(type.kind(), highs[row], lows[row], highs[bestRow], lows[bestRow]);
+        bestRow = order * direction > 0 ? row : bestRow;
+      }
+    } else {
+      for (int row = 1; row < rowCount; row++) {
+        bestRow = isImprovement(values, row, values, bestRow) ? row : bestRow;
+      }
+    }
+    return bestRow;
   }
 
   private boolean isImprovement(ColumnVector values, int row, ColumnVector best, int bestRow) {

@@ -17,7 +17,7 @@ import io.wharf.vector.DoubleColumn;
 import java.util.Arrays;
 import java.util.List;
 
-/** The functions of a group's sorted rows: percentiles, {@code mode} and {@code string_agg}. */
+/** The functions of a group's sorted rows: percentiles, {@code mode}, {@code string_agg} and the first element. */
 final class OrderedAccumulator extends RowListAccumulator {
   private static final int MAX_INSERTION_SORT_ROWS = 48;
 
@@ -26,6 +26,9 @@ final class OrderedAccumulator extends RowListAccumulator {
   private final RowComparator comparator;
   private final TypeKind kind;
   private final BatchBuilder rows;
+
+  /** For the first element: each group's least sort prefix. Rows with a greater one are not kept. */
+  private long[] leastPrefixes = {};
 
   OrderedAccumulator(AggregateFunction function, List<Type> inputTypes, List<SortColumn> ordering) {
     super(inputTypes.size());
@@ -43,7 +46,31 @@ final class OrderedAccumulator extends RowListAccumulator {
 
   @Override
   public void addInput(GroupIds groups, Batch arguments) {
-    rows.append(appendGroupColumn(arguments, groups));
+    Batch batch = appendGroupColumn(arguments, groups);
+    if (function == AggregateFunction.FIRST_ELEMENT) {
+      appendLeadingRows(groups, batch);
+    } else {
+      rows.append(batch);
+    }
+  }
+
+  private void appendLeadingRows(GroupIds groups, Batch batch) {
+    int oldLength = leastPrefixes.length;
+    leastPrefixes = States.grow(leastPrefixes, groups.getGroupCount());
+    Arrays.fill(leastPrefixes, oldLength, leastPrefixes.length, Long.MAX_VALUE);
+    int[] ids = groups.getIds();
+    long[] prefixes = new long[batch.rowCount()];
+    for (int row = 0; row < prefixes.length; row++) {
+      prefixes[row] = comparator.computePrefix(batch, row);
+      leastPrefixes[ids[row]] = Math.min(leastPrefixes[ids[row]], prefixes[row]);
+    }
+    int[] selectedRows = new int[prefixes.length];
+    int count = 0;
+    for (int row = 0; row < prefixes.length; row++) {
+      selectedRows[count] = row;
+      count += prefixes[row] == leastPrefixes[ids[row]] ? 1 : 0;
+    }
+    rows.appendSelected(batch, selectedRows, 0, count);
   }
 
   @Override
@@ -57,7 +84,8 @@ final class OrderedAccumulator extends RowListAccumulator {
     ColumnVector values = allRows.getColumn(0);
     switch (function) {
       case STRING_AGG -> appendConcatenation(allRows, sorted, output);
-      case MODE -> output.appendRow(values, findMode(values, sorted));
+      case FIRST_ELEMENT -> output.appendRow(values, sorted[0]);
+ case MODE -> output.appendRow(values, findMode(values, sorted));
       case PERCENTILE_CONT ->
           output.appendDouble(
               PercentileAccumulator.interpolate(
@@ -76,7 +104,7 @@ final class OrderedAccumulator extends RowListAccumulator {
 
   @Override
   public long getRetainedBytes() {
-    return rows.getRetainedBytes() + getSortBytes(rows.getRowCount());
+    return rows.getRetainedBytes() + 8L * leastPrefixes.length + getSortBytes(rows.getRowCount());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import io.wharf.type.PhysicalType;
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.expression.Expression.Cast;
 import io.wharf.type.DateTimes;
@@ -25,6 +26,9 @@ final class CastEvaluators {
   }
 
   static Evaluator create(Cast cast, Evaluator operand, RowKernel checkedKernel) {
+    if (cast.operand().type().getPhysicalType() == PhysicalType.DOUBLE && cast.type().kind() == TypeKind.DECIMAL) {
+      return DecimalEvaluators.createFloatCast(cast, operand, checkedKernel);
+    }
     if (!isVectorized(cast)) {
       return batch -> checkedKernel.apply(batch.rowCount(), operand.evaluate(batch));
     }

@@ -154,11 +154,20 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator compileCall(Call call) {
+    long bucketWidth = DecimalEvaluators.findBucketWidth(call);
+    if (bucketWidth > 0) {
+      List<Expression> operands = ((Call) call.arguments().getFirst()).arguments();
+      return DecimalEvaluators.createBucketing(call, bucketWidth, compile(operands.getFirst()), compile(operands.getLast()));
+    }
     Evaluator[] arguments = new Evaluator[call.arguments().size()];
     Arrays.setAll(arguments, i -> compile(call.arguments().get(i)));
     RowKernel kernel = RowKernel.createForCall(call, context);
     if (ExactArithmeticEvaluator.supports(call)) {
       return new ExactArithmeticEvaluator(call, arguments[0], arguments[1], kernel);
+    }
+    Evaluator decimalEvaluator = DecimalEvaluators.findEvaluator(call, arguments);
+    if (decimalEvaluator != null) {
+      return decimalEvaluator;
     }
     if (BitFieldEvaluator.supports(call)) {
       return new BitFieldEvaluator(call, arguments[0]);

@@ -7,10 +7,10 @@ import java.util.Arrays;
 
 /** Substring search that tests the first and last byte of eight positions at a time. */
 final class ByteSearch {
-  private static final VarHandle LONG_VIEW =
+  static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
+  static final long LOW_BITS = 0x0101010101010101L;
+  static final long HIGH_BITS = 0x8080808080808080L;
 
   private ByteSearch() {}
 
@@ -34,7 +34,7 @@ final class ByteSearch {
           candidates &= candidates - 1) {
         int candidate = index + (Long.numberOfTrailingZeros(candidates) >>> 3);
         if (candidate <= lastIndex
-            && Arrays.equals(data, candidate, candidate + length, needle, needleStart, needleEnd)) {
+            && (length == 1 ? data[candidate] == needle[needleStart] : Arrays.equals(data, candidate, candidate + length, needle, needleStart, needleEnd))) {
           return candidate;
         }
       }

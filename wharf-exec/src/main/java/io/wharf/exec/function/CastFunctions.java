@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import io.wharf.type.Decimals;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression.Cast;
@@ -16,10 +17,6 @@ import java.util.Locale;
 
 /** The conversions that {@link Coercions} permits. */
 final class CastFunctions {
-  // The significant digits that PostgreSQL keeps when a float becomes a numeric.
-  private static final int REAL_DIGITS = 6;
-  private static final int DOUBLE_DIGITS = 15;
-
   private CastFunctions() {}
 
   static RowFunction create(Cast cast) {
@@ -148,7 +145,7 @@ final class CastFunctions {
       }
       call.returnLong((long) Math.rint(value));
     } else if (Double.isFinite(value)) {
-      int digits = call.getType(0).kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
+      int digits = Decimals.getSignificantDigits(call.getType(0));
       call.returnExact(call.getAccumulator().setDouble(value, digits, call.getResultType()));
     } else {
       throw WharfException.format(

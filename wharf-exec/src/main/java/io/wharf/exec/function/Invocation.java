@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import io.wharf.vector.ByteRanges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class Invocation {
   private final Type[] argumentTypes;
   private final boolean[] constantFlags;
+
+ /** The entries of the string arguments are set for each batch. */
+ private final ByteRanges[] byteRanges;
+
+ private final byte[][] byteArrays;
   private final Type resultType;
   private final boolean wideResult;
   private final EvaluationContext context;
@@ -47,7 +53,7 @@ final class Invocation {
 
   Invocation(List<Expression> expressions, Type resultType, EvaluationContext context) {
     argumentTypes = new Type[expressions.size()];
-    constantFlags = new boolean[expressions.size()];
+    constantFlags = new boolean[expressions.size()]; byteRanges = new ByteRanges[expressions.size()]; byteArrays = new byte[expressions.size()][];
     for (int index = 0; index < argumentTypes.length; index++) {
       argumentTypes[index] = expressions.get(index).type();
       constantFlags[index] = expressions.get(index) instanceof Expression.Constant;
@@ -62,6 +68,12 @@ final class Invocation {
   void startBatch(ColumnVector[] newArguments) {
     arguments = newArguments;
     batchNumber++;
+    for (int index = 0; index < arguments.length; index++) {
+      if (arguments[index] instanceof BytesColumn column) {
+        byteRanges[index] = new ByteRanges(column);
+        byteArrays[index] = column.data();
+      }
+    }
     output.reset();
   }
 
@@ -178,15 +190,15 @@ final class Invocation {
   }
 
   byte[] getData(int index) {
-    return ((BytesColumn) arguments[index]).data();
+    return byteArrays[index];
   }
 
   int getStart(int index) {
-    return ((BytesColumn) arguments[index]).getStart(row);
+    return byteRanges[index].getStart(row);
   }
 
   int getEnd(int index) {
-    return ((BytesColumn) arguments[index]).getEnd(row);
+    return byteRanges[index].getEnd(row);
   }
 
   int getByteCount(int index) {

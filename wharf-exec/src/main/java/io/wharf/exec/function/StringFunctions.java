@@ -1,5 +1,9 @@
 package io.wharf.exec.function;
 
+import static io.wharf.exec.function.ByteSearch.HIGH_BITS;
+import static io.wharf.exec.function.ByteSearch.LONG_VIEW;
+import static io.wharf.exec.function.ByteSearch.LOW_BITS;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.TextBuffer;
@@ -51,15 +55,19 @@ final class StringFunctions {
   static TextBuffer writeWithCase(Invocation call, boolean upper) {
     TextBuffer text = call.startBuffer();
     call.appendBytes(0);
-    byte[] data = text.getData();
-    int firstLetter = upper ? 'a' : 'A';
-    int signs = 0;
-    for (int i = 0; i < text.getLength(); i++) {
-      int letter = data[i] - firstLetter;
-      signs |= data[i];
-      data[i] = (byte) (data[i] ^ (((~letter & (letter - 26)) >> 31) & 0x20));
+    byte[] data = text.reserve(Long.BYTES);
+    int length = text.getLength();
+    LONG_VIEW.set(data, length, 0L);
+    long firstLetter = upper ? 'a' : 'A';
+    long signs = 0;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      // Each sum sets the high bit of the ASCII bytes that are at least its bound.
+      long word = (long) LONG_VIEW.get(data, index);
+      long letters = (word + (0x80 - firstLetter) * LOW_BITS) & ~(word + (0x80 - firstLetter - 26) * LOW_BITS) & HIGH_BITS;
+      LONG_VIEW.set(data, index, word ^ (letters >>> 2));
+      signs |= word;
     }
-    if (signs < 0) {
+    if ((signs & HIGH_BITS) != 0) {
       call.startBuffer().append(mapCase(call.getString(0), upper));
     }
     return text;

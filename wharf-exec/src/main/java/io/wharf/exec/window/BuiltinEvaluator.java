@@ -63,7 +63,7 @@ final class BuiltinEvaluator {
         yield row -> appendNeighbor(row, neighbors.applyAsLong(row));
       }
       case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> {
-        WindowChunk.Frames frames = chunk.computeFrames(call.frame());
+        WindowChunk.Frames frames = chunk.getFrames(call.frame());
         yield row -> appendFrameValue(call.function(), row, frames);
       }
     };

@@ -49,7 +49,7 @@ final class FrameAggregator {
     this.runtime = runtime;
     this.chunk = chunk;
     call = aggregated.call();
-    frames = chunk.computeFrames(aggregated.frame());
+    frames = chunk.getFrames(aggregated.frame());
     inputColumns = CallInput.listColumns(call);
     input = new CallInput(call, inputColumns);
     output = new ColumnBuilder(call.output().type());

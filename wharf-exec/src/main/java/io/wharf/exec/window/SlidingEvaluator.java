@@ -140,7 +140,7 @@ final class SlidingEvaluator {
   }
 
   private IntPredicate createFrameCheck(WindowChunk chunk, WindowCall call, IntPredicate isExact) {
-    WindowChunk.Frames frames = chunk.computeFrames(call.frame());
+    WindowChunk.Frames frames = chunk.getFrames(call.frame());
     boolean hasPrefix =
         call instanceof WindowCall.Aggregated aggregated
             && prefixStates.containsKey(aggregated.call());

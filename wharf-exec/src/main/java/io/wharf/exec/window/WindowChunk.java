@@ -1,5 +1,7 @@
 package io.wharf.exec.window;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -33,6 +35,7 @@ final class WindowChunk {
   final Runs partitions;
   final Runs peers;
   private final List<SortColumn> ordering;
+ private final Map<WindowCall.Frame, Frames> framesByDefinition = new HashMap<>();
 
   /** Null if the partitions are whole. */
   private @Nullable Exterior exterior;
@@ -58,6 +61,14 @@ final class WindowChunk {
 
     int getEnd(int row) {
       return starts[runOfRow[row] + 1];
+    }
+
+    /** Sets each row's entry of {@code boundaries} to the start or the end of its run. */
+    void copyBoundaries(boolean isEnd, int[] boundaries) {
+      int offset = isEnd ? 1 : 0;
+      for (int row = 0; row < boundaries.length; row++) {
+        boundaries[row] = starts[runOfRow[row] + offset];
+      }
     }
   }
 
@@ -155,10 +166,14 @@ final class WindowChunk {
     return rows.getColumn(columns.indexOf(variable));
   }
 
-  Frames computeFrames(WindowCall.Frame frame) {
+  Frames getFrames(WindowCall.Frame frame) {
+    return framesByDefinition.computeIfAbsent(frame, this::computeFrames);
+  }
+
+  private Frames computeFrames(WindowCall.Frame frame) {
     int[] starts = computeBoundaries(frame.unit(), frame.start(), false);
     int[] ends = computeBoundaries(frame.unit(), frame.end(), true);
-    Arrays.setAll(ends, row -> Math.max(starts[row], ends[row]));
+    for (int row = 0; row < ends.length; row++) { ends[row] = Math.max(starts[row], ends[row]); }
     return new Frames(starts, ends, frame.exclusion(), peers);
   }
 
@@ -200,9 +215,17 @@ final class WindowChunk {
   private int[] computeBoundaries(WindowCall.Unit unit, WindowCall.Bound bound, boolean isEnd) {
     int[] boundaries = new int[rows.rowCount()];
     switch (bound.kind()) {
-      case UNBOUNDED_PRECEDING -> Arrays.setAll(boundaries, partitions::getStart);
-      case UNBOUNDED_FOLLOWING -> Arrays.setAll(boundaries, partitions::getEnd);
-      case CURRENT_ROW -> Arrays.setAll(boundaries, row -> moveBoundary(unit, row, isEnd ? 1 : 0));
+      case UNBOUNDED_PRECEDING -> partitions.copyBoundaries(false, boundaries);
+      case UNBOUNDED_FOLLOWING -> partitions.copyBoundaries(true, boundaries);
+      case CURRENT_ROW -> {
+        if (unit == WindowCall.Unit.ROWS) {
+          for (int row = 0; row < boundaries.length; row++) {
+            boundaries[row] = isEnd ? row + 1 : row;
+          }
+        } else {
+          peers.copyBoundaries(isEnd, boundaries);
+        }
+      }
       case PRECEDING, FOLLOWING -> {
         ColumnVector offsets = getColumn(requireNonNull(bound.offset()));
         int direction = bound.kind() == WindowCall.BoundKind.PRECEDING ? -1 : 1;

@@ -122,8 +122,7 @@ final class ExpressionBinder {
       case Expr.ArrayConstructor constructor ->
           ArrayCalls.construct(scope.bindAll(constructor.elements()));
       case Expr.ArraySubquery subquery -> ArrayBinder.bindSubquery(subquery.query(), scope);
-      case Expr.Subscript subscript ->
-          ArrayCalls.getElement(scope.bind(subscript.array()), scope.bind(subscript.subscript()));
+      case Expr.Subscript subscript -> ArrayBinder.bindSubscript(subscript, scope);
       case Expr.FieldSelection selection -> ArrayBinder.bindField(selection, scope);
     };
   }

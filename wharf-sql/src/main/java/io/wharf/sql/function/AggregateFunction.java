@@ -49,7 +49,9 @@ public enum AggregateFunction {
   PERCENTILE_CONT,
   PERCENTILE_DISC,
   MODE,
-  APPROX_COUNT_DISTINCT;
+  APPROX_COUNT_DISTINCT,
+  /** {@code (array_agg(x ORDER BY ...))[1]}, for which a NULL counts. SQL cannot call it by name. */
+  FIRST_ELEMENT;
 
   private static final int MIN_QUOTIENT_SCALE = 10;
   private static final int MAX_QUOTIENT_SCALE = 16;
@@ -79,7 +81,7 @@ public enum AggregateFunction {
 
   /** Returns whether the result depends on the ORDER BY inside the call. */
   public boolean isOrderSensitive() {
-    return this == STRING_AGG || isOrderedSet();
+    return this == STRING_AGG || this == FIRST_ELEMENT || isOrderedSet();
   }
 
   /** Returns whether a call may be split into a PARTIAL and a FINAL step. */
@@ -134,7 +136,7 @@ public enum AggregateFunction {
     Type resultType =
         switch (this) {
           case COUNT, APPROX_COUNT_DISTINCT -> Type.BIGINT;
-          case ANY_VALUE -> type;
+          case ANY_VALUE, FIRST_ELEMENT -> type;
           case MIN, MAX, MODE -> type.isArray() ? null : type;
           case BOOL_AND, BOOL_OR -> type.kind() == TypeKind.BOOLEAN ? type : null;
           case BIT_AND, BIT_OR, BIT_XOR -> type.isInteger() ? type : null;
@@ -232,7 +234,8 @@ public enum AggregateFunction {
     for (AggregateFunction function : values()) {
       functions.put(function.getSqlName(), function);
     }
-    functions.putAll(Map.of("every", BOOL_AND, "variance", VAR_SAMP, "stddev", STDDEV_SAMP));
+    functions.remove(FIRST_ELEMENT.getSqlName());
+ functions.putAll(Map.of("every", BOOL_AND, "variance", VAR_SAMP, "stddev", STDDEV_SAMP));
     return Map.copyOf(functions);
   }
 }

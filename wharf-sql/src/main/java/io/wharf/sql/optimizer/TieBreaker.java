@@ -58,7 +58,7 @@ public final class TieBreaker {
   }
 
   private static boolean isOrderable(AggregateCall call) {
-    return Plans.isOrderIndependent(call) || call.function() == AggregateFunction.STRING_AGG;
+    return Plans.isOrderIndependent(call) || call.function() == AggregateFunction.STRING_AGG || call.function() == AggregateFunction.FIRST_ELEMENT;
   }
 
   /** Throws 0A000 if no order would make the copies of {@code original} agree. */

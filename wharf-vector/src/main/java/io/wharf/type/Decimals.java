@@ -82,7 +82,9 @@ public final class Decimals {
     };
   }
 
-  /** Returns the digits that PostgreSQL keeps when a value of {@code floatType} becomes a numeric. */
+  /**
+   * Returns the digits that PostgreSQL keeps when a value of {@code floatType} becomes a numeric.
+   */
   public static int getSignificantDigits(Type floatType) {
     return floatType.kind() == TypeKind.REAL ? 6 : 15;
   }

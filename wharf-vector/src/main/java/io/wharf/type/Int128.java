@@ -19,7 +19,7 @@ public final class Int128 {
   private static final double[] POWER_DOUBLES = new double[Type.MAX_DECIMAL_PRECISION + 1];
   private static final int MAX_EXACT_DOUBLE_EXPONENT = 22;
   private static final int MIN_USES_FOR_RECIPROCAL = 4;
- private static final int MAX_LONG_EXPONENT = Type.MAX_LONG_DECIMAL_PRECISION;
+  private static final int MAX_LONG_EXPONENT = Type.MAX_LONG_DECIMAL_PRECISION;
 
   static {
     for (int exponent = 0; exponent < POWER_LOWS.length; exponent++) {
@@ -36,7 +36,10 @@ public final class Int128 {
   /** The divisor of the last division of a value of more than 64 bits. */
   private long lastDivisor;
 
-  /** floor((2^128 - 1) / d) - 2^64 for the normalized {@link #lastDivisor} d, or 0 until it is computed. */
+  /**
+   * floor((2^128 - 1) / d) - 2^64 for the normalized {@link #lastDivisor} d, or 0 until it is
+   * computed.
+   */
   private long reciprocal;
 
   private int divisorUseCount;
@@ -325,29 +328,44 @@ public final class Int128 {
       } else if (reciprocal == 0 && ++divisorUseCount == MIN_USES_FOR_RECIPROCAL) {
         reciprocal = divideWords(~normalizedDivisor, -1, normalizedDivisor);
       }
-      set(quotientHigh, reciprocal == 0 ? divideWords(upper, low << shift, normalizedDivisor) : multiplyByReciprocal(upper, low << shift, normalizedDivisor));
+      set(
+          quotientHigh,
+          reciprocal == 0
+              ? divideWords(upper, low << shift, normalizedDivisor)
+              : multiplyByReciprocal(upper, low << shift, normalizedDivisor));
     }
     return dividendLow - low * divisor;
   }
 
-  /** Returns the result of {@link #divideWords}, by Möller and Granlund's method for invariant divisors. */
+  /**
+   * Returns the result of {@link #divideWords}, by Möller and Granlund's method for invariant
+   * divisors.
+   */
   private long multiplyByReciprocal(long upper, long lower, long divisor) {
     long fraction = reciprocal * upper + lower;
-    long quotient = Math.unsignedMultiplyHigh(reciprocal, upper) + upper + getBorrow(fraction, lower) + 1;
+    long quotient =
+        Math.unsignedMultiplyHigh(reciprocal, upper) + upper + getBorrow(fraction, lower) + 1;
     quotient -= getBorrow(fraction, lower - quotient * divisor);
     return quotient + 1 - getBorrow(lower - quotient * divisor, divisor);
   }
 
-  /** Returns 1 if {@code left} is less than {@code right} as unsigned numbers, else 0, without a branch. */
+  /**
+   * Returns 1 if {@code left} is less than {@code right} as unsigned numbers, else 0, without a
+   * branch.
+   */
   private static long getBorrow(long left, long right) {
     return ((~left & right) | (~(left ^ right) & (left - right))) >>> 63;
   }
 
-  /** Divides two unsigned words by a normalized {@code divisor} above {@code upper} (Knuth's algorithm D). */
+  /**
+   * Divides two unsigned words by a normalized {@code divisor} above {@code upper} (Knuth's
+   * algorithm D).
+   */
   private static long divideWords(long upper, long lower, long divisor) {
     long firstDigit = computeQuotientDigit(upper, lower >>> 32, divisor);
     long partialRemainder = ((upper << 32) | (lower >>> 32)) - firstDigit * divisor;
-    return (firstDigit << 32) | computeQuotientDigit(partialRemainder, lower & 0xFFFFFFFFL, divisor);
+    return (firstDigit << 32)
+        | computeQuotientDigit(partialRemainder, lower & 0xFFFFFFFFL, divisor);
   }
 
   private static long computeQuotientDigit(long upper, long nextDigit, long divisor) {

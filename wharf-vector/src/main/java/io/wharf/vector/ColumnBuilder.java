@@ -154,6 +154,8 @@ public final class ColumnBuilder {
         System.arraycopy(column.high(), start, highs, rowCount, count);
         System.arraycopy(column.low(), start, longs, rowCount, count);
       }
+      case FlatBytesColumn column when areAdjacent(column, start, count) ->
+          copyAdjacentRows(column, start, count);
       case BytesColumn column -> copyRows(column, null, start, count);
     }
     boolean[] sourceNulls = source.nulls();
@@ -207,6 +209,29 @@ public final class ColumnBuilder {
       targetEnds[firstRow + i] = position;
     }
     dataLength = position;
+  }
+
+  private static boolean areAdjacent(FlatBytesColumn column, int start, int count) {
+    return count > 1
+        && Arrays.equals(
+            column.starts(), start + 1, start + count, column.ends(), start, start + count - 1);
+  }
+
+  private void copyAdjacentRows(FlatBytesColumn column, int start, int count) {
+    int firstByte = column.getStart(start);
+    int length = column.getEnd(start + count - 1) - firstByte;
+    reserveBytes(length);
+    System.arraycopy(column.data(), firstByte, data, dataLength, length);
+    copyOffsets(column.starts(), start, count, dataLength - firstByte, starts);
+    copyOffsets(column.ends(), start, count, dataLength - firstByte, ends);
+    dataLength += length;
+  }
+
+  private void copyOffsets(int[] source, int start, int count, int displacement, int[] target) {
+    int firstRow = rowCount;
+    for (int i = 0; i < count; i++) {
+      target[firstRow + i] = source[start + i] + displacement;
+    }
   }
 
   private void reserveBytes(long length) {

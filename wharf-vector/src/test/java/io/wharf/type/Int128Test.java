@@ -53,7 +53,11 @@ class Int128Test {
       for (int use = 0; use < 30; use++) {
         BigInteger dividend = generateInteger().abs();
         long remainder = value.set(dividend).divideMagnitude(divisor);
-        assertThat(new BigInteger[] {Int128.toBigInteger(value.getHigh(), value.getLow()), BigInteger.valueOf(remainder)})
+        assertThat(
+                new BigInteger[] {
+                  Int128.toBigInteger(value.getHigh(), value.getLow()),
+                  BigInteger.valueOf(remainder)
+                })
             .isEqualTo(dividend.divideAndRemainder(BigInteger.valueOf(divisor)));
       }
     }

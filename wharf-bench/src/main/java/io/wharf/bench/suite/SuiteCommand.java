@@ -128,8 +128,10 @@ public final class SuiteCommand implements Callable<Integer> {
     if (clusterDirectory != null) {
       try (Stream<Path> nodes = Files.list(clusterDirectory.resolve("nodes"))) {
         for (Path node : nodes.toList()) {
-          if (!Files.exists(node.resolve("pid"))) { throw new IOException("node " + node + " is stopped"); }
- long pid = Long.parseLong(Files.readString(node.resolve("pid")).strip());
+          if (!Files.exists(node.resolve("pid"))) {
+            throw new IOException("node " + node + " is stopped");
+          }
+          long pid = Long.parseLong(Files.readString(node.resolve("pid")).strip());
           processes.add(
               ProcessHandle.of(pid)
                   .orElseThrow(() -> new IOException("node " + node + " is not running")));

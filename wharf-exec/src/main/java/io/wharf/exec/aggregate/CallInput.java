@@ -3,7 +3,6 @@ package io.wharf.exec.aggregate;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
@@ -33,7 +32,11 @@ public final class CallInput {
     inputColumns = Batches.findIndexes(Accumulators.getInputs(call), columns);
     // A NULL delimiter is an empty one.
     strictInputCount =
-        switch (call.function()) { case FIRST_ELEMENT -> 0; case STRING_AGG -> 1; default -> call.arguments().size(); };
+        switch (call.function()) {
+          case FIRST_ELEMENT -> 0;
+          case STRING_AGG -> 1;
+          default -> call.arguments().size();
+        };
     filterColumn = call.filter() == null ? NO_FILTER : columns.indexOf(call.filter());
     gatherers = Gatherer.createArray(inputColumns.length);
   }

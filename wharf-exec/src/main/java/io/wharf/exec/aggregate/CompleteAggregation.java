@@ -35,6 +35,9 @@ public final class CompleteAggregation implements Producer {
   /** Input is deferred beyond this many groups, or a quarter of them if rows are hardly reduced. */
   private static final int MAX_DRIVER_GROUP_COUNT = 1 << 17;
 
+  /** A call with an ordering keeps its rows, and merging encodes those of each group separately. */
+  private static final int MAX_ORDERED_GROUP_COUNT = 1 << 10;
+
   private static final double MIN_REDUCTION = 1.3;
 
   /** The rows that are merged together, so that their table fits the CPU cache. */
@@ -279,6 +282,9 @@ public final class CompleteAggregation implements Producer {
 
     private boolean hasManyGroups() {
       int groupCount = aggregator.getGroupCount();
+      if (node.calls().stream().anyMatch(call -> !call.ordering().isEmpty())) {
+        return groupCount > MAX_ORDERED_GROUP_COUNT;
+      }
       if (aggregatedRowCount >= MIN_REDUCTION * groupCount) {
         return groupCount > MAX_DRIVER_GROUP_COUNT;
       }

@@ -178,7 +178,9 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
     }
   }
 
-  /** Sums in parts of 32 bits, which need no carries, or returns false if a value exceeds 96 bits. */
+  /**
+   * Sums in parts of 32 bits, which need no carries, or returns false if a value exceeds 96 bits.
+   */
   private boolean tryAddAll(int group, long[] highs, long[] lows, int rowCount) {
     long excessBits = 0;
     long middle = 0;

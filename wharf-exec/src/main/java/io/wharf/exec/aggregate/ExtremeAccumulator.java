@@ -1,12 +1,12 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.vector.Int128Column;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Int128Column;
 import java.util.Arrays;
 
 /**
@@ -94,7 +94,9 @@ final class ExtremeAccumulator implements Accumulator {
     int bestRow = 0;
     if (values instanceof Int128Column(long[] highs, long[] lows, var _)) {
       for (int row = 1; row < rowCount; row++) {
-        int order = Ordering.compareInt128(type.kind(), highs[row], lows[row], highs[bestRow], lows[bestRow]);
+        int order =
+            Ordering.compareInt128(
+                type.kind(), highs[row], lows[row], highs[bestRow], lows[bestRow]);
         bestRow = order * direction > 0 ? row : bestRow;
       }
     } else {

@@ -17,7 +17,10 @@ import io.wharf.vector.DoubleColumn;
 import java.util.Arrays;
 import java.util.List;
 
-/** The functions of a group's sorted rows: percentiles, {@code mode}, {@code string_agg} and the first element. */
+/**
+ * The functions of a group's sorted rows: percentiles, {@code mode}, {@code string_agg} and the
+ * first element.
+ */
 final class OrderedAccumulator extends RowListAccumulator {
   private static final int MAX_INSERTION_SORT_ROWS = 48;
 
@@ -27,7 +30,9 @@ final class OrderedAccumulator extends RowListAccumulator {
   private final TypeKind kind;
   private final BatchBuilder rows;
 
-  /** For the first element: each group's least sort prefix. Rows with a greater one are not kept. */
+  /**
+   * For the first element: each group's least sort prefix. Rows with a greater one are not kept.
+   */
   private long[] leastPrefixes = {};
 
   OrderedAccumulator(AggregateFunction function, List<Type> inputTypes, List<SortColumn> ordering) {
@@ -85,7 +90,7 @@ final class OrderedAccumulator extends RowListAccumulator {
     switch (function) {
       case STRING_AGG -> appendConcatenation(allRows, sorted, output);
       case FIRST_ELEMENT -> output.appendRow(values, sorted[0]);
- case MODE -> output.appendRow(values, findMode(values, sorted));
+      case MODE -> output.appendRow(values, findMode(values, sorted));
       case PERCENTILE_CONT ->
           output.appendDouble(
               PercentileAccumulator.interpolate(

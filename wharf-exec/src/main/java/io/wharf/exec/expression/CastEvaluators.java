@@ -1,10 +1,10 @@
 package io.wharf.exec.expression;
 
-import io.wharf.type.PhysicalType;
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.expression.Expression.Cast;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.ColumnVector;
@@ -26,7 +26,8 @@ final class CastEvaluators {
   }
 
   static Evaluator create(Cast cast, Evaluator operand, RowKernel checkedKernel) {
-    if (cast.operand().type().getPhysicalType() == PhysicalType.DOUBLE && cast.type().kind() == TypeKind.DECIMAL) {
+    if (cast.operand().type().getPhysicalType() == PhysicalType.DOUBLE
+        && cast.type().kind() == TypeKind.DECIMAL) {
       return DecimalEvaluators.createFloatCast(cast, operand, checkedKernel);
     }
     if (!isVectorized(cast)) {

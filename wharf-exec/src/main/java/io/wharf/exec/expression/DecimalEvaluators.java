@@ -1,30 +1,34 @@
 package io.wharf.exec.expression;
 
-import io.wharf.vector.Batch;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Type;
-import io.wharf.exec.function.RowKernel;
-import io.wharf.vector.DoubleColumn;
-import io.wharf.type.Value;
-import io.wharf.vector.Int128Column;
 import static java.util.Objects.requireNonNull;
-import io.wharf.type.Int128;
-import java.math.BigDecimal;
-import io.wharf.type.PhysicalType;
-import io.wharf.sql.function.ScalarFunction;
-import io.wharf.vector.ColumnVector;
-import io.wharf.sql.expression.Expression.Cast;
-import org.jspecify.annotations.Nullable;
-import io.wharf.vector.LongColumn;
-import io.wharf.type.Decimals;
-import java.math.RoundingMode;
-import io.wharf.sql.expression.Expression.Constant;
+
+import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.type.Decimals;
+import io.wharf.type.Int128;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
 /** Loops for the frequent operations whose decimal operands or results may need 128 bits. */
 final class DecimalEvaluators {
   private DecimalEvaluators() {}
 
-  /** Returns null if {@code call}, whose compiled operands are {@code arguments}, has no such loop. */
+  /**
+   * Returns null if {@code call}, whose compiled operands are {@code arguments}, has no such loop.
+   */
   static @Nullable Evaluator findEvaluator(Call call, Evaluator[] arguments) {
     if (call.type().kind() != TypeKind.DECIMAL) {
       return null;
@@ -44,35 +48,56 @@ final class DecimalEvaluators {
    * constant width, and equals the floor of the unrounded quotient. Otherwise returns 0.
    */
   static long findBucketWidth(Call call) {
-    if (call.function() != ScalarFunction.FLOOR || call.type().kind() != TypeKind.DECIMAL || call.type().scale() != 0
+    if (call.function() != ScalarFunction.FLOOR
+        || call.type().kind() != TypeKind.DECIMAL
+        || call.type().scale() != 0
         || !(call.arguments().getFirst() instanceof Call quotient
             && quotient.function() == ScalarFunction.DIVIDE
             && quotient.arguments().getLast() instanceof Constant(Type divisorType, Value divisor)
             && !divisor.isNull())) {
       return 0;
     }
-    BigDecimal width = Decimals.toBigDecimal(divisorType, divisor).movePointRight(quotient.arguments().getFirst().type().scale());
+    BigDecimal width =
+        Decimals.toBigDecimal(divisorType, divisor)
+            .movePointRight(quotient.arguments().getFirst().type().scale());
     // A quotient's fraction is at most 1 - 1 / width, which its scale must not round up to 1.
-    long maxWidth = Decimals.getPowerOfTen(Math.min(quotient.type().scale(), Type.MAX_LONG_DECIMAL_PRECISION));
-    return width.signum() > 0 && width.scale() == 0 && width.compareTo(BigDecimal.valueOf(maxWidth)) <= 0 ? width.longValueExact() : 0;
+    long maxWidth =
+        Decimals.getPowerOfTen(Math.min(quotient.type().scale(), Type.MAX_LONG_DECIMAL_PRECISION));
+    return width.signum() > 0
+            && width.scale() == 0
+            && width.compareTo(BigDecimal.valueOf(maxWidth)) <= 0
+        ? width.longValueExact()
+        : 0;
   }
 
   /** Evaluates a call that has a {@link #findBucketWidth}. */
   static Evaluator createBucketing(Call call, long width, Evaluator dividend, Evaluator divisor) {
     Call quotient = (Call) call.arguments().getFirst();
     Evaluator input = batch -> batch.getColumn(0);
-    Evaluator ofLongs = new LongFunctionEvaluator(input, value -> Math.floorDiv(value, width), call.type());
-    Evaluator ofWideValues = requireNonNull(findRounding(call, createDivision(quotient, input, widenOperand(divisor)), RoundingMode.FLOOR));
+    Evaluator ofLongs =
+        new LongFunctionEvaluator(input, value -> Math.floorDiv(value, width), call.type());
+    Evaluator ofWideValues =
+        requireNonNull(
+            findRounding(
+                call, createDivision(quotient, input, widenOperand(divisor)), RoundingMode.FLOOR));
     return batch -> {
       ColumnVector column = dividend.evaluate(batch);
-      LongColumn longs = ExactVectors.narrowColumn(column, quotient.arguments().getFirst().type(), batch.rowCount());
-      return longs == null ? ofWideValues.evaluate(new Batch(batch.rowCount(), column)) : ofLongs.evaluate(new Batch(batch.rowCount(), longs));
+      LongColumn longs =
+          ExactVectors.narrowColumn(
+              column, quotient.arguments().getFirst().type(), batch.rowCount());
+      return longs == null
+          ? ofWideValues.evaluate(new Batch(batch.rowCount(), column))
+          : ofLongs.evaluate(new Batch(batch.rowCount(), longs));
     };
   }
 
-  private static Evaluator createDivision(Call call, Evaluator leftOperand, Evaluator rightOperand) {
+  private static Evaluator createDivision(
+      Call call, Evaluator leftOperand, Evaluator rightOperand) {
     Type type = call.type();
-    int exponent = type.scale() - call.arguments().getFirst().type().scale() + call.arguments().getLast().type().scale();
+    int exponent =
+        type.scale()
+            - call.arguments().getFirst().type().scale()
+            + call.arguments().getLast().type().scale();
     ResultBuffers buffers = new ResultBuffers();
     return batch -> {
       int rowCount = batch.rowCount();
@@ -88,7 +113,10 @@ final class DecimalEvaluators {
       Int128 value = new Int128();
       for (int row = 0; row < rowCount; row++) {
         if (nulls == null || !nulls[row]) {
-          value.set(leftHighs[row], leftLows[row]).divide(exponent, rightHighs[row], rightLows[row]).requirePrecision(type);
+          value
+              .set(leftHighs[row], leftLows[row])
+              .divide(exponent, rightHighs[row], rightLows[row])
+              .requirePrecision(type);
         }
         highs[row] = value.getHigh();
         lows[row] = value.getLow();
@@ -101,8 +129,11 @@ final class DecimalEvaluators {
   private static @Nullable Evaluator findRounding(Call call, Evaluator operand, RoundingMode mode) {
     Type type = call.type();
     int droppedCount = call.arguments().getFirst().type().scale() - type.scale();
-    boolean keepsScale = call.arguments().size() == 1 ? type.scale() == 0
-        : call.arguments().getLast() instanceof Constant digits && digits.value().equals(Value.of(type.scale()));
+    boolean keepsScale =
+        call.arguments().size() == 1
+            ? type.scale() == 0
+            : call.arguments().getLast() instanceof Constant digits
+                && digits.value().equals(Value.of(type.scale()));
     if (!keepsScale || droppedCount < 0) {
       return null;
     }
@@ -119,7 +150,10 @@ final class DecimalEvaluators {
       Int128 value = new Int128();
       for (int row = 0; row < rowCount; row++) {
         if (nulls == null || !nulls[row]) {
-          value.set(inputHighs[row], inputLows[row]).dropDigits(droppedCount, mode).requirePrecision(type);
+          value
+              .set(inputHighs[row], inputLows[row])
+              .dropDigits(droppedCount, mode)
+              .requirePrecision(type);
         }
         highs[row] = value.getHigh();
         lows[row] = value.getLow();
@@ -128,7 +162,10 @@ final class DecimalEvaluators {
     };
   }
 
-  /** Casts floats to decimals. {@code checkedKernel} raises the error for a value that is not finite. */
+  /**
+   * Casts floats to decimals. {@code checkedKernel} raises the error for a value that is not
+   * finite.
+   */
   static Evaluator createFloatCast(Cast cast, Evaluator operand, RowKernel checkedKernel) {
     Type type = cast.type();
     int digits = Decimals.getSignificantDigits(cast.operand().type());
@@ -159,11 +196,16 @@ final class DecimalEvaluators {
     ResultBuffers buffers = new ResultBuffers();
     return batch -> {
       ColumnVector column = operand.evaluate(batch);
-      return column instanceof LongColumn longs ? ExactVectors.widenColumn(longs, Decimals.DEFAULT_TYPE, batch.rowCount(), buffers) : column;
+      return column instanceof LongColumn longs
+          ? ExactVectors.widenColumn(longs, Decimals.DEFAULT_TYPE, batch.rowCount(), buffers)
+          : column;
     };
   }
 
-  private static ColumnVector createColumn(Type type, long[] highs, long[] lows, boolean @Nullable [] nulls) {
-    return type.getPhysicalType() == PhysicalType.LONG ? new LongColumn(lows, nulls) : new Int128Column(highs, lows, nulls);
+  private static ColumnVector createColumn(
+      Type type, long[] highs, long[] lows, boolean @Nullable [] nulls) {
+    return type.getPhysicalType() == PhysicalType.LONG
+        ? new LongColumn(lows, nulls)
+        : new Int128Column(highs, lows, nulls);
   }
 }

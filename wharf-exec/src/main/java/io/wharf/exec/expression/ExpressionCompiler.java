@@ -157,7 +157,8 @@ public final class ExpressionCompiler {
     long bucketWidth = DecimalEvaluators.findBucketWidth(call);
     if (bucketWidth > 0) {
       List<Expression> operands = ((Call) call.arguments().getFirst()).arguments();
-      return DecimalEvaluators.createBucketing(call, bucketWidth, compile(operands.getFirst()), compile(operands.getLast()));
+      return DecimalEvaluators.createBucketing(
+          call, bucketWidth, compile(operands.getFirst()), compile(operands.getLast()));
     }
     Evaluator[] arguments = new Evaluator[call.arguments().size()];
     Arrays.setAll(arguments, i -> compile(call.arguments().get(i)));

@@ -34,7 +34,10 @@ final class ByteSearch {
           candidates &= candidates - 1) {
         int candidate = index + (Long.numberOfTrailingZeros(candidates) >>> 3);
         if (candidate <= lastIndex
-            && (length == 1 ? data[candidate] == needle[needleStart] : Arrays.equals(data, candidate, candidate + length, needle, needleStart, needleEnd))) {
+            && (length == 1
+                ? data[candidate] == needle[needleStart]
+                : Arrays.equals(
+                    data, candidate, candidate + length, needle, needleStart, needleEnd))) {
           return candidate;
         }
       }

@@ -1,6 +1,5 @@
 package io.wharf.exec.function;
 
-import io.wharf.type.Decimals;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.expression.Expression.Cast;
@@ -9,6 +8,7 @@ import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;
 import io.wharf.type.DateTimes;
+import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;

@@ -1,6 +1,5 @@
 package io.wharf.exec.function;
 
-import io.wharf.vector.ByteRanges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -16,6 +15,7 @@ import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.ZoneConverter;
+import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
@@ -31,10 +31,10 @@ final class Invocation {
   private final Type[] argumentTypes;
   private final boolean[] constantFlags;
 
- /** The entries of the string arguments are set for each batch. */
- private final ByteRanges[] byteRanges;
+  /** The entries of the string arguments are set for each batch. */
+  private final ByteRanges[] byteRanges;
 
- private final byte[][] byteArrays;
+  private final byte[][] byteArrays;
   private final Type resultType;
   private final boolean wideResult;
   private final EvaluationContext context;
@@ -53,7 +53,9 @@ final class Invocation {
 
   Invocation(List<Expression> expressions, Type resultType, EvaluationContext context) {
     argumentTypes = new Type[expressions.size()];
-    constantFlags = new boolean[expressions.size()]; byteRanges = new ByteRanges[expressions.size()]; byteArrays = new byte[expressions.size()][];
+    constantFlags = new boolean[expressions.size()];
+    byteRanges = new ByteRanges[expressions.size()];
+    byteArrays = new byte[expressions.size()][];
     for (int index = 0; index < argumentTypes.length; index++) {
       argumentTypes[index] = expressions.get(index).type();
       constantFlags[index] = expressions.get(index) instanceof Expression.Constant;

@@ -63,7 +63,10 @@ final class StringFunctions {
     for (int index = 0; index < length; index += Long.BYTES) {
       // Each sum sets the high bit of the ASCII bytes that are at least its bound.
       long word = (long) LONG_VIEW.get(data, index);
-      long letters = (word + (0x80 - firstLetter) * LOW_BITS) & ~(word + (0x80 - firstLetter - 26) * LOW_BITS) & HIGH_BITS;
+      long letters =
+          (word + (0x80 - firstLetter) * LOW_BITS)
+              & ~(word + (0x80 - firstLetter - 26) * LOW_BITS)
+              & HIGH_BITS;
       LONG_VIEW.set(data, index, word ^ (letters >>> 2));
       signs |= word;
     }

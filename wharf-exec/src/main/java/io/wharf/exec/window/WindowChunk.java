@@ -1,7 +1,5 @@
 package io.wharf.exec.window;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -17,7 +15,9 @@ import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class WindowChunk {
   final Runs partitions;
   final Runs peers;
   private final List<SortColumn> ordering;
- private final Map<WindowCall.Frame, Frames> framesByDefinition = new HashMap<>();
+  private final Map<WindowCall.Frame, Frames> framesByDefinition = new HashMap<>();
 
   /** Null if the partitions are whole. */
   private @Nullable Exterior exterior;
@@ -173,7 +173,9 @@ final class WindowChunk {
   private Frames computeFrames(WindowCall.Frame frame) {
     int[] starts = computeBoundaries(frame.unit(), frame.start(), false);
     int[] ends = computeBoundaries(frame.unit(), frame.end(), true);
-    for (int row = 0; row < ends.length; row++) { ends[row] = Math.max(starts[row], ends[row]); }
+    for (int row = 0; row < ends.length; row++) {
+      ends[row] = Math.max(starts[row], ends[row]);
+    }
     return new Frames(starts, ends, frame.exclusion(), peers);
   }
 

@@ -115,16 +115,27 @@ final class ArrayBinder {
   /** The first element of an ordered {@code array_agg} is found without building the array. */
   static Expression bindSubscript(Expr.Subscript subscript, Scope scope) {
     if (!(subscript.array() instanceof Expr.FunctionCall call && call.name().equals("array_agg"))) {
-      return ArrayCalls.getElement(scope.bind(subscript.array()), scope.bind(subscript.subscript()));
+      return ArrayCalls.getElement(
+          scope.bind(subscript.array()), scope.bind(subscript.subscript()));
     }
     BoundAggregate elements = bindElements(call, scope);
     Expression index = scope.bind(subscript.subscript());
-    if (elements.distinct() || elements.ordering().isEmpty() || !index.equals(Plans.createInteger(1))) {
+    if (elements.distinct()
+        || elements.ordering().isEmpty()
+        || !index.equals(Plans.createInteger(1))) {
       return ArrayCalls.getElement(addArrayAggregate(elements, scope), index);
     }
     Type type = elements.arguments().getFirst().type();
-    BoundAggregate first = new BoundAggregate(AggregateFunction.FIRST_ELEMENT, elements.arguments(), false, elements.filter(), elements.ordering(), type);
-    return new Expression.Cast(AggregateBinder.addAggregate(first, scope), type.getArrayType().getElementType(), true);
+    BoundAggregate first =
+        new BoundAggregate(
+            AggregateFunction.FIRST_ELEMENT,
+            elements.arguments(),
+            false,
+            elements.filter(),
+            elements.ordering(),
+            type);
+    return new Expression.Cast(
+        AggregateBinder.addAggregate(first, scope), type.getArrayType().getElementType(), true);
   }
 
   /** Binds {@code array_agg} to a {@code string_agg} of the elements' texts. */
@@ -138,7 +149,8 @@ final class ArrayBinder {
           SqlState.FEATURE_NOT_SUPPORTED,
           "array_agg takes one argument, and neither OVER nor WITHIN GROUP");
     }
-    return AggregateBinder.bindCall(AggregateFunction.ANY_VALUE, call, scope.withClause(Clause.AGGREGATE));
+    return AggregateBinder.bindCall(
+        AggregateFunction.ANY_VALUE, call, scope.withClause(Clause.AGGREGATE));
   }
 
   private static Expression addArrayAggregate(BoundAggregate elements, Scope scope) {

@@ -50,7 +50,9 @@ public enum AggregateFunction {
   PERCENTILE_DISC,
   MODE,
   APPROX_COUNT_DISTINCT,
-  /** {@code (array_agg(x ORDER BY ...))[1]}, for which a NULL counts. SQL cannot call it by name. */
+  /**
+   * {@code (array_agg(x ORDER BY ...))[1]}, for which a NULL counts. SQL cannot call it by name.
+   */
   FIRST_ELEMENT;
 
   private static final int MIN_QUOTIENT_SCALE = 10;
@@ -235,7 +237,7 @@ public enum AggregateFunction {
       functions.put(function.getSqlName(), function);
     }
     functions.remove(FIRST_ELEMENT.getSqlName());
- functions.putAll(Map.of("every", BOOL_AND, "variance", VAR_SAMP, "stddev", STDDEV_SAMP));
+    functions.putAll(Map.of("every", BOOL_AND, "variance", VAR_SAMP, "stddev", STDDEV_SAMP));
     return Map.copyOf(functions);
   }
 }

@@ -58,7 +58,9 @@ public final class TieBreaker {
   }
 
   private static boolean isOrderable(AggregateCall call) {
-    return Plans.isOrderIndependent(call) || call.function() == AggregateFunction.STRING_AGG || call.function() == AggregateFunction.FIRST_ELEMENT;
+    return Plans.isOrderIndependent(call)
+        || call.function() == AggregateFunction.STRING_AGG
+        || call.function() == AggregateFunction.FIRST_ELEMENT;
   }
 
   /** Throws 0A000 if no order would make the copies of {@code original} agree. */

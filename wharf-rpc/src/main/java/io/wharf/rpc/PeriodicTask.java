@@ -1,5 +1,7 @@
 package io.wharf.rpc;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
@@ -8,27 +10,30 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats an action on a virtual thread, with a delay between runs. A failed run is logged. */
+/** Repeats an action on its own thread, with a delay between runs. A failed run is logged. */
 public final class PeriodicTask implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeriodicTask.class);
 
-  private final CountDownLatch closed = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private PeriodicTask() {}
 
   public static PeriodicTask start(String name, Duration delay, Runnable action) {
+    return start(name, delay, action, SystemClock.INSTANCE, Thread.ofVirtual().name(name)::start);
+  }
+
+  public static PeriodicTask start(String name, Duration delay, Runnable action, Clock clock, Executor executor) {
     PeriodicTask task = new PeriodicTask();
-    Thread.ofVirtual().name(name).start(() -> task.repeat(name, delay, action));
+    executor.execute(() -> task.repeat(name, delay, action, clock));
     return task;
   }
 
   @Override
   public void close() {
-    closed.countDown();
+    closed.complete(true);
   }
 
-  private void repeat(String name, Duration delay, Runnable action) {
-    try {
+  private void repeat(String name, Duration delay, Runnable action, Clock clock) {
       do {
         try {
           action.run();
@@ -40,9 +45,6 @@ public final class PeriodicTask implements AutoCloseable {
               failure.getMessage(),
               failure.getSqlState() == SqlState.INTERNAL_ERROR ? e : null);
         }
-      } while (!closed.await(delay.toNanos(), TimeUnit.NANOSECONDS));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+      } while (!clock.awaitCompletion(closed, delay.toNanos()));
   }
 }

@@ -1,5 +1,9 @@
 package io.wharf.rpc;
 
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import io.wharf.error.WharfException;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -34,6 +38,28 @@ public final class SystemClock implements Clock {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw WharfException.from(e);
+    }
+  }
+
+  @Override
+  public boolean awaitCompletion(Future<?> future, long timeoutNanos) {
+    long startNanos = getNanos();
+    boolean wasInterrupted = false;
+    try {
+      while (true) {
+        try {
+          future.get(timeoutNanos - (getNanos() - startNanos), TimeUnit.NANOSECONDS);
+          return true;
+        } catch (ExecutionException | CancellationException | TimeoutException e) {
+          return future.isDone();
+        } catch (InterruptedException e) {
+          wasInterrupted = true;
+        }
+      }
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

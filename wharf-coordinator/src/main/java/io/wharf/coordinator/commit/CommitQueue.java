@@ -1,5 +1,7 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.Clock;
+import java.util.concurrent.Executor;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
 import io.wharf.error.SqlState;
@@ -22,7 +24,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class CommitQueue implements AutoCloseable {
   private static final int MAX_BATCH_SIZE = 256;
-  private static final long IDLE_POLL_MILLIS = 100;
+  private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private record Waiter(Submission submission, boolean takesLease, CompletableFuture<Void> done) {}
 
@@ -30,19 +32,18 @@ final class CommitQueue implements AutoCloseable {
   private final Validator validator;
   private final Committer committer;
   private final String address;
+private final Clock clock;
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private boolean closed;
 
-  CommitQueue(CommitLog log, Validator validator, String address) {
+  CommitQueue(CommitLog log, Validator validator, String address, Clock clock) { this.clock = clock;
     this.log = log;
     this.validator = validator;
     this.address = address;
     committer = new Committer(validator, address);
   }
 
-  void start() {
-    Thread.ofPlatform().daemon().name("committer").start(this::commitBatches);
-  }
+  void start(Executor executor) { executor.execute(this::commitBatches); }
 
   boolean holdsLease() {
     return log.getLatest().getCommitter().equals(address);
@@ -59,7 +60,7 @@ final class CommitQueue implements AutoCloseable {
       if (submission.getOutcome() == null) {
         Waiter waiter = new Waiter(submission, takesLease, new CompletableFuture<>());
         enqueue(waiter);
-        waiter.done().join();
+        clock.join(waiter.done());
         takesLease = submit.takesLease();
       }
     }
@@ -83,18 +84,15 @@ final class CommitQueue implements AutoCloseable {
   }
 
   private void commitBatches() {
-    try {
-      while (!isFinished()) {
-        Waiter first = waiters.poll(IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    while (!isFinished()) {
+        Waiter first = clock.poll(waiters, IDLE_POLL_NANOS);
         if (first != null) {
           List<Waiter> batch = new ArrayList<>(List.of(first));
           waiters.drainTo(batch, MAX_BATCH_SIZE - 1);
           commitBatch(batch);
         }
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    
   }
 
   private void commitBatch(List<Waiter> batch) {

@@ -1,5 +1,9 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.Transport;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
 import io.wharf.error.SqlState;
@@ -29,13 +33,15 @@ import org.slf4j.LoggerFactory;
  */
 final class CommitRouter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitRouter.class);
-  private static final long POLL_MILLIS = 50;
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MAX_BACKOFF_MILLIS = 500;
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final CommitLog log;
-  private final RpcNode rpc;
+  private final Transport transport;
+  private final Clock clock;
+private final Executor executor;
   private final LogFollower follower;
   private final ReservationWaiters reservationWaiters;
 
@@ -44,9 +50,11 @@ final class CommitRouter {
 
   private volatile Stall lastStall = new Stall("", -1);
 
-  CommitRouter(CommitLog log, RpcNode rpc, LogFollower follower, ReservationWaiters waiters) {
+  CommitRouter(CommitLog log, CommitRuntime runtime, LogFollower follower, ReservationWaiters waiters) {
     this.log = log;
-    this.rpc = rpc;
+    this.transport = runtime.transport();
+ this.clock = runtime.clock();
+this.executor = runtime.executor();
     this.follower = follower;
     this.reservationWaiters = waiters;
   }
@@ -62,7 +70,7 @@ final class CommitRouter {
     Deadline lockDeadline = null;
     Deadline resolutionDeadline = null;
     CommitOutcome.Refused withdrawal = null;
-    long backoffMillis = 0;
+    long backoffNanos = 0;
     while (true) {
       switch (submit(request, resolutionDeadline != null, withdrawal)) {
         case CommitOutcome.Committed committed -> {
@@ -70,7 +78,7 @@ final class CommitRouter {
         }
         case CommitOutcome.Refused refused -> throw refused.toException();
         case CommitOutcome.Blocked blocked -> {
-          lockDeadline = lockDeadline != null ? lockDeadline : Deadline.after(lockTimeout);
+          lockDeadline = lockDeadline != null ? lockDeadline : Deadline.after(clock, lockTimeout);
           try {
             awaitBlocker(
                 request.summary().id(), blocked.ownerId(), lockDeadline, cancellationCheck);
@@ -83,12 +91,12 @@ final class CommitRouter {
         }
         case CommitOutcome.Unknown(String reason) -> {
           if (resolutionDeadline == null) {
-            resolutionDeadline = Deadline.after(RESOLUTION_TIMEOUT);
+            resolutionDeadline = Deadline.after(clock, RESOLUTION_TIMEOUT);
           } else if (resolutionDeadline.getRemainingNanos() <= 0) {
             throw createUnknownError(request, reason);
           }
-          Futures.awaitCompletion(new CompletableFuture<>(), backoffMillis);
-          backoffMillis = Math.min(2 * backoffMillis + 1, MAX_BACKOFF_MILLIS);
+          clock.sleep(backoffNanos);
+backoffNanos = Math.min(2 * backoffNanos + TimeUnit.MILLISECONDS.toNanos(1), MAX_BACKOFF_NANOS);
         }
       }
     }
@@ -97,7 +105,7 @@ final class CommitRouter {
   /** Ends a reservation in the background, if it is live. */
   void releaseReservation(UUID ownerId) {
     if (log.getLatest().findReservation(ownerId) != null) {
-      Thread.startVirtualThread(
+      executor.execute(
           () -> {
             try {
               commit(
@@ -141,11 +149,11 @@ final class CommitRouter {
       CommitOutcome outcome;
       try {
         CompletableFuture<SubmitReply> call =
-            rpc.call(
+            transport.call(
                 NodeAddress.parse(target),
                 new SubmitCommit(
                     request, known.getSequence(), resubmitted, !target.equals(holder), withdrawal));
-        SubmitReply reply = forwards ? awaitReply(call, holder) : call.join();
+        SubmitReply reply = forwards ? awaitReply(call, holder) : clock.join(call);
         follower.awaitSequence(reply.sequence(), target);
         outcome = reply.outcome();
       } catch (CompletionException | WharfException e) {
@@ -164,12 +172,12 @@ final class CommitRouter {
   /** Gives up if {@code holder} misses its heartbeats, or if it writes no entry for too long. */
   private SubmitReply awaitReply(CompletableFuture<SubmitReply> call, String holder) {
     long sequence = log.getLatest().getSequence();
-    Deadline deadline = Deadline.after(STALL_TIMEOUT);
-    while (!Futures.awaitCompletion(call, POLL_MILLIS)) {
+    Deadline deadline = Deadline.after(clock, STALL_TIMEOUT);
+    while (!clock.awaitCompletion(call, POLL_NANOS)) {
       Snapshot known = log.getLatest();
       if (known.getSequence() > sequence && known.getCommitter().equals(holder)) {
         sequence = known.getSequence();
-        deadline = Deadline.after(STALL_TIMEOUT);
+        deadline = Deadline.after(clock, STALL_TIMEOUT);
       }
       if (!follower.isResponsive(holder) || deadline.getRemainingNanos() <= 0) {
         throw new NodeUnreachableException(

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.Transport;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
@@ -55,6 +56,7 @@ public final class CommitService implements AutoCloseable {
   private static final Duration COLLECTION_RETRY_DELAY = Duration.ofMinutes(5);
 
   private final CommitLog log;
+private final CommitRuntime runtime;
   private final LogFollower follower;
   private final FreshnessProver prover;
   private final Validator validator;
@@ -67,22 +69,23 @@ public final class CommitService implements AutoCloseable {
   private final LoadingCache<Long, Snapshot> oldSnapshots;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
   private final Checkpointer checkpointer;
-  private Deadline nextCollection = Deadline.after(COLLECTION_INTERVAL);
+  private Deadline nextCollection;
 
-  private CommitService(CommitLog log, RpcNode rpc, PredicateEvaluator evaluator) {
+  private CommitService(CommitLog log, CommitRuntime runtime, PredicateEvaluator evaluator) { this.runtime = runtime;
     this.log = log;
-    follower = new LogFollower(log, rpc);
-    prover = new FreshnessProver(log, follower);
+    follower = new LogFollower(log, runtime);
+    prover = new FreshnessProver(log, follower, runtime.clock());
     validator = new Validator(log, evaluator, follower::prefetchManifest);
-    queue = new CommitQueue(log, validator, follower.getAddress());
-    handover = new LeaseHandover(log, rpc, follower, queue);
-    ReservationWaiters waiters = new ReservationWaiters(log);
+    queue = new CommitQueue(log, validator, follower.getAddress(), runtime.clock());
+    handover = new LeaseHandover(log, runtime, follower, queue);
+    ReservationWaiters waiters = new ReservationWaiters(log, runtime.clock());
     log.addListener(waiters::handleEntry);
-    router = new CommitRouter(log, rpc, follower, waiters);
-    reservations = new ReservationKeeper(log, rpc, follower, router, waiters);
+    router = new CommitRouter(log, runtime, follower, waiters);
+    reservations = new ReservationKeeper(log, runtime, follower, router, waiters);
     summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, router::commit);
     checkpointer = new Checkpointer(log);
+nextCollection = Deadline.after(runtime.clock(), COLLECTION_INTERVAL);
     oldSnapshots =
         Caffeine.newBuilder()
             .maximumWeight(OLD_SNAPSHOT_BYTES)
@@ -96,7 +99,7 @@ public final class CommitService implements AutoCloseable {
   }
 
   /**
-   * Reads the log to its tail, registers with {@code rpc}, and makes {@code coordinators} the
+   * Reads the log to its tail, registers with {@code runtime}, and makes {@code coordinators} the
    * logged list.
    *
    * @param coordinators all coordinators, including this node
@@ -105,26 +108,29 @@ public final class CommitService implements AutoCloseable {
    */
   public static CommitService start(
       ObjectStore store,
-      RpcNode rpc,
+      Transport transport,
       List<NodeAddress> coordinators,
       boolean previousListIsStopped,
       PredicateEvaluator evaluator) {
-    if (!coordinators.contains(rpc.getAddress())) {
+    Environment environment = new Environment(store, new SecureRandom(), System::currentTimeMillis, Thread::startVirtualThread);
+return start(environment, CommitRuntime.createSystem(transport), coordinators, previousListIsStopped, evaluator); }
+
+static CommitService start(Environment environment, CommitRuntime runtime, List<NodeAddress> coordinators, boolean previousListIsStopped, PredicateEvaluator evaluator) {
+NodeAddress address = runtime.transport().getAddress();
+if (!coordinators.contains(address)) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
           "the coordinator list %s lacks this node's address %s",
           coordinators,
-          rpc.getAddress());
+          address);
     }
-    Environment environment =
-        new Environment(
-            store, new SecureRandom(), System::currentTimeMillis, Thread::startVirtualThread);
+    
     CommitService service =
         new CommitService(
             callStore(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES)),
-            rpc,
+            runtime,
             evaluator);
-    service.startTasks(rpc);
+    service.startTasks();
     try {
       CoordinatorList.install(
           coordinators.stream().map(NodeAddress::toString).distinct().sorted().toList(),
@@ -132,7 +138,7 @@ public final class CommitService implements AutoCloseable {
           service.log,
           service.follower,
           service.router,
-          rpc);
+          runtime);
     } catch (WharfException e) {
       service.close();
       throw e;
@@ -276,9 +282,7 @@ public final class CommitService implements AutoCloseable {
    */
   public void startDraining() {
     handover.releaseLease();
-    tasks.add(
-        PeriodicTask.start(
-            "lease handover", LogFollower.HEARTBEAT_INTERVAL, handover::releaseLease));
+    startTask("lease handover", LogFollower.HEARTBEAT_INTERVAL, handover::releaseLease);
   }
 
   /** See {@link GarbageCollector#collect}. */
@@ -321,21 +325,19 @@ public final class CommitService implements AutoCloseable {
     queue.close();
   }
 
-  private void startTasks(RpcNode rpc) {
+  private void startTask(String name, Duration delay, Runnable action) { tasks.add(PeriodicTask.start(name, delay, action, runtime.clock(), runtime.executor())); }
+
+private void startTasks() { Transport transport = runtime.transport();
     follower.registerHandlers();
-    rpc.register(CommitMessages.SubmitCommit.class, queue::handleSubmit);
-    rpc.register(CommitMessages.RenewReservations.class, reservations::handleRenewal);
-    rpc.register(LeaseHandover.TakeLease.class, handover::handleTakeLease);
-    queue.start();
-    tasks.add(
-        PeriodicTask.start(
-            "coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats));
-    tasks.add(
-        PeriodicTask.start(
-            "reservation renewal", ReservationKeeper.TICK_INTERVAL, reservations::renewAndExpire));
-    tasks.add(PeriodicTask.start("log probe", HOUSEKEEPING_INTERVAL, this::probeIfCutOff));
-    tasks.add(PeriodicTask.start("checkpoint", HOUSEKEEPING_INTERVAL, this::writeCheckpointIfDue));
-    tasks.add(PeriodicTask.start("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue));
+    transport.register(CommitMessages.SubmitCommit.class, queue::handleSubmit);
+    transport.register(CommitMessages.RenewReservations.class, reservations::handleRenewal);
+    transport.register(LeaseHandover.TakeLease.class, handover::handleTakeLease);
+    queue.start(runtime.committerExecutor());
+    startTask("coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats);
+    startTask("reservation renewal", ReservationKeeper.TICK_INTERVAL, reservations::renewAndExpire);
+    startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeIfCutOff);
+    startTask("checkpoint", HOUSEKEEPING_INTERVAL, this::writeCheckpointIfDue);
+    startTask("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue);
   }
 
   /**
@@ -347,7 +349,7 @@ public final class CommitService implements AutoCloseable {
 
   private void probeIfCutOff() {
     if (!follower.getPeers(log.getLatest()).stream().allMatch(follower::isResponsive)) {
-      follower.probeStore().join();
+      runtime.clock().join(follower.probeStore());
     }
   }
 
@@ -363,9 +365,9 @@ public final class CommitService implements AutoCloseable {
     }
     try {
       if (nextCollection.getRemainingNanos() <= 0) {
-        nextCollection = Deadline.after(COLLECTION_RETRY_DELAY);
+        nextCollection = Deadline.after(runtime.clock(), COLLECTION_RETRY_DELAY);
         collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
-        nextCollection = Deadline.after(COLLECTION_INTERVAL);
+        nextCollection = Deadline.after(runtime.clock(), COLLECTION_INTERVAL);
       }
       summaries.writeIfDue();
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import java.util.concurrent.CompletableFuture;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * cannot miss the commits that a new member acknowledges.
  */
 final class CoordinatorList {
-  private static final int TIMEOUT_MILLIS = 3000;
+  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(3000);
 
   private CoordinatorList() {}
 
@@ -34,7 +35,7 @@ final class CoordinatorList {
       CommitLog log,
       LogFollower follower,
       CommitRouter router,
-      RpcNode rpc) {
+      CommitRuntime runtime) {
     Coordinators settled = new Coordinators(addresses, List.of());
     for (Snapshot known = log.getLatest();
         !known.getCoordinators().equals(settled);
@@ -49,7 +50,7 @@ final class CoordinatorList {
             && !current.active().isEmpty()
             && !current.active().contains(follower.getAddress())
             && current.active().stream()
-                .noneMatch(peer -> hasApplied(rpc, peer, sequence) || isStopped(peer))) {
+                .map(NodeAddress::parse).noneMatch(peer -> hasApplied(runtime, peer, sequence) || runtime.isStopped().test(peer))) {
           throw WharfException.format(
               SqlState.CANNOT_CONNECT_NOW,
               "cannot replace coordinators %s by %s: none of them answers, and they are not declared stopped",
@@ -62,21 +63,7 @@ final class CoordinatorList {
     }
   }
 
-  private static boolean hasApplied(RpcNode rpc, String peer, long sequence) {
-    return rpc.call(NodeAddress.parse(peer), new CommitMessages.FetchLogTail(sequence, true))
-        .handle((tail, failure) -> failure == null && tail.sequence() >= sequence)
-        .completeOnTimeout(false, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .join();
-  }
-
-  /** A host that refuses the connection runs no coordinator, and a new one reads the log first. */
-  private static boolean isStopped(String peer) {
-    NodeAddress address = NodeAddress.parse(peer);
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
-      return false;
-    } catch (IOException e) {
-      return e instanceof ConnectException;
-    }
-  }
+  private static boolean hasApplied(CommitRuntime runtime, NodeAddress peer, long sequence) {
+CompletableFuture<Boolean> hasApplied = runtime.transport().call(peer, new CommitMessages.FetchLogTail(sequence, true)).handle((tail, failure) -> failure == null && tail.sequence() >= sequence);
+return runtime.clock().awaitCompletion(hasApplied, TIMEOUT_NANOS) && hasApplied.join(); }
 }

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.Clock;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.Coordinators;
@@ -19,16 +20,17 @@ import java.util.stream.Collectors;
  * absent. Each later proof is a hedge for the earlier ones.
  */
 final class FreshnessProver {
-  private static final long PEER_HEDGE_MILLIS = 3;
-  private static final long STORE_HEDGE_MILLIS = 100;
-  private static final long PROOF_TIMEOUT_MILLIS = 10_000;
+  private static final long PEER_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10_000);
 
   private final CommitLog log;
   private final LogFollower follower;
+private final Clock clock;
   private final SharedRounds peerReports = new SharedRounds(this::collectPeerReports);
   private final SharedRounds peerProbes = new SharedRounds(this::probeThroughPeers);
 
-  FreshnessProver(CommitLog log, LogFollower follower) {
+  FreshnessProver(CommitLog log, LogFollower follower, Clock clock) { this.clock = clock;
     this.log = log;
     this.follower = follower;
   }
@@ -42,14 +44,14 @@ final class FreshnessProver {
       return known;
     }
     boolean asksPeersFirst = isListSettled && peers.stream().allMatch(follower::isResponsive);
-    if (asksPeersFirst && awaitProof(proofs, peerReports.requestRound(), PEER_HEDGE_MILLIS)) {
+    if (asksPeersFirst && awaitProof(proofs, peerReports.requestRound(), PEER_HEDGE_NANOS)) {
       return log.getLatest();
     }
-    if (awaitProof(proofs, follower.probeStore(), STORE_HEDGE_MILLIS)) {
+    if (awaitProof(proofs, follower.probeStore(), STORE_HEDGE_NANOS)) {
       return log.getLatest();
     }
     proofs.add(peerReports.requestRound());
-    if (awaitProof(proofs, peerProbes.requestRound(), PROOF_TIMEOUT_MILLIS)) {
+    if (awaitProof(proofs, peerProbes.requestRound(), PROOF_TIMEOUT_NANOS)) {
       return log.getLatest();
     }
     throw WharfException.format(
@@ -65,19 +67,11 @@ final class FreshnessProver {
         log.getLatest().getSequence());
   }
 
-  private static boolean awaitProof(
-      List<CompletableFuture<Void>> proofs, CompletableFuture<Void> added, long timeoutMillis) {
+  private boolean awaitProof(
+      List<CompletableFuture<Void>> proofs, CompletableFuture<Void> added, long timeoutNanos) {
     proofs.add(added);
     CompletableFuture<Void> first = proofs.size() == 1 ? added : Futures.anySuccess(proofs);
-    try {
-      first.get(timeoutMillis, TimeUnit.MILLISECONDS);
-      return true;
-    } catch (ExecutionException | TimeoutException e) {
-      return false;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw WharfException.from(e);
-    }
+    return clock.awaitCompletion(first, timeoutNanos) && !first.isCompletedExceptionally();
   }
 
   /** The reports prove freshness only if the coordinator list is the same after catching up. */

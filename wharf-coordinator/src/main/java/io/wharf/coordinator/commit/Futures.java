@@ -6,18 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Waits that an interrupt does not end, since a submitted commit cannot be canceled. */
+/** Combines futures. */
 final class Futures {
   private Futures() {}
 
-  /** Returns whether {@code future} succeeded or failed within the timeout. */
-  static boolean awaitCompletion(CompletableFuture<?> future, long timeoutMillis) {
-    return future.isDone()
-        || future
-            .handle((_, _) -> true)
-            .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
-            .join();
-  }
+  
 
   /** Returns a future that succeeds with the first of {@code futures}, or fails if all fail. */
   static CompletableFuture<Void> anySuccess(List<CompletableFuture<Void>> futures) {
@@ -37,7 +30,5 @@ final class Futures {
     return result;
   }
 
-  static void awaitAnySuccess(List<CompletableFuture<Void>> futures) {
-    Completions.join(anySuccess(futures));
-  }
+  
 }

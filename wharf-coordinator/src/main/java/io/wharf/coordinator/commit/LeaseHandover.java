@@ -1,5 +1,8 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.Transport;
+import java.util.concurrent.CompletableFuture;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -19,19 +22,21 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaseHandover {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseHandover.class);
-  private static final long TIMEOUT_MILLIS = 2000;
+  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2000);
 
   record TakeLease(long sequence) implements Request<Long> {}
 
   private final CommitLog log;
-  private final RpcNode rpc;
+  private final Transport transport;
+  private final Clock clock;
   private final LogFollower follower;
   private final CommitQueue queue;
   private volatile boolean draining;
 
-  LeaseHandover(CommitLog log, RpcNode rpc, LogFollower follower, CommitQueue queue) {
+  LeaseHandover(CommitLog log, CommitRuntime runtime, LogFollower follower, CommitQueue queue) {
     this.log = log;
-    this.rpc = rpc;
+    this.transport = runtime.transport();
+ this.clock = runtime.clock();
     this.follower = follower;
     this.queue = queue;
   }
@@ -42,7 +47,7 @@ final class LeaseHandover {
       throw WharfException.format(
           SqlState.CANNOT_CONNECT_NOW, "coordinator %s is draining", follower.getAddress());
     }
-    follower.probeStore().join();
+    clock.join(follower.probeStore());
     CommitRequest statement = CommitRequest.of(request.sequence(), "TAKE LEASE");
     return queue
         .handleSubmit(new SubmitCommit(statement, request.sequence(), false, true, null))
@@ -55,11 +60,8 @@ final class LeaseHandover {
     for (String peer : follower.getPeers(log.getLatest())) {
       if (queue.holdsLease() && follower.isResponsive(peer)) {
         try {
-          long sequence =
-              rpc.call(NodeAddress.parse(peer), new TakeLease(log.getLatest().getSequence()))
-                  .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                  .join();
-          follower.awaitSequence(sequence, peer);
+          CompletableFuture<Long> sequence = transport.call(NodeAddress.parse(peer), new TakeLease(log.getLatest().getSequence()));
+if (clock.awaitCompletion(sequence, TIMEOUT_NANOS)) { follower.awaitSequence(sequence.join(), peer); } else { LOGGER.debug("coordinator {} did not take the lease in time", peer); }
         } catch (CompletionException | WharfException e) {
           LOGGER.debug("coordinator {} did not take the lease", peer, e);
         }

@@ -1,5 +1,8 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.Transport;
+import java.util.concurrent.TimeUnit;
 import io.wharf.coordinator.commit.CommitMessages.FetchLogTail;
 import io.wharf.coordinator.commit.CommitMessages.GetLogSequence;
 import io.wharf.coordinator.commit.CommitMessages.LogTail;
@@ -27,11 +30,12 @@ final class LogFollower {
 
   private static final int MAX_MISSED_HEARTBEATS = 5;
   private static final int MAX_ENTRIES_PER_REPLY = 64;
-  private static final long PUSH_TIMEOUT_MILLIS = 20;
-  private static final long PREFETCH_TIMEOUT_MILLIS = 2000;
+  private static final long PUSH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2000);
 
   private final CommitLog log;
-  private final RpcNode rpc;
+  private final Transport transport;
+  private final Clock clock;
   private final String address;
   private final SharedRounds storeProbes;
   private final Map<String, Integer> missedHeartbeats = new ConcurrentHashMap<>();
@@ -41,23 +45,24 @@ final class LogFollower {
 
   private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
 
-  LogFollower(CommitLog log, RpcNode rpc) {
+  LogFollower(CommitLog log, CommitRuntime runtime) {
     this.log = log;
-    this.rpc = rpc;
-    address = rpc.getAddress().toString();
+    this.transport = runtime.transport();
+ this.clock = runtime.clock();
+    address = transport.getAddress().toString();
     storeProbes =
         new SharedRounds(
             () ->
                 CompletableFuture.runAsync(
-                    () -> readFromStore(Long.MAX_VALUE), log.getEnvironment().executor()));
+                    () -> readFromStore(Long.MAX_VALUE), runtime.executor()));
   }
 
   void registerHandlers() {
     log.addListener(this::announceEntry);
-    rpc.register(PushLogEntry.class, this::handlePush);
-    rpc.registerNonBlocking(GetLogSequence.class, _ -> log.getLatest().getSequence());
-    rpc.register(FetchLogTail.class, this::handleFetch);
-    rpc.register(PrefetchManifest.class, this::handlePrefetch);
+    transport.register(PushLogEntry.class, this::handlePush);
+    transport.registerNonBlocking(GetLogSequence.class, _ -> log.getLatest().getSequence());
+    transport.register(FetchLogTail.class, this::handleFetch);
+    transport.register(PrefetchManifest.class, this::handlePrefetch);
   }
 
   String getAddress() {
@@ -93,7 +98,7 @@ final class LogFollower {
    * a network thread.
    */
   CompletableFuture<Void> catchUpWith(String peer) {
-    return rpc.callNonBlocking(NodeAddress.parse(peer), new GetLogSequence())
+    return transport.callNonBlocking(NodeAddress.parse(peer), new GetLogSequence())
         .thenCompose(
             sequence ->
                 sequence <= log.getLatest().getSequence()
@@ -104,7 +109,7 @@ final class LogFollower {
   /** Completes once the local log has everything that {@code peer} had after this call. */
   CompletableFuture<Void> fetchTail(String peer, boolean probesStore) {
     long afterSequence = log.getLatest().getSequence();
-    return rpc.call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
+    return transport.call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
         .whenComplete(
             (_, failure) -> {
               if (failure == null || !probesStore) {
@@ -129,8 +134,8 @@ final class LogFollower {
   void awaitSequence(long sequence, String peer) {
     CompletableFuture<Void> entry = nextEntry;
     while (log.getLatest().getSequence() < sequence) {
-      if (!Futures.awaitCompletion(entry, PUSH_TIMEOUT_MILLIS)) {
-        Futures.awaitAnySuccess(List.of(fetchTail(peer, false), probeStore()));
+      if (!clock.awaitCompletion(entry, PUSH_TIMEOUT_NANOS)) {
+        clock.join(Futures.anySuccess(List.of(fetchTail(peer, false), probeStore())));
         requireSequence(sequence);
       }
       entry = nextEntry;
@@ -138,13 +143,13 @@ final class LogFollower {
   }
 
   void prefetchManifest(String objectName) {
-    Futures.awaitCompletion(
+    clock.awaitCompletion(
         CompletableFuture.allOf(
             getPeers(log.getLatest()).stream()
                 .filter(this::isResponsive)
-                .map(peer -> rpc.call(NodeAddress.parse(peer), new PrefetchManifest(objectName)))
+                .map(peer -> transport.call(NodeAddress.parse(peer), new PrefetchManifest(objectName)))
                 .toArray(CompletableFuture<?>[]::new)),
-        PREFETCH_TIMEOUT_MILLIS);
+        PREFETCH_TIMEOUT_NANOS);
   }
 
   private void announceEntry(AppliedEntry entry) {
@@ -155,7 +160,7 @@ final class LogFollower {
     if (snapshot.getCommitter().equals(address) && entry.bytes().length > 0) {
       for (String peer : getPeers(snapshot)) {
         if (isResponsive(peer)) {
-          rpc.notify(
+          transport.notify(
               NodeAddress.parse(peer), new PushLogEntry(snapshot.getSequence(), entry.bytes()));
         }
       }
@@ -166,7 +171,7 @@ final class LogFollower {
     // Requests are not ordered, so the previous entry may be on another thread.
     CompletableFuture<Void> entry = nextEntry;
     while (log.getLatest().getSequence() < push.sequence() - 1
-        && Futures.awaitCompletion(entry, PUSH_TIMEOUT_MILLIS)) {
+        && clock.awaitCompletion(entry, PUSH_TIMEOUT_NANOS)) {
       entry = nextEntry;
     }
     applyEntry(push.sequence(), push.entry());
@@ -175,7 +180,7 @@ final class LogFollower {
 
   private LogTail handleFetch(FetchLogTail fetch) {
     if (fetch.probesStore()) {
-      probeStore().join();
+      clock.join(probeStore());
     }
     return new LogTail(
         log.getLatest().getSequence(),

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.Transport;
 import io.wharf.coordinator.commit.CommitMessages.RenewReservations;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -31,7 +33,8 @@ final class ReservationKeeper {
   private static final int EXPIRY_TICKS = 10;
 
   private final CommitLog log;
-  private final RpcNode rpc;
+  private final Transport transport;
+  private final Clock clock;
   private final LogFollower follower;
   private final CommitRouter router;
   private final ReservationWaiters waiters;
@@ -44,12 +47,13 @@ final class ReservationKeeper {
 
   ReservationKeeper(
       CommitLog log,
-      RpcNode rpc,
+      CommitRuntime runtime,
       LogFollower follower,
       CommitRouter router,
       ReservationWaiters waiters) {
     this.log = log;
-    this.rpc = rpc;
+    this.transport = runtime.transport();
+ this.clock = runtime.clock();
     this.follower = follower;
     this.router = router;
     this.waiters = waiters;
@@ -63,7 +67,7 @@ final class ReservationKeeper {
       router.commit(
           CommitRequest.of(
               log.getLatest().getSequence(), "RESERVE", new Change.Reserve(reservation)));
-      Deadline deadline = Deadline.after(lockTimeout);
+      Deadline deadline = Deadline.after(clock, lockTimeout);
       // The overlap is only probable, so a timeout is no error: the commit checks rows.
       UUID predecessorId = findPredecessor(reservation);
       while (predecessorId != null
@@ -105,7 +109,7 @@ final class ReservationKeeper {
     RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
     if (!renewal.ownerIds().isEmpty()) {
       handleRenewal(renewal);
-      follower.getPeers(known).forEach(peer -> rpc.notify(NodeAddress.parse(peer), renewal));
+      follower.getPeers(known).forEach(peer -> transport.notify(NodeAddress.parse(peer), renewal));
     }
     Set<UUID> liveOwnerIds =
         known.getReservations().stream().map(Reservation::ownerId).collect(Collectors.toSet());

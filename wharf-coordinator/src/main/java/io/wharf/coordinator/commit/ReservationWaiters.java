@@ -1,5 +1,7 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.rpc.Clock;
+import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -21,13 +23,14 @@ final class ReservationWaiters {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final Duration LONG_WAIT = Duration.ofMillis(300);
-  private static final long RESUMPTION_INTERVAL_MILLIS = 20;
+  private static final long RESUMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final ReentrantLock resumptionLock = new ReentrantLock(true);
+  private final Clock clock;
+private final AtomicLong lastResumptionNanos;
   private final CommitLog log;
-  private final Map<UUID, CountDownLatch> endings = new ConcurrentHashMap<>();
+  private final Map<UUID, CompletableFuture<Boolean>> endings = new ConcurrentHashMap<>();
 
-  ReservationWaiters(CommitLog log) {
+  ReservationWaiters(CommitLog log, Clock clock) { this.clock = clock; this.lastResumptionNanos = new AtomicLong(clock.getNanos());
     this.log = log;
   }
 
@@ -47,24 +50,20 @@ final class ReservationWaiters {
    * wait.
    */
   boolean awaitEnd(UUID ownerId, Deadline deadline, Runnable cancellationCheck) {
-    CountDownLatch ending = endings.computeIfAbsent(ownerId, _ -> new CountDownLatch(1));
+    CompletableFuture<Boolean> ending = endings.computeIfAbsent(ownerId, _ -> new CompletableFuture<>());
     if (log.getLatest().findReservation(ownerId) == null) {
       signalEnd(ownerId);
     }
     StatementProgress.publishBlocker(ownerId);
     try {
-      while (!ending.await(
-          Math.min(deadline.getRemainingNanos(), POLL_NANOS), TimeUnit.NANOSECONDS)) {
+      while (!clock.awaitCompletion(ending, Math.min(deadline.getRemainingNanos(), POLL_NANOS))) {
         cancellationCheck.run();
         if (deadline.getRemainingNanos() <= 0) {
           return false;
         }
       }
       return true;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw WharfException.from(e);
-    } finally {
+    }  finally {
       StatementProgress.publishBlocker(null);
     }
   }
@@ -76,7 +75,7 @@ final class ReservationWaiters {
   void requireEnd(
       UUID ownerId, Deadline deadline, Runnable cancellationCheck, Runnable onLongWait) {
     boolean expiresSoon = deadline.getRemainingNanos() <= LONG_WAIT.toNanos();
-    if (awaitEnd(ownerId, expiresSoon ? deadline : Deadline.after(LONG_WAIT), cancellationCheck)) {
+    if (awaitEnd(ownerId, expiresSoon ? deadline : Deadline.after(clock, LONG_WAIT), cancellationCheck)) {
       return;
     }
     if (!expiresSoon) {
@@ -93,18 +92,15 @@ final class ReservationWaiters {
   }
 
   private void awaitTurn() {
-    resumptionLock.lock();
-    try {
-      Futures.awaitCompletion(new CompletableFuture<>(), RESUMPTION_INTERVAL_MILLIS);
-    } finally {
-      resumptionLock.unlock();
-    }
+    long nowNanos = clock.getNanos();
+long resumptionNanos = lastResumptionNanos.updateAndGet(last -> nowNanos + Math.max(0, last - nowNanos) + RESUMPTION_INTERVAL_NANOS);
+clock.sleep(resumptionNanos - nowNanos);
   }
 
   private void signalEnd(UUID ownerId) {
-    CountDownLatch ending = endings.remove(ownerId);
+    CompletableFuture<Boolean> ending = endings.remove(ownerId);
     if (ending != null) {
-      ending.countDown();
+      ending.complete(true);
     }
   }
 }

@@ -39,6 +39,18 @@ import org.roaringbitmap.RoaringBitmap;
 /** Coordinators in one process, on real sockets. A node can be paused or cut off from the store. */
 final class TestCluster implements AutoCloseable {
   static final long TABLE_ID = 7;
+  static final TableDefinition TABLE =
+        new TableDefinition(
+            TABLE_ID,
+            "public",
+            "t",
+            1,
+            List.of(new Field(1, "key", Type.BIGINT, false, null)),
+            1,
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of());
 
   /** A coordinator whose peers reach it through a relay. */
   final class Node {
@@ -191,22 +203,10 @@ final class TestCluster implements AutoCloseable {
       createNode();
     }
     nodes.forEach(node -> node.start(nodes));
-    TableDefinition table =
-        new TableDefinition(
-            TABLE_ID,
-            "public",
-            "t",
-            1,
-            List.of(new Field(1, "key", Type.BIGINT, false, null)),
-            1,
-            List.of(),
-            List.of(),
-            List.of(),
-            Map.of());
     nodes
         .getFirst()
         .service
-        .commit(CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(table)), Duration.ZERO);
+        .commit(CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TABLE)), Duration.ZERO);
   }
 
   Node createNode() throws IOException {

@@ -98,8 +98,8 @@ public final class EventLoop {
   }
 
   public void recordFailure(Throwable failure) {
-    if (firstFailure == null) {
-      firstFailure = failure;
+    // The code under test may convert a FiberKilledError to an error of its own.
+if (firstFailure == null && (currentFiber == null || !currentFiber.isKilled)) { firstFailure = failure;
     }
   }
 
@@ -161,9 +161,7 @@ public final class EventLoop {
           try {
             body.run();
           } catch (RuntimeException | Error e) {
-            if (!fiber.isKilled) {
-              recordFailure(e);
-            }
+            recordFailure(e);
           }
           fibers.remove(fiber);
           currentFiber = null;

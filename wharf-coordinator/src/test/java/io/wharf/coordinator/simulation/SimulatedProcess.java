@@ -1,5 +1,6 @@
 package io.wharf.coordinator.simulation;
 
+import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.wharf.rpc.Clock;
@@ -79,8 +80,10 @@ public final class SimulatedProcess implements Clock, Executor {
     return queue.poll();
   }
 
-  public void sleep(long durationNanos) {
-    waitUntil(() -> false, durationNanos);
+  @Override
+  public boolean awaitCompletion(Future<?> future, long timeoutNanos) {
+    waitUntil(future::isDone, timeoutNanos);
+    return future.isDone();
   }
 
   /** Suspends the calling fiber. Only events of this process may change {@code condition}. */

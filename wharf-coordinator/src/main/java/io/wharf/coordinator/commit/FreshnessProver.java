@@ -36,6 +36,20 @@ private final Clock clock;
   }
 
   Snapshot getFreshSnapshot() {
+    Snapshot snapshot = catchUpWithLog();
+    // No proof asks a node that has left the list. Unless a listed one also has this snapshot, a
+    // later read could miss a commit that this one returns.
+    if (!snapshot.getCoordinators().active().contains(follower.getAddress())
+        && !awaitProof(new ArrayList<>(), peerProbes.requestRound(), PROOF_TIMEOUT_NANOS)) {
+      throw WharfException.format(
+          SqlState.CANNOT_CONNECT_NOW,
+          "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
+          follower.getAddress(), follower.getPeers(snapshot), snapshot.getSequence());
+    }
+    return snapshot;
+  }
+
+  private Snapshot catchUpWithLog() {
     Snapshot known = log.getLatest();
     List<String> peers = follower.getPeers(known);
     List<CompletableFuture<Void>> proofs = new ArrayList<>();

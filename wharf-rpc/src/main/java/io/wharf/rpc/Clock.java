@@ -1,10 +1,10 @@
 package io.wharf.rpc;
 
 import io.wharf.error.Completions;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,9 @@ public interface Clock {
   /** Removes the head of {@code queue}, or returns null if it stays empty until the timeout. */
   <T> @Nullable T poll(BlockingQueue<T> queue, long timeoutNanos);
 
-  /** Returns whether {@code future} succeeded or failed in time. An interrupt does not end the wait. */
+  /**
+   * Returns whether {@code future} succeeded or failed in time. An interrupt does not end the wait.
+   */
   boolean awaitCompletion(Future<?> future, long timeoutNanos);
 
   /** Like {@link CompletableFuture#join}, but throws a {@link io.wharf.error.WharfException}. */

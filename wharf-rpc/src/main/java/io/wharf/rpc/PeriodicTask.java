@@ -1,12 +1,10 @@
 package io.wharf.rpc;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +20,8 @@ public final class PeriodicTask implements AutoCloseable {
     return start(name, delay, action, SystemClock.INSTANCE, Thread.ofVirtual().name(name)::start);
   }
 
-  public static PeriodicTask start(String name, Duration delay, Runnable action, Clock clock, Executor executor) {
+  public static PeriodicTask start(
+      String name, Duration delay, Runnable action, Clock clock, Executor executor) {
     PeriodicTask task = new PeriodicTask();
     executor.execute(() -> task.repeat(name, delay, action, clock));
     return task;
@@ -34,17 +33,17 @@ public final class PeriodicTask implements AutoCloseable {
   }
 
   private void repeat(String name, Duration delay, Runnable action, Clock clock) {
-      do {
-        try {
-          action.run();
-        } catch (RuntimeException | Error e) {
-          WharfException failure = WharfException.from(e);
-          LOGGER.warn(
-              "{} failed: {}",
-              name,
-              failure.getMessage(),
-              failure.getSqlState() == SqlState.INTERNAL_ERROR ? e : null);
-        }
-      } while (!clock.awaitCompletion(closed, delay.toNanos()));
+    do {
+      try {
+        action.run();
+      } catch (RuntimeException | Error e) {
+        WharfException failure = WharfException.from(e);
+        LOGGER.warn(
+            "{} failed: {}",
+            name,
+            failure.getMessage(),
+            failure.getSqlState() == SqlState.INTERNAL_ERROR ? e : null);
+      }
+    } while (!clock.awaitCompletion(closed, delay.toNanos()));
   }
 }

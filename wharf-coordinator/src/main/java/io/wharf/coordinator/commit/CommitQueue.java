@@ -1,11 +1,10 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Clock;
-import java.util.concurrent.Executor;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.rpc.Clock;
 import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
 import io.wharf.table.commit.Validator;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
@@ -32,18 +32,21 @@ final class CommitQueue implements AutoCloseable {
   private final Validator validator;
   private final Committer committer;
   private final String address;
-private final Clock clock;
+  private final Clock clock;
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private boolean closed;
 
-  CommitQueue(CommitLog log, Validator validator, String address, Clock clock) { this.clock = clock;
+  CommitQueue(CommitLog log, Validator validator, String address, Clock clock) {
+    this.clock = clock;
     this.log = log;
     this.validator = validator;
     this.address = address;
     committer = new Committer(validator, address);
   }
 
-  void start(Executor executor) { executor.execute(this::commitBatches); }
+  void start(Executor executor) {
+    executor.execute(this::commitBatches);
+  }
 
   boolean holdsLease() {
     return log.getLatest().getCommitter().equals(address);
@@ -85,14 +88,13 @@ private final Clock clock;
 
   private void commitBatches() {
     while (!isFinished()) {
-        Waiter first = clock.poll(waiters, IDLE_POLL_NANOS);
-        if (first != null) {
-          List<Waiter> batch = new ArrayList<>(List.of(first));
-          waiters.drainTo(batch, MAX_BATCH_SIZE - 1);
-          commitBatch(batch);
-        }
+      Waiter first = clock.poll(waiters, IDLE_POLL_NANOS);
+      if (first != null) {
+        List<Waiter> batch = new ArrayList<>(List.of(first));
+        waiters.drainTo(batch, MAX_BATCH_SIZE - 1);
+        commitBatch(batch);
       }
-    
+    }
   }
 
   private void commitBatch(List<Waiter> batch) {

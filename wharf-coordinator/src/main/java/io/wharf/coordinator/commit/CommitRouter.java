@@ -1,16 +1,13 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Clock;
-import io.wharf.rpc.Transport;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
-import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.Transport;
 import io.wharf.table.Change;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.Snapshot;
@@ -20,6 +17,8 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +40,7 @@ final class CommitRouter {
   private final CommitLog log;
   private final Transport transport;
   private final Clock clock;
-private final Executor executor;
+  private final Executor executor;
   private final LogFollower follower;
   private final ReservationWaiters reservationWaiters;
 
@@ -50,11 +49,12 @@ private final Executor executor;
 
   private volatile Stall lastStall = new Stall("", -1);
 
-  CommitRouter(CommitLog log, CommitRuntime runtime, LogFollower follower, ReservationWaiters waiters) {
+  CommitRouter(
+      CommitLog log, CommitRuntime runtime, LogFollower follower, ReservationWaiters waiters) {
     this.log = log;
     this.transport = runtime.transport();
- this.clock = runtime.clock();
-this.executor = runtime.executor();
+    this.clock = runtime.clock();
+    this.executor = runtime.executor();
     this.follower = follower;
     this.reservationWaiters = waiters;
   }
@@ -96,7 +96,8 @@ this.executor = runtime.executor();
             throw createUnknownError(request, reason);
           }
           clock.sleep(backoffNanos);
-backoffNanos = Math.min(2 * backoffNanos + TimeUnit.MILLISECONDS.toNanos(1), MAX_BACKOFF_NANOS);
+          backoffNanos =
+              Math.min(2 * backoffNanos + TimeUnit.MILLISECONDS.toNanos(1), MAX_BACKOFF_NANOS);
         }
       }
     }

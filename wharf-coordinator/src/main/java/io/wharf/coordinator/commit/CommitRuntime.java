@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+
 /**
  * The network, time and threads of this package. It waits only through {@code clock}, so that it
  * runs under deterministic simulation.
@@ -18,7 +19,12 @@ import java.util.function.Predicate;
  * @param committerExecutor runs the one task that writes log entries
  * @param isStopped whether an address is known to run no coordinator
  */
-record CommitRuntime(Transport transport, Clock clock, Executor executor, Executor committerExecutor, Predicate<NodeAddress> isStopped) {
+record CommitRuntime(
+    Transport transport,
+    Clock clock,
+    Executor executor,
+    Executor committerExecutor,
+    Predicate<NodeAddress> isStopped) {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
   static CommitRuntime createSystem(Transport transport) {

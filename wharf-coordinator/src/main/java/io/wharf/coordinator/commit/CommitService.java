@@ -1,13 +1,12 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Transport;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.PeriodicTask;
-import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.Transport;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.CommitOutcome;
 import io.wharf.table.CommitRecord;
@@ -56,7 +55,7 @@ public final class CommitService implements AutoCloseable {
   private static final Duration COLLECTION_RETRY_DELAY = Duration.ofMinutes(5);
 
   private final CommitLog log;
-private final CommitRuntime runtime;
+  private final CommitRuntime runtime;
   private final LogFollower follower;
   private final FreshnessProver prover;
   private final Validator validator;
@@ -71,7 +70,8 @@ private final CommitRuntime runtime;
   private final Checkpointer checkpointer;
   private Deadline nextCollection;
 
-  private CommitService(CommitLog log, CommitRuntime runtime, PredicateEvaluator evaluator) { this.runtime = runtime;
+  private CommitService(CommitLog log, CommitRuntime runtime, PredicateEvaluator evaluator) {
+    this.runtime = runtime;
     this.log = log;
     follower = new LogFollower(log, runtime);
     prover = new FreshnessProver(log, follower, runtime.clock());
@@ -85,7 +85,7 @@ private final CommitRuntime runtime;
     summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, router::commit);
     checkpointer = new Checkpointer(log);
-nextCollection = Deadline.after(runtime.clock(), COLLECTION_INTERVAL);
+    nextCollection = Deadline.after(runtime.clock(), COLLECTION_INTERVAL);
     oldSnapshots =
         Caffeine.newBuilder()
             .maximumWeight(OLD_SNAPSHOT_BYTES)
@@ -112,19 +112,32 @@ nextCollection = Deadline.after(runtime.clock(), COLLECTION_INTERVAL);
       List<NodeAddress> coordinators,
       boolean previousListIsStopped,
       PredicateEvaluator evaluator) {
-    Environment environment = new Environment(store, new SecureRandom(), System::currentTimeMillis, Thread::startVirtualThread);
-return start(environment, CommitRuntime.createSystem(transport), coordinators, previousListIsStopped, evaluator); }
+    Environment environment =
+        new Environment(
+            store, new SecureRandom(), System::currentTimeMillis, Thread::startVirtualThread);
+    return start(
+        environment,
+        CommitRuntime.createSystem(transport),
+        coordinators,
+        previousListIsStopped,
+        evaluator);
+  }
 
-static CommitService start(Environment environment, CommitRuntime runtime, List<NodeAddress> coordinators, boolean previousListIsStopped, PredicateEvaluator evaluator) {
-NodeAddress address = runtime.transport().getAddress();
-if (!coordinators.contains(address)) {
+  static CommitService start(
+      Environment environment,
+      CommitRuntime runtime,
+      List<NodeAddress> coordinators,
+      boolean previousListIsStopped,
+      PredicateEvaluator evaluator) {
+    NodeAddress address = runtime.transport().getAddress();
+    if (!coordinators.contains(address)) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
           "the coordinator list %s lacks this node's address %s",
           coordinators,
           address);
     }
-    
+
     CommitService service =
         new CommitService(
             callStore(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES)),
@@ -325,9 +338,12 @@ if (!coordinators.contains(address)) {
     queue.close();
   }
 
-  private void startTask(String name, Duration delay, Runnable action) { tasks.add(PeriodicTask.start(name, delay, action, runtime.clock(), runtime.executor())); }
+  private void startTask(String name, Duration delay, Runnable action) {
+    tasks.add(PeriodicTask.start(name, delay, action, runtime.clock(), runtime.executor()));
+  }
 
-private void startTasks() { Transport transport = runtime.transport();
+  private void startTasks() {
+    Transport transport = runtime.transport();
     follower.registerHandlers();
     transport.register(CommitMessages.SubmitCommit.class, queue::handleSubmit);
     transport.register(CommitMessages.RenewReservations.class, reservations::handleRenewal);

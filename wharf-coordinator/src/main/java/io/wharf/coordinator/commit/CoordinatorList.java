@@ -1,20 +1,15 @@
 package io.wharf.coordinator.commit;
 
-import java.util.concurrent.CompletableFuture;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.RpcNode;
 import io.wharf.table.Change;
 import io.wharf.table.Coordinators;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
-import java.io.IOException;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -50,7 +45,10 @@ final class CoordinatorList {
             && !current.active().isEmpty()
             && !current.active().contains(follower.getAddress())
             && current.active().stream()
-                .map(NodeAddress::parse).noneMatch(peer -> hasApplied(runtime, peer, sequence) || runtime.isStopped().test(peer))) {
+                .map(NodeAddress::parse)
+                .noneMatch(
+                    peer ->
+                        hasApplied(runtime, peer, sequence) || runtime.isStopped().test(peer))) {
           throw WharfException.format(
               SqlState.CANNOT_CONNECT_NOW,
               "cannot replace coordinators %s by %s: none of them answers, and they are not declared stopped",
@@ -64,6 +62,11 @@ final class CoordinatorList {
   }
 
   private static boolean hasApplied(CommitRuntime runtime, NodeAddress peer, long sequence) {
-CompletableFuture<Boolean> hasApplied = runtime.transport().call(peer, new CommitMessages.FetchLogTail(sequence, true)).handle((tail, failure) -> failure == null && tail.sequence() >= sequence);
-return runtime.clock().awaitCompletion(hasApplied, TIMEOUT_NANOS) && hasApplied.join(); }
+    CompletableFuture<Boolean> hasApplied =
+        runtime
+            .transport()
+            .call(peer, new CommitMessages.FetchLogTail(sequence, true))
+            .handle((tail, failure) -> failure == null && tail.sequence() >= sequence);
+    return runtime.clock().awaitCompletion(hasApplied, TIMEOUT_NANOS) && hasApplied.join();
+  }
 }

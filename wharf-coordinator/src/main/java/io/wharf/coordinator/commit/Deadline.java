@@ -9,7 +9,8 @@ record Deadline(Clock clock, long startNanos, long timeoutNanos) {
   /** A {@code timeout} of zero never ends, as with PostgreSQL's {@code lock_timeout}. */
   static Deadline after(Clock clock, Duration timeout) {
     return new Deadline(
-        clock, clock.getNanos(),
+        clock,
+        clock.getNanos(),
         timeout.isZero() ? Long.MAX_VALUE : TimeUnit.NANOSECONDS.convert(timeout));
   }
 

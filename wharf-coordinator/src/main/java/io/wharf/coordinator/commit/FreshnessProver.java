@@ -1,17 +1,15 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Clock;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.rpc.Clock;
 import io.wharf.table.Coordinators;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.CommitLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 
 /**
@@ -26,11 +24,12 @@ final class FreshnessProver {
 
   private final CommitLog log;
   private final LogFollower follower;
-private final Clock clock;
+  private final Clock clock;
   private final SharedRounds peerReports = new SharedRounds(this::collectPeerReports);
   private final SharedRounds peerProbes = new SharedRounds(this::probeThroughPeers);
 
-  FreshnessProver(CommitLog log, LogFollower follower, Clock clock) { this.clock = clock;
+  FreshnessProver(CommitLog log, LogFollower follower, Clock clock) {
+    this.clock = clock;
     this.log = log;
     this.follower = follower;
   }
@@ -44,7 +43,9 @@ private final Clock clock;
       throw WharfException.format(
           SqlState.CANNOT_CONNECT_NOW,
           "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
-          follower.getAddress(), follower.getPeers(snapshot), snapshot.getSequence());
+          follower.getAddress(),
+          follower.getPeers(snapshot),
+          snapshot.getSequence());
     }
     return snapshot;
   }

@@ -1,16 +1,12 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.error.Completions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Combines futures. */
 final class Futures {
   private Futures() {}
-
-  
 
   /** Returns a future that succeeds with the first of {@code futures}, or fails if all fail. */
   static CompletableFuture<Void> anySuccess(List<CompletableFuture<Void>> futures) {
@@ -29,6 +25,4 @@ final class Futures {
     }
     return result;
   }
-
-  
 }

@@ -1,16 +1,15 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Clock;
-import io.wharf.rpc.Transport;
-import java.util.concurrent.CompletableFuture;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
-import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.Transport;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -36,7 +35,7 @@ final class LeaseHandover {
   LeaseHandover(CommitLog log, CommitRuntime runtime, LogFollower follower, CommitQueue queue) {
     this.log = log;
     this.transport = runtime.transport();
- this.clock = runtime.clock();
+    this.clock = runtime.clock();
     this.follower = follower;
     this.queue = queue;
   }
@@ -60,8 +59,13 @@ final class LeaseHandover {
     for (String peer : follower.getPeers(log.getLatest())) {
       if (queue.holdsLease() && follower.isResponsive(peer)) {
         try {
-          CompletableFuture<Long> sequence = transport.call(NodeAddress.parse(peer), new TakeLease(log.getLatest().getSequence()));
-if (clock.awaitCompletion(sequence, TIMEOUT_NANOS)) { follower.awaitSequence(sequence.join(), peer); } else { LOGGER.debug("coordinator {} did not take the lease in time", peer); }
+          CompletableFuture<Long> sequence =
+              transport.call(NodeAddress.parse(peer), new TakeLease(log.getLatest().getSequence()));
+          if (clock.awaitCompletion(sequence, TIMEOUT_NANOS)) {
+            follower.awaitSequence(sequence.join(), peer);
+          } else {
+            LOGGER.debug("coordinator {} did not take the lease in time", peer);
+          }
         } catch (CompletionException | WharfException e) {
           LOGGER.debug("coordinator {} did not take the lease", peer, e);
         }

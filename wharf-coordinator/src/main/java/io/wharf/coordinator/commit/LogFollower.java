@@ -1,8 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Clock;
-import io.wharf.rpc.Transport;
-import java.util.concurrent.TimeUnit;
 import io.wharf.coordinator.commit.CommitMessages.FetchLogTail;
 import io.wharf.coordinator.commit.CommitMessages.GetLogSequence;
 import io.wharf.coordinator.commit.CommitMessages.LogTail;
@@ -11,8 +8,9 @@ import io.wharf.coordinator.commit.CommitMessages.PushLogEntry;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.Transport;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** Exchanges log entries with the other coordinators, and tracks which of them respond. */
@@ -48,7 +47,7 @@ final class LogFollower {
   LogFollower(CommitLog log, CommitRuntime runtime) {
     this.log = log;
     this.transport = runtime.transport();
- this.clock = runtime.clock();
+    this.clock = runtime.clock();
     address = transport.getAddress().toString();
     storeProbes =
         new SharedRounds(
@@ -98,7 +97,8 @@ final class LogFollower {
    * a network thread.
    */
   CompletableFuture<Void> catchUpWith(String peer) {
-    return transport.callNonBlocking(NodeAddress.parse(peer), new GetLogSequence())
+    return transport
+        .callNonBlocking(NodeAddress.parse(peer), new GetLogSequence())
         .thenCompose(
             sequence ->
                 sequence <= log.getLatest().getSequence()
@@ -109,7 +109,8 @@ final class LogFollower {
   /** Completes once the local log has everything that {@code peer} had after this call. */
   CompletableFuture<Void> fetchTail(String peer, boolean probesStore) {
     long afterSequence = log.getLatest().getSequence();
-    return transport.call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
+    return transport
+        .call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
         .whenComplete(
             (_, failure) -> {
               if (failure == null || !probesStore) {
@@ -147,7 +148,9 @@ final class LogFollower {
         CompletableFuture.allOf(
             getPeers(log.getLatest()).stream()
                 .filter(this::isResponsive)
-                .map(peer -> transport.call(NodeAddress.parse(peer), new PrefetchManifest(objectName)))
+                .map(
+                    peer ->
+                        transport.call(NodeAddress.parse(peer), new PrefetchManifest(objectName)))
                 .toArray(CompletableFuture<?>[]::new)),
         PREFETCH_TIMEOUT_NANOS);
   }

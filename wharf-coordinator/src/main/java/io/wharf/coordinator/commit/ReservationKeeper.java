@@ -1,13 +1,12 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Clock;
-import io.wharf.rpc.Transport;
 import io.wharf.coordinator.commit.CommitMessages.RenewReservations;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.Transport;
 import io.wharf.table.Change;
 import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
@@ -53,7 +52,7 @@ final class ReservationKeeper {
       ReservationWaiters waiters) {
     this.log = log;
     this.transport = runtime.transport();
- this.clock = runtime.clock();
+    this.clock = runtime.clock();
     this.follower = follower;
     this.router = router;
     this.waiters = waiters;

@@ -1,10 +1,9 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.rpc.Clock;
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.rpc.Clock;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
 import java.time.Duration;
@@ -14,9 +13,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Wakes the threads that wait for a reservation when the log shows its end, and no others. */
 final class ReservationWaiters {
@@ -26,11 +24,13 @@ final class ReservationWaiters {
   private static final long RESUMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Clock clock;
-private final AtomicLong lastResumptionNanos;
+  private final AtomicLong lastResumptionNanos;
   private final CommitLog log;
   private final Map<UUID, CompletableFuture<Boolean>> endings = new ConcurrentHashMap<>();
 
-  ReservationWaiters(CommitLog log, Clock clock) { this.clock = clock; this.lastResumptionNanos = new AtomicLong(clock.getNanos());
+  ReservationWaiters(CommitLog log, Clock clock) {
+    this.clock = clock;
+    this.lastResumptionNanos = new AtomicLong(clock.getNanos());
     this.log = log;
   }
 
@@ -50,7 +50,8 @@ private final AtomicLong lastResumptionNanos;
    * wait.
    */
   boolean awaitEnd(UUID ownerId, Deadline deadline, Runnable cancellationCheck) {
-    CompletableFuture<Boolean> ending = endings.computeIfAbsent(ownerId, _ -> new CompletableFuture<>());
+    CompletableFuture<Boolean> ending =
+        endings.computeIfAbsent(ownerId, _ -> new CompletableFuture<>());
     if (log.getLatest().findReservation(ownerId) == null) {
       signalEnd(ownerId);
     }
@@ -63,7 +64,7 @@ private final AtomicLong lastResumptionNanos;
         }
       }
       return true;
-    }  finally {
+    } finally {
       StatementProgress.publishBlocker(null);
     }
   }
@@ -75,7 +76,8 @@ private final AtomicLong lastResumptionNanos;
   void requireEnd(
       UUID ownerId, Deadline deadline, Runnable cancellationCheck, Runnable onLongWait) {
     boolean expiresSoon = deadline.getRemainingNanos() <= LONG_WAIT.toNanos();
-    if (awaitEnd(ownerId, expiresSoon ? deadline : Deadline.after(clock, LONG_WAIT), cancellationCheck)) {
+    if (awaitEnd(
+        ownerId, expiresSoon ? deadline : Deadline.after(clock, LONG_WAIT), cancellationCheck)) {
       return;
     }
     if (!expiresSoon) {
@@ -93,8 +95,10 @@ private final AtomicLong lastResumptionNanos;
 
   private void awaitTurn() {
     long nowNanos = clock.getNanos();
-long resumptionNanos = lastResumptionNanos.updateAndGet(last -> nowNanos + Math.max(0, last - nowNanos) + RESUMPTION_INTERVAL_NANOS);
-clock.sleep(resumptionNanos - nowNanos);
+    long resumptionNanos =
+        lastResumptionNanos.updateAndGet(
+            last -> nowNanos + Math.max(0, last - nowNanos) + RESUMPTION_INTERVAL_NANOS);
+    clock.sleep(resumptionNanos - nowNanos);
   }
 
   private void signalEnd(UUID ownerId) {

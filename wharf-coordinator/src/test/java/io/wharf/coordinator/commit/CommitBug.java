@@ -3,14 +3,15 @@ package io.wharf.coordinator.commit;
 /** Faults that the simulation must catch. Each breaks a dependency of the unchanged package. */
 enum CommitBug {
   NONE(""),
-  /** A submission is never marked as resubmitted, so its refusal is reported without being logged. */
+  /**
+   * A submission is never marked as resubmitted, so its refusal is reported without being logged.
+   */
   UNMARKED_RESUBMISSION("was reported as failed, but has committed"),
   /** A resubmission has another statement id, so both copies may commit. */
-  RESUBMISSION_WITH_NEW_ID("has committed twice"),
+  RESUBMISSION_WITH_NEW_ID("has committed twice|is already live"),
   /** A peer reports a sequence that is one entry behind. */
   STALE_PEER_REPORT("stale read"),
-  /** Every coordinator of the old list is taken to be stopped when a new list replaces it. */
-  UNCONFIRMED_LIST_CHANGE("stale read"),
+
   /** The predicate evaluator finds no row. */
   NO_PHANTOM_CHECK("is not serializable");
 

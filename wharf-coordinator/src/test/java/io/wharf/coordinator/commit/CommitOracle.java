@@ -12,9 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+
 /**
- * Checks what clients saw against one serial execution of the log. Each row is one file, whose id is
- * the row's key plus a multiple of {@link #KEY_COUNT}, and each write adds exactly one row.
+ * Checks what clients saw against one serial execution of the log. Each row is one file, whose id
+ * is the row's key plus a multiple of {@link #KEY_COUNT}, and each write adds exactly one row.
  */
 final class CommitOracle {
   static final int KEY_COUNT = 4;
@@ -37,7 +38,9 @@ final class CommitOracle {
   }
 
   static Set<Long> listRows(Snapshot snapshot) {
-    return snapshot.findTable(TestCluster.TABLE_ID).getFiles().stream().map(file -> file.file().id()).collect(Collectors.toSet());
+    return snapshot.findTable(TestCluster.TABLE_ID).getFiles().stream()
+        .map(file -> file.file().id())
+        .collect(Collectors.toSet());
   }
 
   static Set<Long> selectRows(Set<Long> rows, long key) {
@@ -49,10 +52,14 @@ final class CommitOracle {
     long minSequence = observedSequence;
     Snapshot snapshot = service.getFreshSnapshot();
     long sequence = snapshot.getSequence();
-    loop.checkInvariant(sequence >= minSequence, "stale read: version %d after %d", sequence, minSequence);
+    loop.checkInvariant(
+        sequence >= minSequence, "stale read: version %d after %d", sequence, minSequence);
     observedSequence = Math.max(observedSequence, sequence);
     Set<Long> rows = listRows(snapshot);
-    loop.checkInvariant(readRowsBySequence.computeIfAbsent(sequence, _ -> rows).equals(rows), "two reads of version %d differ", sequence);
+    loop.checkInvariant(
+        readRowsBySequence.computeIfAbsent(sequence, _ -> rows).equals(rows),
+        "two reads of version %d differ",
+        sequence);
     loop.countEvent("FreshRead");
     return snapshot;
   }
@@ -87,25 +94,51 @@ final class CommitOracle {
       for (Change change : commit.changes()) {
         if (change instanceof Change.WriteRows logged) {
           long row = logged.addedFiles().getFirst().id();
-          loop.checkInvariant(committedSequences.put(row, commit.sequence()) == null, "write %d has committed twice", row);
+          loop.checkInvariant(
+              committedSequences.put(row, commit.sequence()) == null,
+              "write %d has committed twice",
+              row);
           applyWrite(row, commit.sequence(), rows);
         }
       }
       rowsBySequence.put(commit.sequence(), Set.copyOf(rows));
     }
     acknowledgedSequences.forEach(
-        (row, sequence) -> loop.checkInvariant(sequence.equals(committedSequences.get(row)), "write %d was acknowledged at version %d, which lacks it", row, sequence));
+        (row, sequence) ->
+            loop.checkInvariant(
+                sequence.equals(committedSequences.get(row)),
+                "write %d was acknowledged at version %d, which lacks it",
+                row,
+                sequence));
     readRowsBySequence.forEach(
-        (sequence, actual) -> loop.checkInvariant(actual.equals(rowsBySequence.get(sequence)), "a read of version %d saw %s; expected %s", sequence, actual, rowsBySequence.get(sequence)));
+        (sequence, actual) ->
+            loop.checkInvariant(
+                actual.equals(rowsBySequence.get(sequence)),
+                "a read of version %d saw %s; expected %s",
+                sequence,
+                actual,
+                rowsBySequence.get(sequence)));
   }
 
   private void applyWrite(long row, long sequence, Set<Long> rows) {
     Write write = writes.get(row);
-    loop.checkInvariant(!failures.containsKey(row), "write %d was reported as failed, but has committed: %s", row, failures.get(row));
-    loop.checkInvariant(sequence >= write.minSequence(), "write %d precedes a commit that ended before it began", row);
+    loop.checkInvariant(
+        !failures.containsKey(row),
+        "write %d was reported as failed, but has committed: %s",
+        row,
+        failures.get(row));
+    loop.checkInvariant(
+        sequence >= write.minSequence(),
+        "write %d precedes a commit that ended before it began",
+        row);
     if (write.replacedRows() != null) {
       Set<Long> expected = selectRows(rows, row % KEY_COUNT);
-      loop.checkInvariant(write.replacedRows().equals(expected), "write %d is not serializable: it replaced %s; expected %s", row, write.replacedRows(), expected);
+      loop.checkInvariant(
+          write.replacedRows().equals(expected),
+          "write %d is not serializable: it replaced %s; expected %s",
+          row,
+          write.replacedRows(),
+          expected);
       rows.removeAll(expected);
     }
     rows.add(row);

@@ -1,5 +1,10 @@
 package io.wharf.coordinator.commit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedNetwork;
 import io.wharf.coordinator.simulation.SimulatedProcess;
@@ -26,10 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * One seed's coordinators, clients and faults. After the faults, every statement has ended, no
  * reservation remains, and every coordinator of the list commits.
@@ -39,8 +41,14 @@ final class CommitScenario {
   private static final long MAX_FAULT_NANOS = SECONDS.toNanos(15);
   private static final int CLIENTS_PER_COORDINATOR = 3;
   private static final Set<SqlState> ALLOWED_STATES =
-      EnumSet.of(SqlState.SERIALIZATION_FAILURE, SqlState.LOCK_NOT_AVAILABLE, SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-          SqlState.CANNOT_CONNECT_NOW, SqlState.IO_ERROR, SqlState.DISK_FULL, SqlState.READ_ONLY_SQL_TRANSACTION);
+      EnumSet.of(
+          SqlState.SERIALIZATION_FAILURE,
+          SqlState.LOCK_NOT_AVAILABLE,
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.IO_ERROR,
+          SqlState.DISK_FULL,
+          SqlState.READ_ONLY_SQL_TRANSACTION);
 
   private final EventLoop loop;
   private final CommitBug bug;
@@ -57,6 +65,10 @@ final class CommitScenario {
   private List<NodeAddress> configuredList = List.of();
   private double faultProbability;
   private boolean runsClients;
+
+  /** A node that never writes learns of commits only through the messages under test. */
+  private boolean hasSingleWriter;
+
   private long faultEndNanos;
 
   CommitScenario(EventLoop loop, CommitBug bug) {
@@ -69,26 +81,59 @@ final class CommitScenario {
   void run() {
     changeList(List.of(), loop.getRandom().nextInt(1, 5));
     loop.runFor(SECONDS.toNanos(3));
-    runToCompletion(drawNode(), node -> node.service.commit(CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE)), Duration.ZERO));
+    runToCompletion(
+        drawNode(),
+        node ->
+            node.service.commit(
+                CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE)),
+                Duration.ZERO));
     loop.runFor(SECONDS.toNanos(1));
     runFaultPhase();
     loop.checkInvariant(
-        loop.runUntil(() -> clientProcesses.stream().noneMatch(SimulatedProcess::isAlive), MINUTES.toNanos(2)), "a statement does not end");
+        loop.runUntil(
+            () ->
+                clientProcesses.stream().noneMatch(SimulatedProcess::isAlive)
+                    && nodes.values().stream().noneMatch(this::isStarting),
+            MINUTES.toNanos(2)),
+        "a statement does not end");
     loop.runFor(SECONDS.toNanos(10));
+    // A node that started slowly may have reinstated an earlier list.
+    if (!openLog()
+        .getLatest()
+        .getCoordinators()
+        .active()
+        .equals(configuredList.stream().map(NodeAddress::toString).sorted().toList())) {
+      restartNode(nodes.get(configuredList.getFirst()), 0);
+      loop.runFor(SECONDS.toNanos(30));
+    }
     for (NodeAddress address : configuredList) {
-      runToCompletion(nodes.get(address), node -> node.write(node.service.begin(false), 0, true, Duration.ZERO));
+      runToCompletion(
+          nodes.get(address),
+          node -> node.write(node.service.begin(false), 0, true, Duration.ZERO));
     }
     loop.runFor(SECONDS.toNanos(4));
     try {
-      CommitLog log = CommitLog.open(new Environment(store, loop.getRandom(), () -> 0, Runnable::run), CommitLog.DEFAULT_HISTORY_BYTES);
+      CommitLog log = openLog();
       oracle.checkLog(log.readCommits(0, log.getLatest().getSequence()));
-      loop.checkInvariant(log.getLatest().getReservations().isEmpty(), "a reservation does not end");
+      loop.checkInvariant(
+          log.getLatest().getReservations().isEmpty(), "a reservation does not end");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private CommitLog openLog() {
+    try {
+      return CommitLog.open(
+          new Environment(store, loop.getRandom(), () -> 0, Runnable::run),
+          CommitLog.DEFAULT_HISTORY_BYTES);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private void runFaultPhase() {
+    hasSingleWriter = loop.drawBoolean(0.3);
     List<Double> probabilities = List.of(0.0, 0.01, 0.05);
     network.setMessageFaults(loop.drawElement(probabilities), loop.drawElement(probabilities));
     faultProbability = loop.drawElement(probabilities);
@@ -135,7 +180,10 @@ final class CommitScenario {
   }
 
   private void changeList(List<NodeAddress> kept, int addedCount) {
-    List<NodeAddress> added = IntStream.range(0, addedCount).mapToObj(index -> new NodeAddress("coordinator", nodes.size() + index)).toList();
+    List<NodeAddress> added =
+        IntStream.range(0, addedCount)
+            .mapToObj(index -> new NodeAddress("coordinator", nodes.size() + index))
+            .toList();
     configuredList = Stream.concat(kept.stream(), added.stream()).toList();
     added.forEach(this::startNode);
   }
@@ -153,7 +201,9 @@ final class CommitScenario {
     if (!list.contains(address)) {
       return;
     }
-    SimulatedCoordinator node = new SimulatedCoordinator(loop, network.startProcess(address), store, oracle, bug, () -> faultProbability);
+    SimulatedCoordinator node =
+        new SimulatedCoordinator(
+            loop, network.startProcess(address), store, oracle, bug, () -> faultProbability);
     nodes.put(address, node);
     node.process.execute(
         () -> {
@@ -177,7 +227,11 @@ final class CommitScenario {
   private void runClient(SimulatedCoordinator node) {
     while (runsClients) {
       try {
-        node.runRandomStatement();
+        if (hasSingleWriter && !node.process.getAddress().equals(configuredList.getLast())) {
+          oracle.readFreshSnapshot(node.service);
+        } else {
+          node.runRandomStatement();
+        }
       } catch (WharfException e) {
         recordError(e);
       }
@@ -193,10 +247,18 @@ final class CommitScenario {
     }
   }
 
-  private void runToCompletion(SimulatedCoordinator node, Consumer<SimulatedCoordinator> statement) {
-    CompletableFuture<Void> end = CompletableFuture.runAsync(() -> statement.accept(node), node.process);
+  private void runToCompletion(
+      SimulatedCoordinator node, Consumer<SimulatedCoordinator> statement) {
+    CompletableFuture<Void> end =
+        CompletableFuture.runAsync(() -> statement.accept(node), node.process);
     assertThat(loop.runUntil(end::isDone, MINUTES.toNanos(1))).as("the statement ends").isTrue();
     Completions.join(end);
+  }
+
+  private boolean isStarting(SimulatedCoordinator node) {
+    return node.process.isAlive()
+        ? node.service == null
+        : configuredList.contains(node.process.getAddress());
   }
 
   private SimulatedCoordinator drawNode() {

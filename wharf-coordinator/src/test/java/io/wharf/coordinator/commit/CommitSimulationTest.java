@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+
 /** See {@link Seeds} for how to run more seeds, or to replay one. */
 class CommitSimulationTest {
   @Test
@@ -13,8 +14,19 @@ class CommitSimulationTest {
     Seeds.assertAllPass(
         200,
         createScenario(CommitBug.NONE),
-        "Committed", "FreshRead", "LoggedRefusal", "LateWrite", "LostReply", "Crash", "Drain", "ListChange", "OneWayPartition",
-        "SERIALIZATION_FAILURE", "LOCK_NOT_AVAILABLE", "TRANSACTION_RESOLUTION_UNKNOWN", "DISK_FULL");
+        "Committed",
+        "FreshRead",
+        "LoggedRefusal",
+        "LateWrite",
+        "LostReply",
+        "Crash",
+        "Drain",
+        "ListChange",
+        "OneWayPartition",
+        "SERIALIZATION_FAILURE",
+        "LOCK_NOT_AVAILABLE",
+        "TRANSACTION_RESOLUTION_UNKNOWN",
+        "DISK_FULL");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.wharf.coordinator.commit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedProcess;
 import io.wharf.error.SqlState;
@@ -15,6 +18,7 @@ import io.wharf.table.Environment;
 import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.Transaction;
 import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Value;
 import java.nio.ByteBuffer;
@@ -24,13 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.function.DoubleSupplier;
 import org.roaringbitmap.RoaringBitmap;
-import io.wharf.table.commit.Transaction;
+
 /** One process with the production {@link CommitService}, and the statements of its clients. */
 final class SimulatedCoordinator {
   final SimulatedProcess process;
@@ -44,7 +46,13 @@ final class SimulatedCoordinator {
   private final CommitBug bug;
   private final DoubleSupplier faultProbability;
 
-  SimulatedCoordinator(EventLoop loop, SimulatedProcess process, ObjectStore sharedStore, CommitOracle oracle, CommitBug bug, DoubleSupplier faultProbability) {
+  SimulatedCoordinator(
+      EventLoop loop,
+      SimulatedProcess process,
+      ObjectStore sharedStore,
+      CommitOracle oracle,
+      CommitBug bug,
+      DoubleSupplier faultProbability) {
     this.loop = loop;
     this.process = process;
     this.store = new SimulatedStore(sharedStore, loop, process, faultProbability);
@@ -56,9 +64,10 @@ final class SimulatedCoordinator {
 
   void start(List<NodeAddress> coordinators, Predicate<NodeAddress> isStopped) {
     // wharf-table joins the calls that it gives to its executor, so they run in the calling fiber.
-    Environment environment = new Environment(store, loop.getRandom(), () -> loop.getNanos() / 1_000_000, Runnable::run);
+    Environment environment =
+        new Environment(store, loop.getRandom(), () -> loop.getNanos() / 1_000_000, Runnable::run);
     CommitRuntime runtime =
-        new CommitRuntime(process.getTransport(), process, process, process, isStopped.or(_ -> bug == CommitBug.UNCONFIRMED_LIST_CHANGE));
+        new CommitRuntime(process.getTransport(), process, process, process, isStopped);
     service = CommitService.start(environment, runtime, coordinators, false, this::matchesAnyRow);
   }
 
@@ -66,13 +75,20 @@ final class SimulatedCoordinator {
   void runRandomStatement() {
     long key = loop.getRandom().nextInt(CommitOracle.KEY_COUNT);
     Transaction transaction = service.begin(false);
-    Duration lockTimeout = loop.drawElement(List.of(Duration.ZERO, Duration.ofMillis(100), Duration.ofSeconds(1)));
+    Duration lockTimeout =
+        loop.drawElement(List.of(Duration.ZERO, Duration.ofMillis(100), Duration.ofSeconds(1)));
     switch (loop.getRandom().nextInt(8)) {
       case 0, 1 -> write(transaction, key, false, lockTimeout);
       case 2, 3 -> write(transaction, key, true, lockTimeout);
       case 4 -> {
         try (ReservationLease lease =
-            service.reserve(transaction.getId(), transaction.getSnapshotSequence(), TestCluster.TABLE_ID, List.of(TestCluster.createRead(key)), lockTimeout, () -> {})) {
+            service.reserve(
+                transaction.getId(),
+                transaction.getSnapshotSequence(),
+                TestCluster.TABLE_ID,
+                List.of(TestCluster.createRead(key)),
+                lockTimeout,
+                () -> {})) {
           lease.setIdle(loop.drawBoolean(0.1));
           process.sleep(loop.drawNanos(MILLISECONDS.toNanos(1), SECONDS.toNanos(3)));
           write(transaction, key, true, lockTimeout);
@@ -84,19 +100,22 @@ final class SimulatedCoordinator {
 
   void write(Transaction transaction, long key, boolean replacesRows, Duration lockTimeout) {
     Snapshot snapshot = transaction.beginStatement(oracle.readFreshSnapshot(service));
-    Set<Long> replacedRows = replacesRows ? CommitOracle.selectRows(CommitOracle.listRows(snapshot), key) : null;
+    Set<Long> replacedRows =
+        replacesRows ? CommitOracle.selectRows(CommitOracle.listRows(snapshot), key) : null;
     Map<Long, DeletedSet> markers = new HashMap<>();
     if (replacesRows) {
       replacedRows.forEach(fileId -> markers.put(fileId, DeletedSet.of(RoaringBitmap.bitmapOf(0))));
     }
     long row = oracle.beginWrite(key, replacedRows);
     ColumnStatistics statistics = new ColumnStatistics(1, Value.of(key), Value.of(key), 0, 0);
-    DataFile file = new DataFile(row, row + ".parquet", 1, 1, List.of(), List.of(statistics), List.of(), null);
+    DataFile file =
+        new DataFile(row, row + ".parquet", 1, 1, List.of(), List.of(statistics), List.of(), null);
     transaction.record(
         replacesRows ? List.of(TestCluster.createRead(key)) : List.of(),
         List.of(new Change.WriteRows(TestCluster.TABLE_ID, 1, List.of(file), markers)));
     try {
-      oracle.recordCommit(row, service.commit(transaction.toRequest("TEST", 1, null), lockTimeout).sequence());
+      oracle.recordCommit(
+          row, service.commit(transaction.toRequest("TEST", 1, null), lockTimeout).sequence());
       loop.countEvent("Committed");
     } catch (WharfException e) {
       oracle.recordFailure(row, e);
@@ -110,24 +129,38 @@ final class SimulatedCoordinator {
       throw new WharfException(SqlState.IO_ERROR, "injected failure of a row check");
     }
     long key = ByteBuffer.wrap(read.predicate()).getLong();
-    return files.stream().anyMatch(file -> file.getLiveRowCount() > 0 && file.file().id() % CommitOracle.KEY_COUNT == key) && bug != CommitBug.NO_PHANTOM_CHECK;
+    return files.stream()
+            .anyMatch(
+                file ->
+                    file.getLiveRowCount() > 0 && file.file().id() % CommitOracle.KEY_COUNT == key)
+        && bug != CommitBug.NO_PHANTOM_CHECK;
   }
 
-  private CompletableFuture<?> sendWithBug(Request<?> request, Function<Request<?>, CompletableFuture<?>> sender) {
+  private CompletableFuture<?> sendWithBug(
+      Request<?> request, Function<Request<?>, CompletableFuture<?>> sender) {
     return switch (request) {
       case CommitMessages.GetLogSequence _ when bug == CommitBug.STALE_PEER_REPORT ->
           sender.apply(request).thenApply(sequence -> (Long) sequence - 1);
       case CommitMessages.SubmitCommit submit when bug == CommitBug.UNMARKED_RESUBMISSION ->
           sender.apply(replaceRequest(submit, submit.request(), false));
-      case CommitMessages.SubmitCommit submit when bug == CommitBug.RESUBMISSION_WITH_NEW_ID && submit.resubmitted() && submit.request().reads().isEmpty() -> {
+      case CommitMessages.SubmitCommit submit
+          when bug == CommitBug.RESUBMISSION_WITH_NEW_ID
+              && submit.resubmitted()
+              && submit.request().reads().isEmpty() -> {
         Change[] changes = submit.request().changes().toArray(Change[]::new);
-        yield sender.apply(replaceRequest(submit, CommitRequest.of(submit.request().snapshotSequence(), "TEST", changes), true));
+        yield sender.apply(
+            replaceRequest(
+                submit,
+                CommitRequest.of(submit.request().snapshotSequence(), "TEST", changes),
+                true));
       }
       default -> sender.apply(request);
     };
   }
 
-  private static CommitMessages.SubmitCommit replaceRequest(CommitMessages.SubmitCommit submit, CommitRequest request, boolean resubmitted) {
-    return new CommitMessages.SubmitCommit(request, submit.leaseSequence(), resubmitted, submit.takesLease(), submit.withdrawal());
+  private static CommitMessages.SubmitCommit replaceRequest(
+      CommitMessages.SubmitCommit submit, CommitRequest request, boolean resubmitted) {
+    return new CommitMessages.SubmitCommit(
+        request, submit.leaseSequence(), resubmitted, submit.takesLease(), submit.withdrawal());
   }
 }

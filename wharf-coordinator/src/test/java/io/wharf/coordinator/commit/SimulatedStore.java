@@ -1,5 +1,8 @@
 package io.wharf.coordinator.commit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedProcess;
 import io.wharf.error.SqlState;
@@ -8,9 +11,8 @@ import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.function.DoubleSupplier;
+
 /** One process's connection to the shared store. A write that fails may still take effect later. */
 final class SimulatedStore extends ForwardingObjectStore {
   private final ObjectStore store;
@@ -20,7 +22,11 @@ final class SimulatedStore extends ForwardingObjectStore {
   long outageEndNanos;
   long diskFullEndNanos;
 
-  SimulatedStore(ObjectStore store, EventLoop loop, SimulatedProcess process, DoubleSupplier faultProbability) {
+  SimulatedStore(
+      ObjectStore store,
+      EventLoop loop,
+      SimulatedProcess process,
+      DoubleSupplier faultProbability) {
     super(store);
     this.store = store;
     this.loop = loop;
@@ -62,7 +68,10 @@ final class SimulatedStore extends ForwardingObjectStore {
   }
 
   private void transferMessage() throws IOException {
-    process.sleep(loop.drawBoolean(faultProbability.getAsDouble()) ? drawStallNanos() : loop.drawNanos(MILLISECONDS.toNanos(1), MILLISECONDS.toNanos(30)));
+    process.sleep(
+        loop.drawBoolean(faultProbability.getAsDouble())
+            ? drawStallNanos()
+            : loop.drawNanos(MILLISECONDS.toNanos(1), MILLISECONDS.toNanos(30)));
     if (loop.getNanos() < outageEndNanos || loop.drawBoolean(faultProbability.getAsDouble())) {
       throw new IOException("503 Service Unavailable");
     }

@@ -40,17 +40,17 @@ import org.roaringbitmap.RoaringBitmap;
 final class TestCluster implements AutoCloseable {
   static final long TABLE_ID = 7;
   static final TableDefinition TABLE =
-        new TableDefinition(
-            TABLE_ID,
-            "public",
-            "t",
-            1,
-            List.of(new Field(1, "key", Type.BIGINT, false, null)),
-            1,
-            List.of(),
-            List.of(),
-            List.of(),
-            Map.of());
+      new TableDefinition(
+          TABLE_ID,
+          "public",
+          "t",
+          1,
+          List.of(new Field(1, "key", Type.BIGINT, false, null)),
+          1,
+          List.of(),
+          List.of(),
+          List.of(),
+          Map.of());
 
   /** A coordinator whose peers reach it through a relay. */
   final class Node {

@@ -99,7 +99,8 @@ public final class EventLoop {
 
   public void recordFailure(Throwable failure) {
     // The code under test may convert a FiberKilledError to an error of its own.
-if (firstFailure == null && (currentFiber == null || !currentFiber.isKilled)) { firstFailure = failure;
+    if (firstFailure == null && (currentFiber == null || !currentFiber.isKilled)) {
+      firstFailure = failure;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.simulation;
 
-import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.wharf.rpc.Clock;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /** The clock and the threads of one process, from its start until it crashes. */

@@ -2,7 +2,7 @@
 
 The scheduler, SQL sessions and maintenance had no tests of their own. They were reviewed against P1 to P8, and then tested
 through the PostgreSQL protocol. All figures are from one 32-core machine with a directory store, 2 coordinators and
-3 workers of 4 threads. Other jobs kept its load average between 45 and 95, so the times are upper bounds and the
+3 workers of 4 threads. The machine was shared, with a load average between 45 and 95, so the times are upper bounds and the
 comparisons are rough.
 
 ## Fixing an interleaving
@@ -62,7 +62,7 @@ The series ran one after the other, on builds that differ in other commits too. 
 
 To find the cause of the remaining factor, four connections deleted other customers with `lock_timeout = '1ms'`, so that any
 wait for the reservation would fail. None of over 3,000 deletes did, while an overlapping one got 55P03 in every round. The
-phases below alternated five times after a warm-up round, at commit 7475313 on 10 cores that other jobs overloaded. Each had
+phases below alternated five times after a warm-up round, at commit 7475313 on 10 overloaded cores of a shared machine. Each had
 about 500 deletes, and every MERGE was rolled back.
 
 | Beside the deletes | p50 | p90 |
@@ -96,7 +96,7 @@ not resend a write that it sent on a dead connection. So the test requires the w
 A review found that weaker: with a killed coordinator, nothing bounded the write rate or the backlog of reads, and the driver
 retried a connection error on the surviving coordinator unseen. The lease holder was not controlled either. Now the test reads
 the lease holder from the log, and kills each coordinator a second time while the driver uses only the other. Those runs
-require the write rate and no connection error. One run each, on 10 cores that other jobs shared:
+require the write rate and no connection error. One run each, on 10 cores of a shared machine:
 
 | Killed | The driver's connections to it | Slowest commit | Slowest query |
 |---|---|--:|--:|

@@ -24,7 +24,7 @@ reservation or a slow client.
 ### Measurements
 
 200 million rows (half of `wide`'s) in 400,000 adopted files of 24 KB. One coordinator (4 or 5 GiB) and two workers
-(8 GiB) shared 12 cores with other jobs, at a load average of 30 to 140, and got about half of them. Times are upper bounds.
+(8 GiB) ran on 12 cores of a shared machine, at a load average of 30 to 140, and got about half of them. Times are upper bounds.
 
 | measure | result | target |
 |---|---|---|

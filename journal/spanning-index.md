@@ -27,7 +27,7 @@ per-file index and this design were built; the other options were rejected on pa
 
 ## Measurements
 
-Two workers and a coordinator on 10 cores that other jobs shared, at a load average of 25 to 60, with a directory store. Times
+Two workers and a coordinator on 10 cores of a shared machine, at a load average of 25 to 60, with a directory store. Times
 are indicative.
 
 100 million rows in 20,000 files of 5,000 rows with per-file indexes, all cached. A key is in 200 files. Lookups alternated

@@ -74,7 +74,7 @@ more, and was not built: it adds a second path to P1 for 2% of the p99.
 
 ### Queries beside a MERGE
 
-| 20 busy threads of another session on 10 cores | longest wake-up of 300, ms |
+| 20 busy threads in another Unix session, on 10 cores | longest wake-up of 300, ms |
 |---|--:|
 | normal priority | 4.1 |
 | `nice 19` | 4.6 |

@@ -28,7 +28,6 @@
         <include>bin/lib/*</include>
         <include>docs/**</include>
         <include>etc/**</include>
-        <include>journal/**</include>
         <include>*.md</include>
         <include>LICENSE</include>
       </includes>

@@ -35,9 +35,6 @@ public final class CompleteAggregation implements Producer {
   /** Input is deferred beyond this many groups, or a quarter of them if rows are hardly reduced. */
   private static final int MAX_DRIVER_GROUP_COUNT = 1 << 17;
 
-  /** A call with an ordering keeps its rows, and merging encodes those of each group separately. */
-  private static final int MAX_ORDERED_GROUP_COUNT = 1 << 10;
-
   private static final double MIN_REDUCTION = 1.3;
 
   /** The rows that are merged together, so that their table fits the CPU cache. */
@@ -280,10 +277,23 @@ public final class CompleteAggregation implements Producer {
       residents.add(takeResident());
     }
 
+    @Override
+    void finishMerged() {
+      if (deferred != null) {
+        throw new IllegalStateException(
+            "a pairwise merge would lose " + deferred.getRowCount() + " deferred rows");
+      }
+      super.finishMerged();
+    }
+
+    /**
+     * Must be false up to {@link #MAX_MERGED_GROUP_COUNT}: a pairwise merge ignores deferred rows.
+     */
     private boolean hasManyGroups() {
       int groupCount = aggregator.getGroupCount();
       if (node.calls().stream().anyMatch(call -> !call.ordering().isEmpty())) {
-        return groupCount > MAX_ORDERED_GROUP_COUNT;
+        // Such a call keeps its rows, and merging encodes those of each group separately.
+        return groupCount > MAX_MERGED_GROUP_COUNT;
       }
       if (aggregatedRowCount >= MIN_REDUCTION * groupCount) {
         return groupCount > MAX_DRIVER_GROUP_COUNT;

@@ -85,7 +85,7 @@ final class RollupLookup {
     List<RollupStore.Slot> misses =
         listMisses().stream().limit(MAX_STATE_BYTES / slots.getFirst().rollup().scanBytes).toList();
     if (!(misses.isEmpty() ? fitsLimits() : store.runScan(misses, () -> scanPartitions(misses)))) {
-      slots.forEach(slot -> slot.rollup().isRejected = true);
+      slots.stream().map(RollupStore.Slot::rollup).distinct().forEach(store::rejectRollup);
     }
     return statesBySlot.size() < slots.size()
         ? null

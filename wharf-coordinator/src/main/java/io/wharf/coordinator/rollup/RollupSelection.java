@@ -112,7 +112,9 @@ record RollupSelection(
             ? taskBytes.getSum() / partitionCount
             : taskBytes.getMax() * Math.min(taskBytes.getCount(), filesPerPartition);
     if (taskBytes.getCount() > 0 && scanBytes <= MAX_SCAN_BYTES) {
-      partitionsByKey.keySet().forEach(key -> store.admitRollup(key, Math.max(1, scanBytes)));
+      partitionsByKey.keySet().stream()
+          .filter(key -> !store.predictsRejection(key, scanBytes))
+          .forEach(key -> store.admitRollup(key, Math.max(1, scanBytes)));
     }
   }
 

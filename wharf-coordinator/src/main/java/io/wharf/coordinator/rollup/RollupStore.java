@@ -9,6 +9,7 @@ import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The admitted rollups and their entries, bounded in bytes. Thread-safe. */
 final class RollupStore {
   private static final long MAX_KEY_BYTES = 8 << 20;
+  private static final int MAX_REJECTED_SHAPE_COUNT = 1024;
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
   /**
@@ -32,7 +34,12 @@ final class RollupStore {
       PlanNode plan,
       List<Expression> conjuncts,
       List<Long> joinedVersions,
-      EvaluationContext.Conventions conventions) {}
+      EvaluationContext.Conventions conventions) {
+    /** Equal for keys that differ only in their filters. A collision only delays an admission. */
+    int getShapeHash() {
+      return Objects.hash(table, plan);
+    }
+  }
 
   /** Stands for a key that a query has used, and whose states were small. */
   static final class Rollup {
@@ -42,7 +49,10 @@ final class RollupStore {
     /** Whether entries turned out not to be worth their size. */
     volatile boolean isRejected;
 
-    private Rollup(long scanBytes) {
+    private final int shapeHash;
+
+    private Rollup(int shapeHash, long scanBytes) {
+      this.shapeHash = shapeHash;
       this.scanBytes = scanBytes;
     }
   }
@@ -55,6 +65,14 @@ final class RollupStore {
   private final Cache<Key, Rollup> rollups;
   private final Cache<Slot, Entry> entries;
   private final Map<Slot, CompletableFuture<Void>> runningScans = new ConcurrentHashMap<>();
+
+  /** By shape hash, the least {@code scanBytes} of a recently rejected rollup. */
+  private final Cache<Integer, Long> rejectedScanBytes =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_REJECTED_SHAPE_COUNT)
+          .expireAfterWrite(ChangeLog.IDLE_TIMEOUT)
+          .build();
 
   RollupStore(long maxBytes) {
     long keyBytes = Math.min(MAX_KEY_BYTES, maxBytes / 8);
@@ -85,11 +103,24 @@ final class RollupStore {
   }
 
   Rollup admitRollup(Key key, long scanBytes) {
-    Rollup rollup = rollups.get(key, _ -> new Rollup(scanBytes));
+    Rollup rollup = rollups.get(key, _ -> new Rollup(key.getShapeHash(), scanBytes));
     if (key.table().isClosed()) {
       rollups.invalidate(key);
     }
     return rollup;
+  }
+
+  void rejectRollup(Rollup rollup) {
+    rollup.isRejected = true;
+    rejectedScanBytes.asMap().merge(rollup.shapeHash, rollup.scanBytes, Math::min);
+  }
+
+  /**
+   * Returns whether another filter of the same plan, with at most twice the output, was rejected.
+   */
+  boolean predictsRejection(Key key, long scanBytes) {
+    Long rejectedBytes = rejectedScanBytes.getIfPresent(key.getShapeHash());
+    return rejectedBytes != null && rejectedBytes <= 2 * scanBytes;
   }
 
   @Nullable Entry findEntry(Slot slot) {

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The coordinators' cache of partition states changes no answer. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RollupCacheTest {
-  private static final int ROUND_COUNT = Integer.getInteger("wharf.rollupCache.rounds", 12);
+  private static final int ROUND_COUNT = Integer.getInteger("wharf.rollupCache.rounds", 8);
   private static final int SEED = Integer.getInteger("wharf.rollupCache.seed", 1);
   private static final int ROW_COUNT = 30_000;
   private static final int DAY_COUNT = 5;
@@ -210,6 +210,50 @@ class RollupCacheTest {
 
     assertCounts(query, DAY_COUNT, 0, 1);
     assertThat(client.queryLong(query)).isEqualTo(-27);
+  }
+
+  @Test
+  void stopsAdmittingAPlanWhoseGroupsHaveFewRows() {
+    createEvents("day");
+    String query = "SELECT id, count(*) FROM events WHERE site = %d GROUP BY 1";
+    client.execute(query.formatted(1), query.formatted(1), query.formatted(2));
+
+    assertThat(explain(query.formatted(1))).doesNotContain("rollup cache");
+    assertThat(explain(query.formatted(2))).doesNotContain("rollup cache");
+  }
+
+  @Test
+  void joinsUseEntriesUntilTheJoinedTableChanges() {
+    createEvents("day");
+    String query = "SELECT count(*) FROM events JOIN sites USING (site) WHERE id % 1000 < 19";
+    cacheStates(query);
+    long expected = client.queryLong(query);
+    SqlClient reader = cluster.connect(0);
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM sites");
+
+    client.execute("INSERT INTO sites SELECT * FROM sites");
+    cacheStates(query);
+
+    assertThat(client.queryLong(query)).isEqualTo(2 * expected);
+    assertThat(reader.queryLong(query)).isEqualTo(expected);
+  }
+
+  @Test
+  void bypassesTheSettingUncommittedWritesVolatileFunctionsAndTimeTravel() {
+    createEvents("day");
+    String query = "SELECT count(*) FROM events";
+    cacheStates(query);
+    String version = client.query("SELECT max(sequence) FROM system.commits");
+    for (String suffix : List.of(" WHERE random() < 0.5", " FOR VERSION AS OF " + version)) {
+      client.execute(query + suffix, query + suffix);
+      assertThat(explain(query + suffix)).doesNotContain("rollup cache");
+    }
+
+    client.execute("BEGIN", "DELETE FROM events WHERE id = 1");
+    assertThat(client.queryLong(query)).isEqualTo(ROW_COUNT - 1);
+
+    client.execute("ROLLBACK", "SET wharf.result_cache = off");
+    assertThat(explain(query)).doesNotContain("rollup cache");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.BatchSplitter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -172,7 +173,11 @@ public final class CachedBuild {
             key.plan(),
             batch -> builder.accept(batch.selectColumns(layout.buildInputIndexes)),
             runtime);
-    BatchSource rows = scan.selectMorsels(scan.planMorsels(scan.getFiles()));
+    List<FileVersion> files = new ArrayList<>(scan.getFiles());
+    // All workers build at once. Each starts at another file, so that no object is hot in the
+    // store.
+    Collections.rotate(files, runtime.getContext().getTaskIndex());
+    BatchSource rows = scan.selectMorsels(scan.planMorsels(files));
     BatchSource.Reader reader = rows.openReader();
     for (int morsel = 0;
         morsel < rows.getMorselCount()

@@ -140,7 +140,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             new CatalogSources(commits, systemTables, scheduler),
             temporarySchemas,
             runner,
-            new AdmissionQueue(admissionLimits, System::nanoTime),
+            new AdmissionQueue(admissionLimits, commits::countRunnableCommits, System::nanoTime),
             sessions,
             monitoring);
   }

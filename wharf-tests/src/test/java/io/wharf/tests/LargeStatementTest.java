@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.bench.suite.Rows;
+import io.wharf.rpc.Polling;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -163,6 +167,56 @@ final class LargeStatementTest {
   void limitsSpillFiles() {
     assertSqlState(
         "SET temp_file_limit = '20MB'; SELECT a.s, b.s FROM big a, big b ORDER BY 1, 2", "53400");
+  }
+
+  /** A worker has slots for four long statements, so the tasks of the others are preempted. */
+  @Test
+  void countsEachRowOnceInQueriesAndWritesThatRestart() {
+    execute("CREATE TABLE restarted (id bigint)");
+    String rows = "SELECT id FROM big WHERE md5(md5(md5(s || %1$d))) <> ''";
+
+    List<CompletableFuture<Long>> sums =
+        LongStream.range(0, 16)
+            .mapToObj(
+                index ->
+                    CompletableFuture.supplyAsync(
+                        () -> {
+                          execute("INSERT INTO restarted " + rows.formatted(index));
+                          return queryLong("SELECT sum(id) FROM (" + rows.formatted(index) + ") r");
+                        },
+                        Thread::startVirtualThread))
+            .toList();
+
+    long idSum = 200_000L * 200_001 / 2;
+    assertThat(sums).map(CompletableFuture::join).containsOnly(idSum);
+    assertThat(queryLong("SELECT sum(id) FROM restarted")).isEqualTo(16 * idSum);
+  }
+
+  /** One batch of this filter would take hours. */
+  @Test
+  void stopsCanceledTaskInsideOneBatch() throws InterruptedException {
+    assertSqlState(
+        "SET statement_timeout = '1s'; SELECT count(*) FROM big WHERE repeat(s, 30000) ~ '([a-f0-9]+[0-9]){40}z'",
+        "57014");
+
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () ->
+                    queryLong("SELECT sum(task_count) FROM system.nodes WHERE role = 'worker'") == 0
+                        && queryLong("SELECT count(*) FROM system.nodes WHERE busy_cores > 0.5")
+                            == 0))
+        .isTrue();
+  }
+
+  @Test
+  void runsMoreStagesThanMayRunAtOnce() {
+    String branches =
+        LongStream.rangeClosed(1, 100)
+            .mapToObj("SELECT min(id) AS id FROM big WHERE cust >= 7 * %d"::formatted)
+            .collect(Collectors.joining(" UNION ALL "));
+
+    assertThat(queryLong("SELECT sum(id) FROM (" + branches + ") b")).isEqualTo(5050);
   }
 
   private static void assertSqlState(String sql, String expected) {

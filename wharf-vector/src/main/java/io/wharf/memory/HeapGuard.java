@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -45,6 +46,11 @@ public final class HeapGuard {
 
     /** Fails the largest tasks that together hold about {@code bytes}. */
     void failLargestTasks(long bytes);
+  }
+
+  /** A thread that holds a resource which others should use while it waits for a collection. */
+  public interface SlotHolder {
+    void runWithoutSlot(Runnable wait);
   }
 
   private static final List<Reclaimable> NODES = new CopyOnWriteArrayList<>();
@@ -87,8 +93,22 @@ public final class HeapGuard {
 
   /** Waits while the live data is being measured. */
   public static void awaitCollection() {
-    while (isCollecting) {
-      LockSupport.parkNanos(POLL_NANOS / 4);
+    if (isCollecting) {
+      waitWhile(() -> isCollecting);
+    }
+  }
+
+  private static void waitWhile(BooleanSupplier condition) {
+    Runnable wait =
+        () -> {
+          while (condition.getAsBoolean()) {
+            LockSupport.parkNanos(POLL_NANOS / 4);
+          }
+        };
+    if (Thread.currentThread() instanceof SlotHolder holder) {
+      holder.runWithoutSlot(wait);
+    } else {
+      wait.run();
     }
   }
 
@@ -107,9 +127,7 @@ public final class HeapGuard {
     }
     long count = COLLECTION_COUNT.get();
     REQUESTED_BYTES.accumulateAndGet(bytes, Math::max);
-    while (isRunning && COLLECTION_COUNT.get() == count) {
-      LockSupport.parkNanos(POLL_NANOS / 4);
-    }
+    waitWhile(() -> isRunning && COLLECTION_COUNT.get() == count);
     if (LIVE_BYTES.addAndGet(bytes) > ALLOCATION_LIVE_BYTES && bytes >= MIN_REFUSED_BYTES) {
       throw WharfException.format(
           SqlState.OUT_OF_MEMORY,

@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task attempt on this node, from its start until its output is released. Thread-safe. */
@@ -29,6 +31,15 @@ final class Attempt implements TaskContext {
   private static final long MIN_HEAVY_NANOS = 500_000_000;
   private static final long MIN_HEAVY_BYTES = 4 << 20;
 
+  private enum Preemption {
+    FORBIDDEN,
+    ALLOWED,
+    OCCURRED
+  }
+
+  private final AtomicReference<Preemption> preemption =
+      new AtomicReference<>(Preemption.FORBIDDEN);
+  private volatile BooleanSupplier mayContinue = () -> true;
   private final long startNanos = System.nanoTime();
   private final StatementContext statement;
   private final int taskIndex;
@@ -121,7 +132,7 @@ final class Attempt implements TaskContext {
 
   /** See {@link MorselClaims#releaseMorsels}. */
   synchronized Map<Long, Integer> releaseSplits(int helperCount) {
-    if (claims == null) {
+    if (claims == null || !tryForbidPreemption()) {
       return Map.of();
     }
     return areSplitsSealed ? claims.seal() : claims.releaseMorsels(helperCount);
@@ -159,6 +170,25 @@ final class Attempt implements TaskContext {
     return new WharfException(
         SqlState.OUT_OF_MEMORY,
         "out of memory: the heap of a node is nearly full, and this statement is among its largest");
+  }
+
+  /** Makes the attempt stop at the first check at which {@code condition} is false. */
+  void allowPreemption(BooleanSupplier condition) {
+    mayContinue = condition;
+    preemption.set(Preemption.ALLOWED);
+  }
+
+  /** Called before rows or splits leave the node. Returns false if the attempt was preempted. */
+  boolean tryForbidPreemption() {
+    return preemption.compareAndExchange(Preemption.ALLOWED, Preemption.FORBIDDEN)
+        != Preemption.OCCURRED;
+  }
+
+  /** Throws {@link TaskPreemptedException} after a preemption, unless a cancellation prevails. */
+  void throwIfPreempted() {
+    if (preemption.get() == Preemption.OCCURRED) {
+      checkCanceled();
+    }
   }
 
   /** Makes the attempt stop at its next check. */
@@ -234,6 +264,12 @@ final class Attempt implements TaskContext {
     }
     if (released) {
       throw new WharfException(SqlState.QUERY_CANCELED, "task was canceled");
+    }
+    if (preemption.get() == Preemption.ALLOWED && !mayContinue.getAsBoolean()) {
+      preemption.compareAndSet(Preemption.ALLOWED, Preemption.OCCURRED);
+    }
+    if (preemption.get() == Preemption.OCCURRED) {
+      throw new TaskPreemptedException();
     }
   }
 }

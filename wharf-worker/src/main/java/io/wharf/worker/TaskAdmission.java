@@ -1,19 +1,29 @@
 package io.wharf.worker;
 
 import io.wharf.error.Completions;
+import io.wharf.exec.pipeline.CpuAccount;
+import io.wharf.exec.pipeline.MorselScheduler;
 import io.wharf.worker.protocol.ExchangePages;
 import io.wharf.worker.protocol.RunTask;
 import io.wharf.worker.protocol.StatementContext;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides when the tasks that a worker receives start. Thread-safe. */
 final class TaskAdmission {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskAdmission.class);
   private static final long HEAP_BYTES_PER_TASK_THREAD = 50 << 20;
   private static final int MIN_TASK_COUNT = 20;
   private static final Duration TASK_LEASE = Duration.ofMillis(200);
+  private static final long HEAP_BYTES_PER_LONG_SLOT = 256 << 20;
+  private static final int MIN_LONG_SLOT_COUNT = 4;
   private static final int MIN_BULK_INPUT_MEBIBYTES = 6;
   private static final int MEMORY_PER_INPUT_BYTE = 4;
   private static final int MIN_BULK_TASK_COUNT = 4;
@@ -23,6 +33,8 @@ final class TaskAdmission {
   private static final int KEY_SET_EXPANSION = Long.BYTES;
 
   private final AttemptRegistry attempts;
+  private final MorselScheduler scheduler;
+  private final LongStatementSlots longStatements;
 
   /** A task that waits for the store keeps its threads and buffers, which no pool accounts for. */
   private final TaskQueue allTasks;
@@ -35,38 +47,75 @@ final class TaskAdmission {
 
   private final int maxTaskMebibytes;
 
-  TaskAdmission(AttemptRegistry attempts, int threadCount, long operatorMemoryBytes) {
+  TaskAdmission(AttemptRegistry attempts, MorselScheduler scheduler, long operatorMemoryBytes) {
     this.attempts = attempts;
-    long taskCount = Runtime.getRuntime().maxMemory() / threadCount / HEAP_BYTES_PER_TASK_THREAD;
+    this.scheduler = scheduler;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    longStatements =
+        new LongStatementSlots(
+            Math.clamp(
+                heapBytes / HEAP_BYTES_PER_LONG_SLOT, MIN_LONG_SLOT_COUNT, Integer.MAX_VALUE));
+    long taskCount = heapBytes / scheduler.getSlotCount() / HEAP_BYTES_PER_TASK_THREAD;
     allTasks = new TaskQueue(Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE), TASK_LEASE);
     maxTaskMebibytes = Math.clamp((operatorMemoryBytes >> 20) / MIN_BULK_TASK_COUNT, 1, 1 << 20);
     bulkTasks = new TaskQueue(MIN_BULK_TASK_COUNT * maxTaskMebibytes, BULK_LEASE);
   }
 
-  /** Runs {@code action} once {@code task} is admitted, unless it is canceled first. */
-  <T> T runTask(RunTask task, Supplier<T> action) {
+  /**
+   * Runs {@code action} once {@code task} is admitted, unless it is canceled first.
+   *
+   * @param action gets a test of whether it may continue, and runs again if it throws {@link
+   *     TaskPreemptedException}
+   */
+  <T> T runTask(RunTask task, CpuAccount account, Function<BooleanSupplier, T> action) {
+    StatementContext statement = task.statement();
+    // The first moments of a stream of heavy statements would otherwise occupy the short lane.
+    if (longStatements.hasBacklog(statement.userName())) {
+      account.demote();
+    }
+    BooleanSupplier waitsForCpu = () -> account.getLevel() == 0 && scheduler.isSaturated(account);
+    try (LongStatementSlots.Ticket ticket =
+        longStatements.addTask(statement.userName(), statement.statementId(), account)) {
+      while (true) {
+        awaitAdmission(ticket.requestSlot(), task);
+        try {
+          return runWithPermits(
+              task, waitsForCpu, () -> action.apply(() -> ticket.requestSlot().isDone()));
+        } catch (TaskPreemptedException _) {
+          LOGGER.debug("attempt {} waits for a slot to start again", task.getAttemptId());
+        }
+      }
+    }
+  }
+
+  private <T> T runWithPermits(RunTask task, BooleanSupplier renewsLease, Supplier<T> action) {
     long inputMebibytes = computeInputBytes(task) >> 20;
-    Supplier<T> countedAction = () -> runQueued(allTasks, 1, task, action);
+    Supplier<T> countedAction = () -> runQueued(allTasks, 1, renewsLease, task, action);
     if (inputMebibytes < MIN_BULK_INPUT_MEBIBYTES) {
       return countedAction.get();
     }
     int weight = (int) Math.min(MEMORY_PER_INPUT_BYTE * inputMebibytes, maxTaskMebibytes);
-    return runQueued(bulkTasks, weight, task, countedAction);
+    return runQueued(bulkTasks, weight, renewsLease, task, countedAction);
   }
 
-  private <T> T runQueued(TaskQueue queue, int weight, RunTask task, Supplier<T> action) {
+  private <T> T runQueued(
+      TaskQueue queue, int weight, BooleanSupplier renewsLease, RunTask task, Supplier<T> action) {
     StatementContext statement = task.statement();
     try (TaskQueue.Ticket ticket =
-        queue.enqueueTask(statement.userName(), statement.statementId(), weight)) {
-      Completions.await(
-          ticket.getAdmission(),
-          () -> {
-            if (attempts.isCanceledBeforeStart(task.getAttemptId())) {
-              throw new CancellationException();
-            }
-          });
+        queue.enqueueTask(statement.userName(), statement.statementId(), weight, renewsLease)) {
+      awaitAdmission(ticket.getAdmission(), task);
       return action.get();
     }
+  }
+
+  private void awaitAdmission(Future<Boolean> admission, RunTask task) {
+    Completions.await(
+        admission,
+        () -> {
+          if (attempts.isCanceledBeforeStart(task.getAttemptId())) {
+            throw new CancellationException();
+          }
+        });
   }
 
   private static long computeInputBytes(RunTask task) {

@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,7 @@ final class TaskQueue {
   private final Set<Ticket> waitingTickets = new LinkedHashSet<>();
 
   @GuardedBy("this")
-  private final Set<Ticket> leasedTickets = new LinkedHashSet<>();
+  private final Map<Ticket, Future<?>> leaseTimers = new HashMap<>();
 
   @GuardedBy("this")
   private final Map<String, Integer> leasedPermitsByUser = new HashMap<>();
@@ -55,9 +58,15 @@ final class TaskQueue {
     this.freePermitCount = permitCount;
   }
 
-  /** Queues a task that needs {@code weight} permits. The caller closes the ticket, once. */
-  synchronized Ticket enqueueTask(String userName, UUID statementId, int weight) {
-    Ticket ticket = new Ticket(userName, statementId, weight);
+  /**
+   * Queues a task that needs {@code weight} permits. The caller closes the ticket, once.
+   *
+   * @param renewsLease asked at each expiry; true while starting more tasks would not make any
+   *     faster
+   */
+  synchronized Ticket enqueueTask(
+      String userName, UUID statementId, int weight, BooleanSupplier renewsLease) {
+    Ticket ticket = new Ticket(userName, statementId, weight, renewsLease);
     waitingTickets.add(ticket);
     admitWaitingTasks();
     return ticket;
@@ -96,21 +105,34 @@ final class TaskQueue {
 
   private synchronized void admitTask(Ticket ticket) {
     waitingTickets.remove(ticket);
-    leasedTickets.add(ticket);
+
     freePermitCount -= ticket.weight;
     addCount(leasedPermitsByUser, ticket.userName, ticket.weight);
     addCount(runningPermitsByUser, ticket.userName, ticket.weight);
     addCount(runningTasksByStatement, ticket.statementId, 1);
-    var _ =
-        ticket
-            .leaseExpiry
-            .completeOnTimeout(true, lease.toNanos(), TimeUnit.NANOSECONDS)
-            .thenRun(() -> endLease(ticket));
+    startLease(ticket);
     ticket.admission.complete(true);
   }
 
+  private synchronized void startLease(Ticket ticket) {
+    leaseTimers.put(
+        ticket,
+        ForkJoinPool.commonPool()
+            .schedule(() -> expireLease(ticket), lease.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  private synchronized void expireLease(Ticket ticket) {
+    if (leaseTimers.containsKey(ticket) && ticket.renewsLease.getAsBoolean()) {
+      startLease(ticket);
+    } else {
+      endLease(ticket);
+    }
+  }
+
   private synchronized void endLease(Ticket ticket) {
-    if (leasedTickets.remove(ticket)) {
+    Future<?> timer = leaseTimers.remove(ticket);
+    if (timer != null) {
+      timer.cancel(false);
       freePermitCount += ticket.weight;
       addCount(leasedPermitsByUser, ticket.userName, -ticket.weight);
     }
@@ -123,7 +145,6 @@ final class TaskQueue {
       addCount(runningTasksByStatement, ticket.statementId, -1);
     }
     endLease(ticket);
-    ticket.leaseExpiry.complete(false);
   }
 
   private static <K> void addCount(Map<K, Integer> counts, K key, int delta) {
@@ -136,9 +157,10 @@ final class TaskQueue {
     private final UUID statementId;
     private final int weight;
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
-    private final CompletableFuture<Boolean> leaseExpiry = new CompletableFuture<>();
+    private final BooleanSupplier renewsLease;
 
-    private Ticket(String userName, UUID statementId, int weight) {
+    private Ticket(String userName, UUID statementId, int weight, BooleanSupplier renewsLease) {
+      this.renewsLease = renewsLease;
       this.userName = userName;
       this.statementId = statementId;
       this.weight = weight;

@@ -71,6 +71,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -148,9 +149,14 @@ public final class TaskService implements AutoCloseable {
         request -> attempts.get(request.attempt()).releaseSplits(request.helperCount()));
     rpc.register(FetchScanProgress.class, attempts::listProgress);
     TaskAdmission admission =
-        new TaskAdmission(attempts, configuration.threadCount(), operatorMemory.getLimitBytes());
+        new TaskAdmission(attempts, scheduler, operatorMemory.getLimitBytes());
     rpc.register(
-        RunTask.class, task -> admission.runTask(task, () -> runTask(task, LocalInputs.NONE)));
+        RunTask.class,
+        task -> {
+          CpuAccount account = getCpuAccount(task.statement());
+          return admission.runTask(
+              task, account, mayContinue -> runTask(task, LocalInputs.NONE, account, mayContinue));
+        });
     rpc.register(
         AbandonProducer.class,
         request -> {
@@ -254,6 +260,11 @@ public final class TaskService implements AutoCloseable {
    * @param localInputs opens an ExternalInput that is not distributed
    */
   public TaskReply runTask(RunTask task, LocalInputs localInputs) {
+    return runTask(task, localInputs, getCpuAccount(task.statement()), () -> true);
+  }
+
+  private TaskReply runTask(
+      RunTask task, LocalInputs localInputs, CpuAccount account, BooleanSupplier mayContinue) {
     long startNanos = System.nanoTime();
     Map<Integer, List<FileVersion>> files = new HashMap<>();
     task.files().forEach((scanId, list) -> files.put(scanId, resolveFiles(task, scanId, list)));
@@ -287,16 +298,18 @@ public final class TaskService implements AutoCloseable {
                       throw new IllegalArgumentException(
                           leaf.getClass().getSimpleName() + " is not a leaf");
                 });
+    attempt.allowPreemption(mayContinue);
     boolean retainsOutput = false;
     try {
       TaskOutput output =
           new FragmentRunner(
                   task,
                   attempt,
-                  sinks ->
-                      executor.execute(
-                          task.fragment().root(), attempt, sinks, getCpuAccount(task.statement())))
+                  sinks -> executor.execute(task.fragment().root(), attempt, sinks, account))
               .run(createWriteContext(attempt));
+      if (!attempt.tryForbidPreemption()) {
+        throw new TaskPreemptedException();
+      }
       retainsOutput = output.isRetained();
       return new TaskReply.Succeeded(
           output,
@@ -305,6 +318,7 @@ public final class TaskService implements AutoCloseable {
           rejectedRows,
           attempt.sealSplits());
     } catch (RuntimeException e) {
+      attempt.throwIfPreempted();
       if (WharfException.from(e) instanceof ExchangeSource.InputLostException lost) {
         return new TaskReply.InputLost(lost.getNode());
       }

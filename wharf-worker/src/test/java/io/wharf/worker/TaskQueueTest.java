@@ -53,7 +53,7 @@ class TaskQueueTest {
   }
 
   private Ticket enqueueTask(String userName, int statementNumber) {
-    return queue.enqueueTask(userName, new UUID(0, statementNumber), 1);
+    return queue.enqueueTask(userName, new UUID(0, statementNumber), 1, () -> false);
   }
 
   private static boolean isAdmitted(Ticket ticket) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ final class CommitRouter {
   /** The last lease holder that responded but could not commit, with the sequence at that time. */
   private record Stall(String holder, long sequence) {}
 
+  private final AtomicInteger activeCommitCount = new AtomicInteger();
   private volatile Stall lastStall = new Stall("", -1);
 
   CommitRouter(
@@ -66,6 +68,21 @@ final class CommitRouter {
 
   /** Bounds the waits for reservations by {@code lockTimeout} and {@code cancellationCheck}. */
   CommitOutcome.Committed commit(
+      CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
+    activeCommitCount.incrementAndGet();
+    try {
+      return submitUntilDecided(request, lockTimeout, cancellationCheck);
+    } finally {
+      activeCommitCount.decrementAndGet();
+    }
+  }
+
+  /** Returns the number of this node's commits that have begun, and wait for no reservation. */
+  int countRunnableCommits() {
+    return activeCommitCount.get() - reservationWaiters.getLongWaiterCount();
+  }
+
+  private CommitOutcome.Committed submitUntilDecided(
       CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
     Deadline lockDeadline = null;
     Deadline resolutionDeadline = null;

@@ -268,6 +268,11 @@ public final class CommitService implements AutoCloseable {
         cancellationCheck);
   }
 
+  /** See {@link CommitRouter#countRunnableCommits}. */
+  public int countRunnableCommits() {
+    return router.countRunnableCommits();
+  }
+
   /** See {@link CommitLog#addListener}. */
   public void addListener(Consumer<AppliedEntry> listener) {
     log.addListener(listener);

@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Wakes the threads that wait for a reservation when the log shows its end, and no others. */
@@ -27,6 +28,7 @@ final class ReservationWaiters {
   private final AtomicLong lastResumptionNanos;
   private final CommitLog log;
   private final Map<UUID, CompletableFuture<Boolean>> endings = new ConcurrentHashMap<>();
+  private final AtomicInteger longWaiterCount = new AtomicInteger();
 
   ReservationWaiters(CommitLog log, Clock clock) {
     this.clock = clock;
@@ -82,7 +84,7 @@ final class ReservationWaiters {
     }
     if (!expiresSoon) {
       onLongWait.run();
-      if (awaitEnd(ownerId, deadline, cancellationCheck)) {
+      if (awaitEndAsLongWaiter(ownerId, deadline, cancellationCheck)) {
         awaitTurn();
         return;
       }
@@ -99,6 +101,20 @@ final class ReservationWaiters {
         lastResumptionNanos.updateAndGet(
             last -> nowNanos + Math.max(0, last - nowNanos) + RESUMPTION_INTERVAL_NANOS);
     clock.sleep(resumptionNanos - nowNanos);
+  }
+
+  int getLongWaiterCount() {
+    return longWaiterCount.get();
+  }
+
+  private boolean awaitEndAsLongWaiter(
+      UUID ownerId, Deadline deadline, Runnable cancellationCheck) {
+    longWaiterCount.incrementAndGet();
+    try {
+      return awaitEnd(ownerId, deadline, cancellationCheck);
+    } finally {
+      longWaiterCount.decrementAndGet();
+    }
   }
 
   private void signalEnd(UUID ownerId) {

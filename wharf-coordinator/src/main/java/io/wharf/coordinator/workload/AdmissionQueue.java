@@ -8,6 +8,7 @@ import io.wharf.table.access.Role;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +39,18 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionQueue {
   static final Duration SHORT_RUN_TIME = Duration.ofSeconds(1);
 
+  private static final Duration ASSIGNMENT_INTERVAL = Duration.ofMillis(5);
+
   /** A user gets more of a resource only while holding less than this multiple of what is free. */
   private static final int SHARE_FACTOR = 4;
+
+  /**
+   * A write is validated against the commits since its snapshot and against the reservations of
+   * retries, so the work grows with the square of the writes in flight. Further writes therefore
+   * wait before they take a snapshot. Long statements and those that wait for a reservation do not
+   * count.
+   */
+  static final int MAX_WRITES_IN_FLIGHT = 32;
 
   /** What an idle cursor retains besides its rows: its plan and its tasks. */
   private static final long CURSOR_OVERHEAD_BYTES = 128 << 10;
@@ -78,7 +91,9 @@ public final class AdmissionQueue {
   }
 
   private final AdmissionLimits limits;
+  private final IntSupplier runnableCommitCount;
   private final LongSupplier clockNanos;
+  private final AtomicLong nextAssignmentNanos;
 
   /** Only the users with a ticket. */
   @GuardedBy("this")
@@ -87,6 +102,10 @@ public final class AdmissionQueue {
   /** In the order of their admission. */
   @GuardedBy("this")
   private final SequencedSet<Ticket> shortTickets = new LinkedHashSet<>();
+
+  /** The running writes that may be younger than {@link #SHORT_RUN_TIME}. */
+  @GuardedBy("this")
+  private final Set<Ticket> recentWrites = new HashSet<>();
 
   @GuardedBy("this")
   private int generalCount;
@@ -97,9 +116,12 @@ public final class AdmissionQueue {
   @GuardedBy("this")
   private long arrivalCount;
 
-  public AdmissionQueue(AdmissionLimits limits, LongSupplier clockNanos) {
+  public AdmissionQueue(
+      AdmissionLimits limits, IntSupplier runnableCommitCount, LongSupplier clockNanos) {
+    this.runnableCommitCount = runnableCommitCount;
     this.limits = limits;
     this.clockNanos = clockNanos;
+    this.nextAssignmentNanos = new AtomicLong(clockNanos.getAsLong());
   }
 
   /**
@@ -114,6 +136,16 @@ public final class AdmissionQueue {
     return new Ticket(role.name(), user, isQuery, cancellation);
   }
 
+  /** Time and the ends of commits change who may run. All waiters poll, and few need the lock. */
+  private void assignSlotsIfDue() {
+    long nowNanos = clockNanos.getAsLong();
+    long dueNanos = nextAssignmentNanos.get();
+    if (nowNanos - dueNanos >= 0
+        && nextAssignmentNanos.compareAndSet(dueNanos, nowNanos + ASSIGNMENT_INTERVAL.toNanos())) {
+      assignSlots();
+    }
+  }
+
   private synchronized void assignSlots() {
     for (Ticket next = findGeneralCandidate(); next != null; next = findGeneralCandidate()) {
       changeState(next, State.IN_GENERAL_SLOT);
@@ -126,14 +158,23 @@ public final class AdmissionQueue {
     }
   }
 
+  private synchronized boolean mayStartWrite() {
+    long nowNanos = clockNanos.getAsLong();
+    recentWrites.removeIf(ticket -> nowNanos - ticket.admissionNanos >= SHORT_RUN_TIME.toNanos());
+    return recentWrites.size() + runnableCommitCount.getAsInt() < MAX_WRITES_IN_FLIGHT;
+  }
+
   private synchronized @Nullable Ticket findGeneralCandidate() {
+    boolean admitsWrite = mayStartWrite();
     int freeCount = limits.maxRunningCount() - limits.getShortSlotCount() - generalCount;
     return queuesByUser.values().stream()
-        .filter(
+        .filter(user -> user.generalCount < (long) SHARE_FACTOR * freeCount)
+        .flatMap(
             user ->
-                !user.waitingTickets.isEmpty()
-                    && user.generalCount < (long) SHARE_FACTOR * freeCount)
-        .map(user -> user.waitingTickets.getFirst())
+                user.waitingTickets.stream()
+                    .filter(ticket -> ticket.isQuery || ticket.hasSlot() || admitsWrite)
+                    .findFirst()
+                    .stream())
         .filter(ticket -> ticket.hasSlot() || ticket.user.isBelowLimit())
         .min(
             Comparator.<Ticket>comparingInt(ticket -> ticket.user.generalCount)
@@ -143,8 +184,9 @@ public final class AdmissionQueue {
 
   private synchronized @Nullable Ticket findShortCandidate() {
     boolean admitsWrite =
-        shortTickets.stream().filter(ticket -> !ticket.isQuery).count()
-            < limits.getShortSlotCount() / 2;
+        mayStartWrite()
+            && shortTickets.stream().filter(ticket -> !ticket.isQuery).count()
+                < limits.getShortSlotCount() / 2;
     return queuesByUser.values().stream()
         .filter(UserQueue::isBelowLimit)
         .flatMap(
@@ -195,6 +237,7 @@ public final class AdmissionQueue {
     addUsage(ticket, -1);
     ticket.state = next;
     addUsage(ticket, 1);
+    setMembership(recentWrites, ticket, !ticket.isQuery && ticket.hasSlot());
     setMembership(shortTickets, ticket, next == State.IN_SHORT_SLOT);
     setMembership(user.shortCandidates, ticket, next == State.QUEUED);
     setMembership(user.waitingTickets, ticket, next == State.QUEUED || next == State.IN_SHORT_SLOT);
@@ -293,7 +336,7 @@ public final class AdmissionQueue {
       cancellation.await(
           admission,
           () -> {
-            assignSlots();
+            assignSlotsIfDue();
             if (!hasSlot()
                 && clockNanos.getAsLong() - startNanos > limits.queueTimeout().toNanos()) {
               throw createRefusal(

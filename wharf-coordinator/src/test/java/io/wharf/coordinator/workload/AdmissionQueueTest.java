@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,8 +25,10 @@ class AdmissionQueueTest {
   private static final Role DASHBOARD = Role.MONITOR;
 
   private final AtomicLong clockNanos = new AtomicLong();
+  private final AtomicInteger commitCount = new AtomicInteger();
   private AdmissionQueue queue =
-      new AdmissionQueue(new AdmissionLimits(2, 2, Duration.ofMillis(1)), System::nanoTime);
+      new AdmissionQueue(
+          new AdmissionLimits(2, 2, Duration.ofMillis(1)), () -> 0, System::nanoTime);
 
   @Test
   void freeSlotGoesToTheUserWithFewestRunningStatements() {
@@ -81,8 +84,11 @@ class AdmissionQueueTest {
   @Test
   void writesOfOneUserLeaveGeneralSlotsToOthersAndHalfOfTheShortSlotsToQueries() {
     createQueue(64);
-    assertThat(Stream.generate(() -> enter(ANALYST)).limit(100).filter(Ticket::hasSlot))
-        .hasSize(39 + 8);
+    List<Ticket> writes = Stream.generate(() -> enter(ANALYST)).limit(100).toList();
+    clockNanos.addAndGet(AdmissionQueue.SHORT_RUN_TIME.toNanos());
+    writes.getLast().requestSlot();
+
+    assertThat(writes).filteredOn(Ticket::hasSlot).hasSize(39 + 8);
     assertThat(Stream.generate(this::enterQuery).limit(100).filter(Ticket::hasSlot)).hasSize(8);
     assertThat(enter(DASHBOARD).hasSlot()).isTrue();
   }
@@ -100,6 +106,18 @@ class AdmissionQueueTest {
     assertThat(enterQuery().hasSlot()).isTrue();
     assertThat(write.hasSlot()).isTrue();
     assertThat(write.clearPreemption()).isFalse();
+  }
+
+  @Test
+  void commitsInFlightDelayWritesButNoQuery() {
+    createQueue(256);
+    commitCount.set(AdmissionQueue.MAX_WRITES_IN_FLIGHT - 1);
+    List<Ticket> tickets = List.of(enter(ANALYST), enter(ANALYST), enter(ANALYST), enterQuery());
+    assertThat(tickets).map(Ticket::hasSlot).containsExactly(true, false, false, true);
+
+    commitCount.decrementAndGet();
+    tickets.get(2).requestSlot();
+    assertThat(tickets).map(Ticket::hasSlot).containsExactly(true, true, false, true);
   }
 
   @Test
@@ -167,7 +185,9 @@ class AdmissionQueueTest {
   private void createQueue(int slotCount) {
     queue =
         new AdmissionQueue(
-            new AdmissionLimits(slotCount, 100, Duration.ofSeconds(30)), clockNanos::get);
+            new AdmissionLimits(slotCount, 100, Duration.ofSeconds(30)),
+            commitCount::get,
+            clockNanos::get);
   }
 
   private Ticket enterQuery() {

@@ -20,7 +20,7 @@ public final class CpuAccount {
   final AtomicInteger suspendedThreadCount = new AtomicInteger();
 
   private final String userName;
-  private final int firstLevel;
+  private volatile int firstLevel;
   private final AtomicLong usedNanos = new AtomicLong();
 
   public CpuAccount(String userName, Priority priority) {
@@ -32,11 +32,22 @@ public final class CpuAccount {
     return userName;
   }
 
-  void charge(long nanos) {
+  /** Moves a short statement to the first level of the long lane. */
+  public void demote() {
+    firstLevel = Math.max(getLevel(), 1);
+  }
+
+  /** Returns whether the statement has used more CPU time than a short one, whatever its level. */
+  public boolean isLong() {
+    return usedNanos.get() >= LEVEL_LIMIT_NANOS[0];
+  }
+
+  public void charge(long nanos) {
     usedNanos.addAndGet(nanos);
   }
 
-  int getLevel() {
+  /** Returns 0 for a short statement. The level never decreases. */
+  public int getLevel() {
     long nanos = usedNanos.get();
     int level = firstLevel;
     while (level < LEVEL_LIMIT_NANOS.length && nanos >= LEVEL_LIMIT_NANOS[level]) {

@@ -52,11 +52,10 @@ final class FairShareQueue<T> {
     return entryCount == 0;
   }
 
-  /** Returns whether an entry of another user waits, or the user's next one has a lower level. */
-  boolean hasPreemptingEntry(String userName, int level) {
-    UserQueue<T> user = queuesByUser.get(userName);
-    return entryCount > 0
-        && (user == null || user.entryCount < entryCount || user.entries.findNextLevel() < level);
+  /** Returns whether the next entry of any user is below {@code level}. */
+  boolean hasPreemptingEntry(int level) {
+    return queuesByUser.values().stream()
+        .anyMatch(user -> user.entryCount > 0 && user.entries.findNextLevel() < level);
   }
 
   /** Returns the number of the user's entries in {@code maxLevel} and the lower levels. */

@@ -2,6 +2,9 @@ package io.wharf.exec.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.memory.HeapGuard;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * get one back.
  */
 public final class MorselScheduler implements AutoCloseable {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long TIME_SLICE_NANOS = 500_000;
 
   /**
@@ -34,6 +38,9 @@ public final class MorselScheduler implements AutoCloseable {
    * lets them wait for up to 4 ms each time, unless long jobs yield.
    */
   private static final long KERNEL_YIELD_INTERVAL_NANOS = 200_000;
+
+  /** After this time the queue chooses again, which may cost a thread switch. */
+  private static final long MAX_SLICE_NANOS = 4_000_000;
 
   private static final long MAX_CHARGE_NANOS = 10_000_000;
   private static final long CONTENTION_NANOS = 300_000_000;
@@ -161,7 +168,7 @@ public final class MorselScheduler implements AutoCloseable {
    * Returns whether the user of {@code account} has a job for every slot waiting, at its level or a
    * lower one.
    */
-  boolean isSaturated(CpuAccount account) {
+  public boolean isSaturated(CpuAccount account) {
     int level = account.getLevel();
     Lane lane = getLane(level);
     if (!lane.hasEntries) {
@@ -234,7 +241,7 @@ public final class MorselScheduler implements AutoCloseable {
     return thread;
   }
 
-  private final class PoolThread extends Thread {
+  private final class PoolThread extends Thread implements HeapGuard.SlotHolder {
     /** The job that the thread holds a slot for, or null if it holds none. */
     private volatile @Nullable Job job;
 
@@ -242,6 +249,7 @@ public final class MorselScheduler implements AutoCloseable {
     private long startNanos;
     private long checkpointNanos;
     private long chargedNanos;
+    private long chargedCpuNanos;
 
     /** The time that the job has run since it last queued behind the others of its level. */
     private long turnNanos;
@@ -263,6 +271,37 @@ public final class MorselScheduler implements AutoCloseable {
         }
         releaseSlot(true);
       }
+    }
+
+    /**
+     * The thread may hold a lock, so it takes its slot back without queueing, and the lane exceeds
+     * its limit until the next checkpoint. A long job keeps its slot, since the others should pause
+     * too.
+     */
+    @Override
+    public void runWithoutSlot(Runnable wait) {
+      if (job == null || level > 0) {
+        wait.run();
+        return;
+      }
+      addShortLaneThreads(-1);
+      try {
+        wait.run();
+      } finally {
+        addShortLaneThreads(1);
+      }
+    }
+
+    private void addShortLaneThreads(int delta) {
+      PoolThread assignee;
+      lock.lock();
+      try {
+        shortLane.runningCount.addAndGet(delta);
+        assignee = assignSlot(shortLane);
+      } finally {
+        lock.unlock();
+      }
+      wakeThread(assignee);
     }
 
     /** Returns null if the thread should exit. */
@@ -331,8 +370,7 @@ public final class MorselScheduler implements AutoCloseable {
       }
       lock.lock();
       try {
-        return elapsedNanos >= MAX_CHARGE_NANOS
-            || lane.queue.hasPreemptingEntry(current.account().getUserName(), level);
+        return elapsedNanos >= MAX_SLICE_NANOS || lane.queue.hasPreemptingEntry(level);
       } finally {
         lock.unlock();
       }
@@ -346,9 +384,12 @@ public final class MorselScheduler implements AutoCloseable {
               < MAX_PREEMPTED_THREADS_PER_SLOT * slotCount;
     }
 
+    /** Time in which the kernel or the collector stops the thread makes no statement long. */
     private void chargeAccount(Job current, long nowNanos) {
       turnNanos += nowNanos - chargedNanos;
-      current.account().charge(nowNanos - chargedNanos);
+      long cpuNanos = THREADS.getCurrentThreadCpuTime();
+      current.account().charge(cpuNanos - chargedCpuNanos);
+      chargedCpuNanos = cpuNanos;
       chargedNanos = nowNanos;
     }
 

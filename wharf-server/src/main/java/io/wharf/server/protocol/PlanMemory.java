@@ -26,6 +26,9 @@ final class PlanMemory {
   private final Semaphore characters;
   private final Duration timeout;
 
+  /** The timeout restarts whenever a statement ends, so a queue that moves refuses none. */
+  private volatile long lastReleaseNanos = System.nanoTime();
+
   PlanMemory(long limitBytes, Duration timeout) {
     this.sharedTextLength = Math.clamp(limitBytes / HEAP_BYTES_PER_CHARACTER, 1, Integer.MAX_VALUE);
     this.characters = new Semaphore(sharedTextLength, true);
@@ -59,7 +62,8 @@ final class PlanMemory {
         permitCount,
         () -> {
           cancellationCheck.run();
-          if (System.nanoTime() - startNanos > timeout.toNanos()) {
+          long nowNanos = System.nanoTime();
+          if (Math.min(nowNanos - startNanos, nowNanos - lastReleaseNanos) > timeout.toNanos()) {
             throw WharfException.format(
                 SqlState.OUT_OF_MEMORY,
                 "out of memory: a statement of %d characters waited %d s for other long statements to end",
@@ -70,6 +74,7 @@ final class PlanMemory {
     try {
       action.run();
     } finally {
+      lastReleaseNanos = System.nanoTime();
       characters.release(permitCount);
     }
   }

@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ public final class DiskCache {
   private final Path directory;
   private final String warehouseId;
   private final long maxBytes;
+  private final LongSupplier freeBytes;
   private final Cache<Extent, Instant> writeTimes;
 
   /** No extent contains another, except after a race, which can only cause a miss. */
@@ -49,6 +51,12 @@ public final class DiskCache {
 
   /** Opens the cache in {@code directory}, which it creates if necessary and then owns. */
   public DiskCache(Path directory, String warehouseId, long maxBytes) throws IOException {
+    this(directory, warehouseId, maxBytes, directory.toFile()::getUsableSpace);
+  }
+
+  DiskCache(Path directory, String warehouseId, long maxBytes, LongSupplier freeBytes)
+      throws IOException {
+    this.freeBytes = freeBytes;
     this.directory = LocalFiles.createPrivateDirectory(directory);
     this.warehouseId = warehouseId;
     this.maxBytes = maxBytes;
@@ -107,12 +115,24 @@ public final class DiskCache {
     return writeTimes.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
+  private long getLimitBytes() {
+    return writeTimes.policy().eviction().orElseThrow().getMaximum();
+  }
+
+  /**
+   * Leaves at least as much of the disk free as the cache takes, for spill files and a local store.
+   */
+  private void updateLimit() {
+    long limit = Math.min(maxBytes, (getUsedBytes() + freeBytes.getAsLong()) / 2);
+    writeTimes.policy().eviction().orElseThrow().setMaximum(limit);
+  }
+
   boolean hasFreeSpace() {
-    return getUsedBytes() < maxBytes - maxBytes / 10;
+    return getUsedBytes() < getLimitBytes() - getLimitBytes() / 10;
   }
 
   boolean isHalfEmpty() {
-    return getUsedBytes() < maxBytes / 2;
+    return getUsedBytes() < getLimitBytes() / 2;
   }
 
   /**
@@ -183,6 +203,7 @@ public final class DiskCache {
       if (findGapStart(offset, endOffset) == endOffset) {
         return;
       }
+      updateLimit();
       try {
         added.writeFile(directory, content);
       } catch (IOException e) {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -144,5 +145,18 @@ final class DiskCacheTest {
     assertThat(fillJobs).hasSize(1);
     fillJobs.getFirst().run();
     assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void leavesHalfOfTheDiskFree() throws IOException {
+    AtomicLong freeBytes = new AtomicLong(1 << 30);
+    StoreReader reader =
+        new StoreReader(
+            remote, true, new DiskCache(directory, "a", 1 << 30, freeBytes::get), fillJobs::add);
+    for (int part = 0; part < 5; part++) {
+      freeBytes.set(part < 4 ? 1 << 30 : 0);
+      assertThat(readRange(reader, part << 20, 1 << 20)).isEqualTo(1 << 20);
+    }
+    assertThat(listFiles()).hasSize(2);
   }
 }

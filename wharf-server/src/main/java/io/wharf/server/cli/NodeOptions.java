@@ -39,7 +39,8 @@ final class NodeOptions {
   @Option(
       names = "--disk-cache",
       paramLabel = "SIZE",
-      description = "Local disk that caches a remote store. Default: 16g.")
+      description =
+          "Local disk for remote files, and for columns that exceed the memory cache. Default: 16g.")
   ByteSize diskCacheSize = ByteSize.parse("16g");
 
   @Option(

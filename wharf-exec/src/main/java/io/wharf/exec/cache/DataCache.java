@@ -224,6 +224,8 @@ public final class DataCache {
     bundler.dissolveAll();
     cache.retainFiles(isLive);
     contents.retainFiles(isLive);
+    results.retainFiles(isLive);
+    packedTables.retainFiles(isLive);
   }
 
   /**

@@ -45,7 +45,8 @@ public final class Decimals {
   public static long divideRounded(long dividend, long divisor) {
     long quotient = dividend / divisor;
     long remainder = Math.abs(dividend - quotient * divisor);
-    return remainder >= divisor - remainder ? quotient + Long.signum(dividend) : quotient;
+    // A branch on the remainder would be unpredictable.
+    return quotient + (Long.signum(dividend) & ~((remainder - (divisor - remainder)) >> 63));
   }
 
   /** Returns the narrowest type that holds {@code value} with its own scale, or throws 22003. */

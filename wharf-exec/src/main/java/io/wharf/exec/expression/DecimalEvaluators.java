@@ -20,6 +20,7 @@ import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Loops for the frequent operations whose decimal operands or results may need 128 bits. */
@@ -110,6 +111,9 @@ final class DecimalEvaluators {
       boolean[] nulls = buffers.mergeNulls(left, right, rowCount);
       long[] highs = buffers.getHighs(rowCount);
       long[] lows = buffers.getLongs(rowCount);
+      if (tryDivideByConstant(left, right, exponent, type, rowCount, highs, lows)) {
+        return createColumn(type, highs, lows, nulls);
+      }
       Int128 value = new Int128();
       for (int row = 0; row < rowCount; row++) {
         if (nulls == null || !nulls[row]) {
@@ -123,6 +127,57 @@ final class DecimalEvaluators {
       }
       return createColumn(type, highs, lows, nulls);
     };
+  }
+
+  /**
+   * Divides by the one divisor d of all rows: with 10^exponent = a * d + b, the quotient of x is x
+   * * a + x * b / d. Returns false unless x * b fits a long and every quotient fits {@code type}.
+   */
+  private static boolean tryDivideByConstant(
+      Int128Column left,
+      Int128Column right,
+      int exponent,
+      Type type,
+      int rowCount,
+      long[] highs,
+      long[] lows) {
+    if (rowCount == 0
+        || exponent < 0
+        || exponent > Type.MAX_LONG_DECIMAL_PRECISION
+        || right.high()[0] != 0
+        || right.low()[0] <= 0
+        || !isConstant(right.low(), rowCount)
+        || !isConstant(right.high(), rowCount)) {
+      return false;
+    }
+    LongColumn dividends = ExactVectors.narrowColumn(left, Decimals.DEFAULT_TYPE, rowCount);
+    long divisor = right.low()[0];
+    long factor = Decimals.getPowerOfTen(exponent) / divisor;
+    long remainder = Decimals.getPowerOfTen(exponent) % divisor;
+    if (dividends == null || dividends.minimum() == Long.MIN_VALUE) {
+      return false;
+    }
+    long magnitude = Math.max(-dividends.minimum(), dividends.maximum());
+    if (magnitude >= Decimals.getPowerOfTen(Type.MAX_LONG_DECIMAL_PRECISION)
+        || ExactVectors.multiplyBound(magnitude, remainder) == Long.MAX_VALUE
+        || Decimals.countDigits(magnitude) + Decimals.countDigits(factor) > type.precision()) {
+      return false;
+    }
+    long[] values = dividends.values();
+    Int128 quotient = new Int128();
+    for (int row = 0; row < rowCount; row++) {
+      long fraction = Decimals.divideRounded(values[row] * remainder, divisor);
+      quotient
+          .set(Math.multiplyHigh(values[row], factor), values[row] * factor)
+          .add(fraction >> 63, fraction);
+      highs[row] = quotient.getHigh();
+      lows[row] = quotient.getLow();
+    }
+    return true;
+  }
+
+  private static boolean isConstant(long[] values, int rowCount) {
+    return Arrays.equals(values, 0, rowCount - 1, values, 1, rowCount);
   }
 
   /** Returns null unless the call keeps exactly the digits of its type. */

@@ -29,6 +29,7 @@ import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -157,6 +158,36 @@ class ExpressionCompilerTest {
               timestamp,
               context);
         }
+      }
+    }
+  }
+
+  @Test
+  void dividesDecimalsByConstantsLikeBigDecimal() {
+    Variable dividend = new Variable(0, "dividend", Type.decimal(18, 2));
+    for (int i = 0; i < 2000; i++) {
+      long divisor =
+          i % 4 == 0 ? 1L << random.nextInt(40) : 1 + (random.nextLong() >>> random.nextInt(6, 64));
+      int divisorScale = random.nextInt(6);
+      Expression quotient =
+          FunctionCatalog.resolveOperator(
+              "/",
+              List.of(
+                  dividend,
+                  new Expression.Constant(Type.decimal(18, divisorScale), Value.of(divisor))));
+      long limit = 1L << random.nextInt(55);
+      long[] values = random.longs(10, -limit, limit).toArray();
+      ColumnVector result =
+          ExpressionCompiler.compile(quotient, List.of(dividend), CONTEXT)
+              .evaluate(new Batch(values.length, new LongColumn(values, null)));
+      for (int row = 0; row < values.length; row++) {
+        assertThat(Decimals.toBigDecimal(quotient.type(), result.getValue(row)))
+            .isEqualTo(
+                BigDecimal.valueOf(values[row], 2)
+                    .divide(
+                        BigDecimal.valueOf(divisor, divisorScale),
+                        quotient.type().scale(),
+                        RoundingMode.HALF_UP));
       }
     }
   }

@@ -70,7 +70,7 @@ final class TaskAdmission {
   <T> T runTask(RunTask task, CpuAccount account, Function<BooleanSupplier, T> action) {
     StatementContext statement = task.statement();
     // The first moments of a stream of heavy statements would otherwise occupy the short lane.
-    if (longStatements.hasBacklog(statement.userName())) {
+    if (scheduler.isRunningLongJobs() && longStatements.hasBacklog(statement.userName())) {
       account.demote();
     }
     BooleanSupplier waitsForCpu = () -> account.getLevel() == 0 && scheduler.isSaturated(account);

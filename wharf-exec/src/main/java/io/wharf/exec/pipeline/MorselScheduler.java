@@ -94,6 +94,11 @@ public final class MorselScheduler implements AutoCloseable {
     return slotCount;
   }
 
+  /** Returns false if all long statements are blocked, for example by a store outage. */
+  public boolean isRunningLongJobs() {
+    return longLane.runningCount.get() > 0;
+  }
+
   /**
    * Reports the end of a short task. It takes two statements to restrict long jobs, so that one
    * client's statements never slow each other.

@@ -1,5 +1,10 @@
 package io.wharf.exec.cache;
 
+import io.wharf.storage.LocalFiles;
+
+import java.nio.channels.FileChannel;
+import java.io.EOFException;
+
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 record Extent(long objectHash, long contentHash, long offset, int length)
     implements Comparable<Extent> {
   private static final int BLOCK_BYTES = 8192;
+  
   private static final String SUFFIX = ".extent";
   private static final Pattern FILE_NAME =
       Pattern.compile(
@@ -93,11 +99,9 @@ record Extent(long objectHash, long contentHash, long offset, int length)
     int firstBlock = start / BLOCK_BYTES;
     int endBlock = Math.ceilDiv(end, BLOCK_BYTES);
     ByteBuffer checksums = ByteBuffer.allocate((endBlock - firstBlock) * Integer.BYTES);
-    try (RandomAccessFile file = new RandomAccessFile(directory.resolve(fileName).toFile(), "r")) {
-      file.seek((long) firstBlock * Integer.BYTES);
-      file.readFully(checksums.array());
-      file.seek((long) getHeaderBytes() + start);
-      file.readFully(target, targetIndex, end - start);
+    try (FileChannel file = FileChannel.open(directory.resolve(fileName))) {
+      LocalFiles.readFully(file, (long) firstBlock * Integer.BYTES, checksums.array(), 0, checksums.capacity());
+      LocalFiles.readFully(file, (long) getHeaderBytes() + start, target, targetIndex, end - start);
       for (int block = firstBlock; block < endBlock; block++) {
         int blockStart = block * BLOCK_BYTES;
         int blockEnd = blockStart + getBlockLength(block);
@@ -106,8 +110,7 @@ record Extent(long objectHash, long contentHash, long offset, int length)
           checksum = computeChecksum(fileName, block, target, targetIndex + blockStart - start);
         } else {
           byte[] content = new byte[blockEnd - blockStart];
-          file.seek((long) getHeaderBytes() + blockStart);
-          file.readFully(content);
+          LocalFiles.readFully(file, (long) getHeaderBytes() + blockStart, content, 0, content.length);
           checksum = computeChecksum(fileName, block, content, 0);
           int copyStart = Math.max(start, blockStart);
           System.arraycopy(

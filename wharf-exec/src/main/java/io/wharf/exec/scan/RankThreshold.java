@@ -102,10 +102,17 @@ final class RankThreshold {
       ScanColumns columns, ScanWorkspace workspace, int rowCount, boolean removesRows) {
     ColumnCursor cursor = columns.getCursor(columnIndex);
     PackedColumn packed = cursor.prepare(rowCount);
-    long[] ranks = collectRanks(cursor, workspace, rowCount);
-    long threshold = getThreshold(mergeRanks(leastRanks.get(), ranks));
-    if (removesRows
-        && threshold != NO_THRESHOLD
+    if (!removesRows) {
+   return collectRanks(cursor, workspace, rowCount);
+ }
+ retainRows(cursor, packed, getThreshold(leastRanks.get()), workspace);
+ long[] ranks = collectRanks(cursor, workspace, rowCount);
+ retainRows(cursor, packed, getThreshold(mergeRanks(leastRanks.get(), ranks)), workspace);
+ return ranks;
+ }
+
+ private void retainRows(ColumnCursor cursor, @Nullable PackedColumn packed, long threshold, ScanWorkspace workspace) {
+ if (threshold != NO_THRESHOLD
         && !tryRetainPacked(packed, threshold, workspace)) {
       RowSelection selection = workspace.selection;
       for (selection.start(workspace.mask); selection.advance(workspace.mask); ) {
@@ -115,11 +122,7 @@ final class RankThreshold {
           workspace.selectedRows[count] = i;
           count += workspace.hashes[i] <= threshold ? 1 : 0;
         }
-        workspace.mask.retain(selection, workspace.selectedRows, count);
-      }
-    }
-    return ranks;
-  }
+        workspace.mask.retain(selection, workspace.selectedRows, count); } } }
 
   /** Records the ranks of rows that are certain to be output, and were not recorded before. */
   void addRanks(long[] ranks) {

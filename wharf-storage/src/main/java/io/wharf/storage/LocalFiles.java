@@ -1,7 +1,6 @@
 package io.wharf.storage;
 
 import java.io.EOFException;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -49,16 +48,26 @@ public final class LocalFiles {
    */
   static void readRange(Path path, long offset, int length, byte[] target) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
- readFully(channel, offset, target, 0, length);
- } catch (EOFException _) {
- throw Ranges.createPastEndError(path.toString(), offset, length);
- } }
+      readFully(channel, offset, target, 0, length);
+    } catch (EOFException _) {
+      throw Ranges.createPastEndError(path.toString(), offset, length);
+    }
+  }
 
- /** Copies {@code length} bytes at {@code offset} to {@code target} at {@code targetIndex}. */
- public static void readFully(FileChannel channel, long offset, byte[] target, int targetIndex, int length) throws IOException {
- for (int position = 0; position < length; ) {
-        int requested = Math.min(length - position, MAX_TRANSFER_BYTES);
-        int count = channel.read(ByteBuffer.wrap(target, targetIndex + position, requested), offset + position); if (count < 0) { throw new EOFException("file ends before offset " + (offset + length)); } position += count; }
+  /** Copies {@code length} bytes at {@code offset} to {@code target} at {@code targetIndex}. */
+  public static void readFully(
+      FileChannel channel, long offset, byte[] target, int targetIndex, int length)
+      throws IOException {
+    for (int position = 0; position < length; ) {
+      int requested = Math.min(length - position, MAX_TRANSFER_BYTES);
+      int count =
+          channel.read(
+              ByteBuffer.wrap(target, targetIndex + position, requested), offset + position);
+      if (count < 0) {
+        throw new EOFException("file ends before offset " + (offset + length));
+      }
+      position += count;
+    }
   }
 
   /** Creates a file whose content, but not yet its name, is durable. */

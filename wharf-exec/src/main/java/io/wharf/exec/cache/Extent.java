@@ -1,15 +1,11 @@
 package io.wharf.exec.cache;
 
 import io.wharf.storage.LocalFiles;
-
-import java.nio.channels.FileChannel;
-import java.io.EOFException;
-
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -31,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 record Extent(long objectHash, long contentHash, long offset, int length)
     implements Comparable<Extent> {
   private static final int BLOCK_BYTES = 8192;
-  
+
   private static final String SUFFIX = ".extent";
   private static final Pattern FILE_NAME =
       Pattern.compile(
@@ -100,7 +96,8 @@ record Extent(long objectHash, long contentHash, long offset, int length)
     int endBlock = Math.ceilDiv(end, BLOCK_BYTES);
     ByteBuffer checksums = ByteBuffer.allocate((endBlock - firstBlock) * Integer.BYTES);
     try (FileChannel file = FileChannel.open(directory.resolve(fileName))) {
-      LocalFiles.readFully(file, (long) firstBlock * Integer.BYTES, checksums.array(), 0, checksums.capacity());
+      LocalFiles.readFully(
+          file, (long) firstBlock * Integer.BYTES, checksums.array(), 0, checksums.capacity());
       LocalFiles.readFully(file, (long) getHeaderBytes() + start, target, targetIndex, end - start);
       for (int block = firstBlock; block < endBlock; block++) {
         int blockStart = block * BLOCK_BYTES;
@@ -110,7 +107,8 @@ record Extent(long objectHash, long contentHash, long offset, int length)
           checksum = computeChecksum(fileName, block, target, targetIndex + blockStart - start);
         } else {
           byte[] content = new byte[blockEnd - blockStart];
-          LocalFiles.readFully(file, (long) getHeaderBytes() + blockStart, content, 0, content.length);
+          LocalFiles.readFully(
+              file, (long) getHeaderBytes() + blockStart, content, 0, content.length);
           checksum = computeChecksum(fileName, block, content, 0);
           int copyStart = Math.max(start, blockStart);
           System.arraycopy(

@@ -103,17 +103,17 @@ final class RankThreshold {
     ColumnCursor cursor = columns.getCursor(columnIndex);
     PackedColumn packed = cursor.prepare(rowCount);
     if (!removesRows) {
-   return collectRanks(cursor, workspace, rowCount);
- }
- retainRows(cursor, packed, getThreshold(leastRanks.get()), workspace);
- long[] ranks = collectRanks(cursor, workspace, rowCount);
- retainRows(cursor, packed, getThreshold(mergeRanks(leastRanks.get(), ranks)), workspace);
- return ranks;
- }
+      return collectRanks(cursor, workspace, rowCount);
+    }
+    retainRows(cursor, packed, getThreshold(leastRanks.get()), workspace);
+    long[] ranks = collectRanks(cursor, workspace, rowCount);
+    retainRows(cursor, packed, getThreshold(mergeRanks(leastRanks.get(), ranks)), workspace);
+    return ranks;
+  }
 
- private void retainRows(ColumnCursor cursor, @Nullable PackedColumn packed, long threshold, ScanWorkspace workspace) {
- if (threshold != NO_THRESHOLD
-        && !tryRetainPacked(packed, threshold, workspace)) {
+  private void retainRows(
+      ColumnCursor cursor, @Nullable PackedColumn packed, long threshold, ScanWorkspace workspace) {
+    if (threshold != NO_THRESHOLD && !tryRetainPacked(packed, threshold, workspace)) {
       RowSelection selection = workspace.selection;
       for (selection.start(workspace.mask); selection.advance(workspace.mask); ) {
         storeRanks(cursor.read(selection), selection.getCount(), workspace.hashes);
@@ -122,7 +122,10 @@ final class RankThreshold {
           workspace.selectedRows[count] = i;
           count += workspace.hashes[i] <= threshold ? 1 : 0;
         }
-        workspace.mask.retain(selection, workspace.selectedRows, count); } } }
+        workspace.mask.retain(selection, workspace.selectedRows, count);
+      }
+    }
+  }
 
   /** Records the ranks of rows that are certain to be output, and were not recorded before. */
   void addRanks(long[] ranks) {

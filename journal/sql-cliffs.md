@@ -67,5 +67,5 @@ multiplication, and not in UPDATE, DELETE or MERGE.
 
 - Grouping into millions of groups takes about three times DuckDB's CPU time. Its profile is flat: no method has more than 9%.
 - A table of few files leaves workers idle, and a sort without LIMIT runs on the coordinator.
-- `date_functions` takes four times DuckDB's CPU time, mostly in per-row calls and `LocalDate`.
+- `date_functions` took four times DuckDB's CPU time, mostly in per-row calls and `LocalDate`. [analyst-statements.md](analyst-statements.md) has the fix.
 - A frequent key on the build side, or in a RIGHT or FULL join, still goes to one task.

@@ -46,10 +46,12 @@ final class AttemptRegistry implements AutoCloseable {
 
   private volatile boolean refusesAttempts;
 
-  AttemptRegistry(RpcNode rpc) {
+  AttemptRegistry(RpcNode rpc) { this(rpc, CHECK_INTERVAL); }
+
+AttemptRegistry(RpcNode rpc, Duration checkInterval) {
     this.rpc = rpc;
     this.checks =
-        PeriodicTask.start("attempt expiry", CHECK_INTERVAL, this::releaseAbandonedAttempts);
+        PeriodicTask.start("attempt expiry", checkInterval, this::releaseAbandonedAttempts);
   }
 
   void add(AttemptId id, Attempt attempt) {

@@ -28,10 +28,12 @@ record WrittenRows(
    * Collects the outputs, and checks that the files and markers account for exactly the rows that
    * reached the writers.
    */
-  static WrittenRows collect(Execution execution) {
+  static WrittenRows collect(Execution execution) { return collect(execution.getOutputs(TaskOutput.Written.class), execution.getOutputs(TaskOutput.Marked.class)); }
+
+static WrittenRows collect(List<TaskOutput.Written> fileOutputs, List<TaskOutput.Marked> markerOutputs) {
     List<DataFile> files = new ArrayList<>();
     long newRowCount = 0;
-    for (TaskOutput.Written written : execution.getOutputs(TaskOutput.Written.class)) {
+    for (TaskOutput.Written written : fileOutputs) {
       files.addAll(written.files());
       newRowCount += written.rowCount();
     }
@@ -39,7 +41,7 @@ record WrittenRows(
     Map<Long, DeletedSet> unchangedPositions = new HashMap<>();
     long updatedRowCount = 0;
     long deletedRowCount = 0;
-    for (TaskOutput.Marked marked : execution.getOutputs(TaskOutput.Marked.class)) {
+    for (TaskOutput.Marked marked : markerOutputs) {
       markers.putAll(marked.markers().markers());
       unchangedPositions.putAll(marked.markers().unchangedPositions());
       updatedRowCount += marked.markers().updatedRowCount();

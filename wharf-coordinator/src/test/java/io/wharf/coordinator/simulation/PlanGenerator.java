@@ -32,7 +32,10 @@ final class PlanGenerator {
     return generator.finishPlan(generator.createScan(), true, 1);
   }
 
-  static Plan createRandom(EventLoop loop) {
+  /** Returns a scan whose output passes through one hash exchange. */
+static Plan createShuffle(EventLoop loop) { PlanGenerator generator = new PlanGenerator(loop, 0); return generator.finishPlan(generator.addShuffle(generator.createScan(), 1).getFirst(), false, 1); }
+
+static Plan createRandom(EventLoop loop) {
     return new PlanGenerator(loop, loop.drawElement(List.of(0.0, 0.3, 0.8))).drawPlan();
   }
 

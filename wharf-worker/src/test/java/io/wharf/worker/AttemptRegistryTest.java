@@ -1,0 +1,70 @@
+package io.wharf.worker;
+
+import io.wharf.error.SqlState;
+import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.spill.SpillFile;
+import io.wharf.memory.MemoryPool;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Polling;
+import io.wharf.rpc.RpcNode;
+import io.wharf.worker.protocol.AttemptId;
+import io.wharf.worker.protocol.FindEndedStatements;
+import io.wharf.worker.protocol.StatementContext;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+class AttemptRegistryTest {
+  private static final NodeAddress ADDRESS = new NodeAddress("127.0.0.1", 0);
+  private static final AttemptId ENDED_ID = new AttemptId(new UUID(0, 1), 0);
+  private static final AttemptId LIVE_ID = new AttemptId(new UUID(0, 2), 0);
+
+  /** The node is its own coordinator, so its calls use no socket. */
+  private final RpcNode rpc = new RpcNode(ADDRESS, RpcNode.ANY_WAREHOUSE, "", null);
+
+  private final AttemptRegistry registry = new AttemptRegistry(rpc, Duration.ofMillis(10));
+  private @TempDir Path directory;
+
+  @AfterEach
+  void closeNode() {
+    registry.close();
+    rpc.close();
+  }
+
+  @Test
+  void releasesAttemptsOfEndedStatementsOnly() throws InterruptedException {
+    rpc.register(FindEndedStatements.class, _ -> List.of(ENDED_ID.statementId()));
+    Attempt live = addAttempt(LIVE_ID);
+
+    assertIsReleased(addAttempt(ENDED_ID));
+
+    assertThat(registry.listAttempts()).containsExactly(live);
+  }
+
+  @Test
+  void releasesAttemptsOfCoordinatorThatDoesNotAnswer() throws InterruptedException {
+    assertIsReleased(addAttempt(LIVE_ID));
+  }
+
+  private void assertIsReleased(Attempt attempt) throws InterruptedException {
+    Polling.waitUntil(Duration.ofSeconds(20), () -> !registry.listAttempts().contains(attempt));
+    assertThat(registry.listAttempts()).doesNotContain(attempt);
+    assertThatThrownBy(attempt.getResults()::takePages).hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
+  }
+
+  private Attempt addAttempt(AttemptId id) {
+    StatementContext statement =
+        new StatementContext(id.statementId(), ADDRESS, null, 0, Priority.INTERACTIVE, false, false, false, "user", null, Long.MAX_VALUE);
+    MemoryPool memory = new MemoryPool("test", 0);
+    SpillQuotas quotas = new SpillQuotas(directory);
+    PageStore pages = new PageStore(memory, new SpillFile(() -> directory, () -> quotas.getQuota(statement)));
+    Attempt attempt = new Attempt(statement, 0, 1, memory, directory, quotas, pages, null);
+    registry.add(id, attempt);
+    return attempt;
+  }
+}

@@ -108,6 +108,9 @@ class PurgeTest {
         .isEqualTo("purged t t");
     assertThat(findTraces()).isEmpty();
     assertThat(client.query("SELECT query FROM system.queries")).doesNotContain(NAME);
+    assertThat(cluster.getCommits().getRecentCommits())
+        .as("the commits in memory, whose statistics hold erased values")
+        .noneMatch(commit -> commit.summary().commandTag().startsWith("INSERT"));
     cluster.close();
     cluster.restartNodes();
     client = cluster.connect(1);

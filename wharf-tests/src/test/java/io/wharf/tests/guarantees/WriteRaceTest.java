@@ -67,6 +67,18 @@ class WriteRaceTest extends InProcessClusterTest {
     assertDurableResult("SELECT id, v FROM t WHERE id IN (15, 25)", "25 1");
   }
 
+  /** In a serial order, the DELETE would have failed on the new row. */
+  @Test
+  void rowOnWhichPredicateFailsIsConflict() {
+    first.execute("CREATE TABLE t (id integer, v integer)", "INSERT INTO t VALUES (1, 5)");
+    first.execute("BEGIN", "DELETE FROM t WHERE 10 / v = 2");
+
+    second.execute("INSERT INTO t VALUES (2, 0)");
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+    assertDurableResult("SELECT count(*) FROM t", "2");
+  }
+
   /** F2. */
   @ParameterizedTest
   @CsvSource({

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.table.CommitOutcome;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
 import io.wharf.error.SqlState;
@@ -36,6 +37,9 @@ final class CommitQueue implements AutoCloseable {
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private boolean closed;
 
+  /** The last slot to which a write of this node had an unknown outcome. */
+  private volatile long unresolvedSequence;
+
   CommitQueue(CommitLog log, Validator validator, String address, Clock clock) {
     this.clock = clock;
     this.log = log;
@@ -50,6 +54,11 @@ final class CommitQueue implements AutoCloseable {
 
   boolean holdsLease() {
     return log.getLatest().getCommitter().equals(address);
+  }
+
+  /** Returns whether the store may hold an entry of this node that no node has applied. */
+  boolean hasUnresolvedWrite() {
+    return log.getLatest().getSequence() < unresolvedSequence;
   }
 
   SubmitReply handleSubmit(SubmitCommit submit) {
@@ -101,6 +110,9 @@ final class CommitQueue implements AutoCloseable {
     try {
       if (holdsLease() || batch.stream().anyMatch(Waiter::takesLease)) {
         committer.commit(batch.stream().map(Waiter::submission).toList());
+      }
+      if (batch.stream().anyMatch(waiter -> waiter.submission().getOutcome() instanceof CommitOutcome.Unknown)) {
+        unresolvedSequence = log.getLatest().getSequence() + 1;
       }
       batch.forEach(waiter -> waiter.done().complete(null));
     } catch (RuntimeException | Error e) {

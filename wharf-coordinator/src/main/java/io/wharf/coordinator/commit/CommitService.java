@@ -356,7 +356,7 @@ public final class CommitService implements AutoCloseable {
     queue.start(runtime.committerExecutor());
     startTask("coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats);
     startTask("reservation renewal", ReservationKeeper.TICK_INTERVAL, reservations::renewAndExpire);
-    startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeIfCutOff);
+    startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeIfEntryMayBeMissed);
     startTask("checkpoint", HOUSEKEEPING_INTERVAL, this::writeCheckpointIfDue);
     startTask("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue);
   }
@@ -368,8 +368,7 @@ public final class CommitService implements AutoCloseable {
     return log.getLatest().getCoordinators().active().contains(follower.getAddress());
   }
 
-  private void probeIfCutOff() {
-    if (!follower.getPeers(log.getLatest()).stream().allMatch(follower::isResponsive)) {
+  private void probeIfEntryMayBeMissed() { if (queue.hasUnresolvedWrite() || !follower.getPeers(log.getLatest()).stream().allMatch(follower::isResponsive)) {
       runtime.clock().join(follower.probeStore());
     }
   }

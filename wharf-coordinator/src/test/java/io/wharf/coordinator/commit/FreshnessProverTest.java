@@ -1,5 +1,8 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.table.log.LogStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Fixes the interleavings around a change of the coordinator list, which seeds seldom reach. */
+/** Fixes the interleavings that seeds seldom reach. */
 class FreshnessProverTest {
   private static final NodeAddress FIRST = new NodeAddress("coordinator", 1);
   private static final NodeAddress SECOND = new NodeAddress("coordinator", 2);
@@ -43,14 +46,7 @@ class FreshnessProverTest {
           isolateNode(THIRD);
           first.store.outageEndNanos = Long.MAX_VALUE;
           second.store.outageEndNanos = Long.MAX_VALUE;
-          CompletableFuture<?> commit =
-              CompletableFuture.runAsync(
-                  () ->
-                      third.service.commit(
-                          CommitRequest.of(
-                              0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE)),
-                          Duration.ZERO),
-                  third.process);
+          CompletableFuture<?> commit = startTableCreation(third);
           loop.runFor(STEP_NANOS);
           assertThat(commit).isCompleted();
 
@@ -70,6 +66,29 @@ class FreshnessProverTest {
 
           assertReadIsRefused(removed, "was removed from the coordinator list");
         });
+  }
+
+  @Test
+  void durableCommitWithUnknownOutcomeBecomesVisibleWithoutAnotherWrite() {
+    loop.runScenario(() -> {
+      SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
+      String slotName = LogStore.getSlotName(node.service.getLastKnownSnapshot().getSequence() + 1);
+      CompletableFuture<?> commit = startTableCreation(node);
+      assertThat(loop.runUntil(() -> hasObject(slotName), STEP_NANOS)).isTrue();
+      node.store.outageEndNanos = loop.getNanos() + 3 * STEP_NANOS;
+
+      loop.runFor(4 * STEP_NANOS);
+
+      assertThat(commit.exceptionNow()).hasFieldOrPropertyWithValue("sqlState", SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+      assertThat(readSnapshot(node).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+    });
+  }
+
+  private boolean hasObject(String name) { try { return store.get(name) != null; } catch (IOException e) { throw new UncheckedIOException(e); } }
+
+  private static CompletableFuture<?> startTableCreation(SimulatedCoordinator node) {
+    CommitRequest request = CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE));
+    return CompletableFuture.runAsync(() -> node.service.commit(request, Duration.ZERO), node.process);
   }
 
   private SimulatedCoordinator startNode(NodeAddress address, List<NodeAddress> list) {

@@ -46,9 +46,11 @@ final class AttemptRegistry implements AutoCloseable {
 
   private volatile boolean refusesAttempts;
 
-  AttemptRegistry(RpcNode rpc) { this(rpc, CHECK_INTERVAL); }
+  AttemptRegistry(RpcNode rpc) {
+    this(rpc, CHECK_INTERVAL);
+  }
 
-AttemptRegistry(RpcNode rpc, Duration checkInterval) {
+  AttemptRegistry(RpcNode rpc, Duration checkInterval) {
     this.rpc = rpc;
     this.checks =
         PeriodicTask.start("attempt expiry", checkInterval, this::releaseAbandonedAttempts);

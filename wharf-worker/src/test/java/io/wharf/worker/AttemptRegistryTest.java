@@ -1,5 +1,8 @@
 package io.wharf.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.wharf.error.SqlState;
 import io.wharf.exec.pipeline.Priority;
 import io.wharf.exec.spill.SpillFile;
@@ -17,8 +20,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class AttemptRegistryTest {
   private static final NodeAddress ADDRESS = new NodeAddress("127.0.0.1", 0);
   private static final AttemptId ENDED_ID = new AttemptId(new UUID(0, 1), 0);
@@ -54,15 +56,28 @@ class AttemptRegistryTest {
   private void assertIsReleased(Attempt attempt) throws InterruptedException {
     Polling.waitUntil(Duration.ofSeconds(20), () -> !registry.listAttempts().contains(attempt));
     assertThat(registry.listAttempts()).doesNotContain(attempt);
-    assertThatThrownBy(attempt.getResults()::takePages).hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
+    assertThatThrownBy(attempt.getResults()::takePages)
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
   }
 
   private Attempt addAttempt(AttemptId id) {
     StatementContext statement =
-        new StatementContext(id.statementId(), ADDRESS, null, 0, Priority.INTERACTIVE, false, false, false, "user", null, Long.MAX_VALUE);
+        new StatementContext(
+            id.statementId(),
+            ADDRESS,
+            null,
+            0,
+            Priority.INTERACTIVE,
+            false,
+            false,
+            false,
+            "user",
+            null,
+            Long.MAX_VALUE);
     MemoryPool memory = new MemoryPool("test", 0);
     SpillQuotas quotas = new SpillQuotas(directory);
-    PageStore pages = new PageStore(memory, new SpillFile(() -> directory, () -> quotas.getQuota(statement)));
+    PageStore pages =
+        new PageStore(memory, new SpillFile(() -> directory, () -> quotas.getQuota(statement)));
     Attempt attempt = new Attempt(statement, 0, 1, memory, directory, quotas, pages, null);
     registry.add(id, attempt);
     return attempt;

@@ -1,9 +1,11 @@
 package io.wharf.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class FetchBudgetTest {
   private static final int SHARE_BYTES = 1 << 20;
 
@@ -23,8 +25,10 @@ class FetchBudgetTest {
   @Test
   void fetchWaitsForThoseInFlight() throws InterruptedException {
     CompletableFuture<String> reply = new CompletableFuture<>();
-    CompletableFuture<Void> first = BlockedCalls.startBlockedCall(() -> budget.runFetch(SHARE_BYTES, reply::join));
-    CompletableFuture<Void> second = BlockedCalls.startBlockedCall(() -> budget.runFetch(1, () -> "pages"));
+    CompletableFuture<Void> first =
+        BlockedCalls.startBlockedCall(() -> budget.runFetch(SHARE_BYTES, reply::join));
+    CompletableFuture<Void> second =
+        BlockedCalls.startBlockedCall(() -> budget.runFetch(1, () -> "pages"));
 
     reply.complete("pages");
 

@@ -1,5 +1,8 @@
 package io.wharf.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.wharf.error.SqlState;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.exec.spill.SpillQuota;
@@ -15,14 +18,14 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class PageStoreTest {
   @Test
   void detectsCorruptSpilledPage(@TempDir Path directory) throws IOException {
     byte[] page = {1, 2, 3};
     FetchPages request = new FetchPages(new AttemptId(new UUID(0, 0), 0), 0, 0, 1, false);
-    SpillFile file = new SpillFile(() -> directory, () -> SpillQuota.createForNode(1 << 30, () -> true));
+    SpillFile file =
+        new SpillFile(() -> directory, () -> SpillQuota.createForNode(1 << 30, () -> true));
     try (PageStore store = new PageStore(new MemoryPool("full", 0), file)) {
       store.addPage(0, 0, page);
       assertThat(store.describe(0, 1, 0).isRetained()).isTrue();
@@ -30,7 +33,9 @@ class PageStoreTest {
 
       Files.write(findOpenFile(directory), new byte[] {9}, StandardOpenOption.WRITE);
 
-      assertThatThrownBy(() -> store.readPages(request)).hasFieldOrPropertyWithValue("sqlState", SqlState.IO_ERROR).hasMessageContaining("checksum");
+      assertThatThrownBy(() -> store.readPages(request))
+          .hasFieldOrPropertyWithValue("sqlState", SqlState.IO_ERROR)
+          .hasMessageContaining("checksum");
     }
   }
 

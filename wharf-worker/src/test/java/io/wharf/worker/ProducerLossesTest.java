@@ -1,10 +1,12 @@
 package io.wharf.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ProducerLossesTest {
   private static final NodeAddress LOST_NODE = new NodeAddress("worker", 1);
   private static final NodeAddress LIVE_NODE = new NodeAddress("worker", 2);

@@ -1,13 +1,15 @@
 package io.wharf.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.wharf.error.SqlState;
 import io.wharf.worker.protocol.TaskOutput;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class ResultStreamTest {
   private static final byte[] LARGE_PAGE = new byte[8 << 20];
 
@@ -16,7 +18,8 @@ class ResultStreamTest {
   @Test
   void producerWaitsForSlowClient() throws InterruptedException {
     stream.addPage(LARGE_PAGE);
-    CompletableFuture<Void> producer = BlockedCalls.startBlockedCall(() -> stream.addPage(LARGE_PAGE));
+    CompletableFuture<Void> producer =
+        BlockedCalls.startBlockedCall(() -> stream.addPage(LARGE_PAGE));
 
     assertThat(stream.takePages().pages()).hasSize(1);
 
@@ -30,11 +33,13 @@ class ResultStreamTest {
   @Test
   void cancellationEndsWaitingProducer() throws InterruptedException {
     stream.addPage(LARGE_PAGE);
-    CompletableFuture<Void> producer = BlockedCalls.startBlockedCall(() -> stream.addPage(LARGE_PAGE));
+    CompletableFuture<Void> producer =
+        BlockedCalls.startBlockedCall(() -> stream.addPage(LARGE_PAGE));
 
     stream.finish(new CancellationException());
 
     assertThatThrownBy(producer::join).hasCauseInstanceOf(CancellationException.class);
-    assertThatThrownBy(stream::takePages).hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
+    assertThatThrownBy(stream::takePages)
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
   }
 }

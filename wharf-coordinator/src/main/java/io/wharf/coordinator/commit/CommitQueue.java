@@ -1,11 +1,11 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.CommitOutcome;
 import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Clock;
+import io.wharf.table.CommitOutcome;
 import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
 import io.wharf.table.commit.Validator;
@@ -111,7 +111,8 @@ final class CommitQueue implements AutoCloseable {
       if (holdsLease() || batch.stream().anyMatch(Waiter::takesLease)) {
         committer.commit(batch.stream().map(Waiter::submission).toList());
       }
-      if (batch.stream().anyMatch(waiter -> waiter.submission().getOutcome() instanceof CommitOutcome.Unknown)) {
+      if (batch.stream()
+          .anyMatch(waiter -> waiter.submission().getOutcome() instanceof CommitOutcome.Unknown)) {
         unresolvedSequence = log.getLatest().getSequence() + 1;
       }
       batch.forEach(waiter -> waiter.done().complete(null));

@@ -368,7 +368,9 @@ public final class CommitService implements AutoCloseable {
     return log.getLatest().getCoordinators().active().contains(follower.getAddress());
   }
 
-  private void probeIfEntryMayBeMissed() { if (queue.hasUnresolvedWrite() || !follower.getPeers(log.getLatest()).stream().allMatch(follower::isResponsive)) {
+  private void probeIfEntryMayBeMissed() {
+    if (queue.hasUnresolvedWrite()
+        || !follower.getPeers(log.getLatest()).stream().allMatch(follower::isResponsive)) {
       runtime.clock().join(follower.probeStore());
     }
   }

@@ -5,6 +5,8 @@ import io.wharf.error.WharfException;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -89,7 +91,7 @@ final class RetryPolicy {
           task.failedNodes);
     }
     NodeAddress node = task.getShare().node();
-    if (nodes.isAvailable(node) && !task.failedNodes.contains(node)) {
+    if ((nodes.isAvailable(node) && !task.failedNodes.contains(node)) || readsLocalInput(task)) {
       return List.of(task);
     }
     List<Share> shares = nodes.moveShare(task.stage, task.getShare(), task.failedNodes);
@@ -115,6 +117,11 @@ final class RetryPolicy {
     long suspicionNanos = suspicionStartNanos.computeIfAbsent(node, _ -> nowNanos);
     return nowNanos - suspicionNanos
         >= Math.min(MAX_GRACE_PERIOD_NANOS, (suspicionNanos - startNanos) / GRACE_PERIOD_RATIO);
+  }
+
+  private static boolean readsLocalInput(Task task) {
+    return PlanNodes.collect(task.stage.fragment.root(), PlanNode.ExternalInput.class).stream()
+        .anyMatch(input -> !input.distributed());
   }
 
   /**

@@ -28,9 +28,14 @@ record WrittenRows(
    * Collects the outputs, and checks that the files and markers account for exactly the rows that
    * reached the writers.
    */
-  static WrittenRows collect(Execution execution) { return collect(execution.getOutputs(TaskOutput.Written.class), execution.getOutputs(TaskOutput.Marked.class)); }
+  static WrittenRows collect(Execution execution) {
+    return collect(
+        execution.getOutputs(TaskOutput.Written.class),
+        execution.getOutputs(TaskOutput.Marked.class));
+  }
 
-static WrittenRows collect(List<TaskOutput.Written> fileOutputs, List<TaskOutput.Marked> markerOutputs) {
+  static WrittenRows collect(
+      List<TaskOutput.Written> fileOutputs, List<TaskOutput.Marked> markerOutputs) {
     List<DataFile> files = new ArrayList<>();
     long newRowCount = 0;
     for (TaskOutput.Written written : fileOutputs) {

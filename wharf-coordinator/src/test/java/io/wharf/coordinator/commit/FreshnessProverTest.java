@@ -1,8 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.log.LogStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +15,9 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Change;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.LogStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,25 +70,36 @@ class FreshnessProverTest {
 
   @Test
   void durableCommitWithUnknownOutcomeBecomesVisibleWithoutAnotherWrite() {
-    loop.runScenario(() -> {
-      SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
-      String slotName = LogStore.getSlotName(node.service.getLastKnownSnapshot().getSequence() + 1);
-      CompletableFuture<?> commit = startTableCreation(node);
-      assertThat(loop.runUntil(() -> hasObject(slotName), STEP_NANOS)).isTrue();
-      node.store.outageEndNanos = loop.getNanos() + 3 * STEP_NANOS;
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
+          String slotName =
+              LogStore.getSlotName(node.service.getLastKnownSnapshot().getSequence() + 1);
+          CompletableFuture<?> commit = startTableCreation(node);
+          assertThat(loop.runUntil(() -> hasObject(slotName), STEP_NANOS)).isTrue();
+          node.store.outageEndNanos = loop.getNanos() + 3 * STEP_NANOS;
 
-      loop.runFor(4 * STEP_NANOS);
+          loop.runFor(4 * STEP_NANOS);
 
-      assertThat(commit.exceptionNow()).hasFieldOrPropertyWithValue("sqlState", SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
-      assertThat(readSnapshot(node).join().findTable(TestCluster.TABLE_ID)).isNotNull();
-    });
+          assertThat(commit.exceptionNow())
+              .hasFieldOrPropertyWithValue("sqlState", SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+          assertThat(readSnapshot(node).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+        });
   }
 
-  private boolean hasObject(String name) { try { return store.get(name) != null; } catch (IOException e) { throw new UncheckedIOException(e); } }
+  private boolean hasObject(String name) {
+    try {
+      return store.get(name) != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   private static CompletableFuture<?> startTableCreation(SimulatedCoordinator node) {
-    CommitRequest request = CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE));
-    return CompletableFuture.runAsync(() -> node.service.commit(request, Duration.ZERO), node.process);
+    CommitRequest request =
+        CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE));
+    return CompletableFuture.runAsync(
+        () -> node.service.commit(request, Duration.ZERO), node.process);
   }
 
   private SimulatedCoordinator startNode(NodeAddress address, List<NodeAddress> list) {

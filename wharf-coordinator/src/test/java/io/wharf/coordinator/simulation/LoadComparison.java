@@ -1,9 +1,11 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * Prints the simulated figures of journal/simulation.md. It takes minutes, and runs only when it is
  * named: {@code bin/maven -pl wharf-coordinator -am test -Dtest=LoadComparison}.
@@ -11,13 +13,30 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 class LoadComparison {
   @ParameterizedTest
   @CsvSource({
-    "1, 300, 10, false, false, false", "1, 300, 40, false, false, false", "1, 30, 40, false, false, false", "1, 100, 40, false, false, false",
+    "1, 300, 10, false, false, false",
+    "1, 300, 40, false, false, false",
+    "1, 30, 40, false, false, false",
+    "1, 100, 40, false, false, false",
     "4, 30, 40, true, true, true",
-    "4, 300, 40, true, true, true", "4, 300, 40, false, true, true", "4, 300, 40, true, false, true", "4, 300, 40, false, false, true",
-    "4, 300, 150, true, true, true", "4, 300, 150, false, true, true", "4, 300, 150, true, false, true",
-    "4, 1000, 40, true, true, true", "4, 1000, 40, false, true, true", "4, 1000, 40, true, false, true", "4, 1000, 40, false, false, true"
+    "4, 300, 40, true, true, true",
+    "4, 300, 40, false, true, true",
+    "4, 300, 40, true, false, true",
+    "4, 300, 40, false, false, true",
+    "4, 300, 150, true, true, true",
+    "4, 300, 150, false, true, true",
+    "4, 300, 150, true, false, true",
+    "4, 1000, 40, true, true, true",
+    "4, 1000, 40, false, true, true",
+    "4, 1000, 40, true, false, true",
+    "4, 1000, 40, false, false, true"
   })
-  void printSteadyState(int coordinatorCount, int workerCount, int rate, boolean usesTree, boolean usesHedges, boolean hasPauses) {
+  void printSteadyState(
+      int coordinatorCount,
+      int workerCount,
+      int rate,
+      boolean usesTree,
+      boolean usesHedges,
+      boolean hasPauses) {
     Seeds.runSeed(
         1,
         loop -> {
@@ -31,13 +50,25 @@ class LoadComparison {
           scenario.awaitQueries();
           System.out.printf(
               "simulated: coordinators %d, workers %d, queries/s %d, tree %s, hedges %s: p50 %.0f ms, p99 %.0f ms, work %.3f%n",
-              coordinatorCount, workerCount, rate, usesTree, usesHedges,
-              scenario.getLatencyMillis(0.5), scenario.getLatencyMillis(0.99), scenario.getWorkAmplification());
+              coordinatorCount,
+              workerCount,
+              rate,
+              usesTree,
+              usesHedges,
+              scenario.getLatencyMillis(0.5),
+              scenario.getLatencyMillis(0.99),
+              scenario.getWorkAmplification());
         });
   }
 
   @ParameterizedTest
-  @CsvSource({"300, 256, false", "300, 8, false", "300, 8, true", "1000, 256, false", "1000, 8, true"})
+  @CsvSource({
+    "300, 256, false",
+    "300, 8, false",
+    "300, 8, true",
+    "1000, 256, false",
+    "1000, 8, true"
+  })
   void printRecovery(int workerCount, int slotCount, boolean admitsNewestFirst) {
     Seeds.runSeed(
         1,
@@ -52,9 +83,17 @@ class LoadComparison {
           long windowNanos = SECONDS.toNanos(5);
           System.out.printf(
               "simulated: workers %d, %s: rejected %d, work %.3f, store reads %d, p99 of each 5 s after the burst %s ms%n",
-              workerCount, scenario.admission, scenario.rejectedCount, scenario.getWorkAmplification(),
+              workerCount,
+              scenario.admission,
+              scenario.rejectedCount,
+              scenario.getWorkAmplification(),
               loop.getEventCounts().getOrDefault("StoreRead", 0L),
-              LongStream.range(0, 8).map(index -> endNanos + index * windowNanos).mapToObj(start -> Math.round(scenario.getLatencyMillis(0.99, start, start + windowNanos))).toList());
+              LongStream.range(0, 8)
+                  .map(index -> endNanos + index * windowNanos)
+                  .mapToObj(
+                      start ->
+                          Math.round(scenario.getLatencyMillis(0.99, start, start + windowNanos)))
+                  .toList());
         });
   }
 }

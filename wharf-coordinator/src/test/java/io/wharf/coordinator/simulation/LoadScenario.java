@@ -1,5 +1,11 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -17,11 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * Sends queries that scan three cached files on every worker, at random times and whether or not
  * earlier ones have ended. journal/simulation.md gives the sources of the costs.
@@ -67,7 +69,14 @@ final class LoadScenario {
         cluster.workers.get(holder).tasks.cacheFile(fileId);
       }
     }
-    query = new SimulatedQuery(PlanGenerator.createGather(loop), files, TASK_NANOS / FILES_PER_WORKER, 300, 2000 / FILES_PER_WORKER, false);
+    query =
+        new SimulatedQuery(
+            PlanGenerator.createGather(loop),
+            files,
+            TASK_NANOS / FILES_PER_WORKER,
+            300,
+            2000 / FILES_PER_WORKER,
+            false);
     for (SimulatedCluster.Worker worker : cluster.workers.values()) {
       worker.tasks.slowdown = loop.getRandom().nextDouble(0.75, 1.5);
       worker.process.getTransport().setNanosPerMessage(WORKER_MESSAGE_NANOS);
@@ -75,10 +84,19 @@ final class LoadScenario {
     endpoints = cluster.coordinators.values().stream().map(Endpoint::new).toList();
   }
 
-  /** Draws the full garbage collections of the next minute at once, so that all variants of a seed have the same. */
-void schedulePauses() { List<SimulatedCluster.Worker> workers = List.copyOf(cluster.workers.values());
-for (int count = 0; count < Math.round(60 * PAUSES_PER_WORKER_SECOND * workers.size()); count++) { SimulatedCluster.Worker worker = loop.drawElement(workers);
-loop.schedule(loop.getRandom().nextLong(MINUTES.toNanos(1)), () -> worker.pause(PAUSE_NANOS)); } }
+  /**
+   * Draws the full garbage collections of the next minute at once, so that all variants of a seed
+   * have the same.
+   */
+  void schedulePauses() {
+    List<SimulatedCluster.Worker> workers = List.copyOf(cluster.workers.values());
+    for (int count = 0;
+        count < Math.round(60 * PAUSES_PER_WORKER_SECOND * workers.size());
+        count++) {
+      SimulatedCluster.Worker worker = loop.drawElement(workers);
+      loop.schedule(loop.getRandom().nextLong(MINUTES.toNanos(1)), () -> worker.pause(PAUSE_NANOS));
+    }
+  }
 
   void runQueries(double queriesPerSecond, int durationSeconds) {
     long durationNanos = SECONDS.toNanos(durationSeconds);
@@ -95,7 +113,12 @@ loop.schedule(loop.getRandom().nextLong(MINUTES.toNanos(1)), () -> worker.pause(
   /** Returns a latency percentile of the queries that arrived in [startNanos, endNanos). */
   double getLatencyMillis(double fraction, long startNanos, long endNanos) {
     long[] latencies =
-        samples.stream().filter(sample -> sample.arrivalNanos() >= startNanos && sample.arrivalNanos() < endNanos).mapToLong(Sample::latencyNanos).sorted().toArray();
+        samples.stream()
+            .filter(
+                sample -> sample.arrivalNanos() >= startNanos && sample.arrivalNanos() < endNanos)
+            .mapToLong(Sample::latencyNanos)
+            .sorted()
+            .toArray();
     return latencies[(int) (fraction * (latencies.length - 1))] / 1e6;
   }
 
@@ -109,7 +132,9 @@ loop.schedule(loop.getRandom().nextLong(MINUTES.toNanos(1)), () -> worker.pause(
   }
 
   long countCoordinatorMessages() {
-    return cluster.coordinators.values().stream().mapToLong(coordinator -> coordinator.process.getTransport().getMessageCount()).sum();
+    return cluster.coordinators.values().stream()
+        .mapToLong(coordinator -> coordinator.process.getTransport().getMessageCount())
+        .sum();
   }
 
   private long drawIntervalNanos(double eventsPerSecond) {
@@ -145,7 +170,10 @@ loop.schedule(loop.getRandom().nextLong(MINUTES.toNanos(1)), () -> worker.pause(
       if (queuedArrivalNanos.isEmpty() || coordinator.runningQueryCount == admission.slotCount()) {
         return;
       }
-      long arrivalNanos = admission.admitsNewestFirst() ? queuedArrivalNanos.removeLast() : queuedArrivalNanos.removeFirst();
+      long arrivalNanos =
+          admission.admitsNewestFirst()
+              ? queuedArrivalNanos.removeLast()
+              : queuedArrivalNanos.removeFirst();
       coordinator.startQuery(
           query,
           new Cancellation(Duration.ZERO),
@@ -156,7 +184,8 @@ loop.schedule(loop.getRandom().nextLong(MINUTES.toNanos(1)), () -> worker.pause(
           });
     }
 
-    private CompletableFuture<?> interceptCall(NodeAddress target, Request<?> request, Function<Request<?>, CompletableFuture<?>> sender) {
+    private CompletableFuture<?> interceptCall(
+        NodeAddress target, Request<?> request, Function<Request<?>, CompletableFuture<?>> sender) {
       return switch (request) {
         case RunTaskGroup group when !usesTree -> localRelay.runGroup(group);
         case RunTaskGroup.AwaitTask awaited when !usesTree -> localRelay.awaitTask(awaited);

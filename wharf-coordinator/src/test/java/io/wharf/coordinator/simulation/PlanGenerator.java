@@ -33,9 +33,27 @@ final class PlanGenerator {
   }
 
   /** Returns a scan whose output passes through one hash exchange. */
-static Plan createShuffle(EventLoop loop) { PlanGenerator generator = new PlanGenerator(loop, 0); return generator.finishPlan(generator.addShuffle(generator.createScan(), 1).getFirst(), false, 1); }
+  static Plan createShuffle(EventLoop loop) {
+    PlanGenerator generator = new PlanGenerator(loop, 0);
+    return generator.finishPlan(
+        generator.addShuffle(generator.createScan(), 1).getFirst(), false, 1);
+  }
 
-static Plan createRandom(EventLoop loop) {
+  /** Returns a scan whose output is joined with rows that only the coordinator has. */
+  static Plan createLocalJoin(EventLoop loop) {
+    PlanGenerator generator = new PlanGenerator(loop, 0);
+    PlanNode scanned =
+        generator.addExchanges(generator.createScan(), Exchange.Kind.BROADCAST, 1).getFirst();
+    PlanNode root =
+        createUnion(
+            List.of(scanned, new PlanNode.ExternalInput("local", List.of(), false, 0, List.of())));
+    generator.fragments.add(
+        new Fragment(
+            generator.nextId, root, Fragment.Distribution.SINGLE, new Fragment.ToClient()));
+    return new Plan(generator.fragments, 1);
+  }
+
+  static Plan createRandom(EventLoop loop) {
     return new PlanGenerator(loop, loop.drawElement(List.of(0.0, 0.3, 0.8))).drawPlan();
   }
 

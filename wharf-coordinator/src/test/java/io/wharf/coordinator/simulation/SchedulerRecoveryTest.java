@@ -1,5 +1,9 @@
 package io.wharf.coordinator.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -15,9 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Single faults, in simulated time. */
 class SchedulerRecoveryTest {
   private final EventLoop loop = new EventLoop(0);
@@ -27,7 +29,8 @@ class SchedulerRecoveryTest {
     loop.runScenario(
         () -> {
           LoadScenario scenario = new LoadScenario(loop, 1, 50);
-          loop.drawElement(List.copyOf(scenario.cluster.workers.values())).pause(MILLISECONDS.toNanos(900));
+          loop.drawElement(List.copyOf(scenario.cluster.workers.values()))
+              .pause(MILLISECONDS.toNanos(900));
 
           scenario.runQueries(10, 1);
           scenario.awaitQueries();
@@ -43,27 +46,27 @@ class SchedulerRecoveryTest {
     loop.runScenario(
         () -> {
           LoadScenario scenario = new LoadScenario(loop, 1, workerCount);
-          Membership membership = scenario.cluster.coordinators.values().iterator().next().membership;
+          Membership membership =
+              scenario.cluster.coordinators.values().iterator().next().membership;
           Roster roster = membership.getRoster();
           scenario.runQueries(40, 1);
 
           scenario.runQueries(3 * LoadScenario.CAPACITY, 1);
           scenario.awaitQueries();
 
-          
           assertThat(scenario.getWorkAmplification()).isBetween(1.0, 1.08);
           assertThat(membership.getRoster()).isEqualTo(roster);
         });
   }
 
   @Test
-  void failsTaskWhoseInputIsAlwaysLost() {
+  void taskWithLocalInputStaysOnCoordinatorUntilAttemptLimit() {
     loop.runScenario(
         () -> {
           SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, 30);
           cluster.coordinators.values().forEach(coordinator -> failFetches(coordinator.process));
 
-          assertThat(runQuery(cluster, PlanGenerator.createGather(loop)))
+          assertThat(runQuery(cluster, PlanGenerator.createLocalJoin(loop)))
               .hasFieldOrPropertyWithValue("sqlState", SqlState.INSUFFICIENT_RESOURCES)
               .hasMessageContaining("did not finish in 12 attempts");
         });
@@ -82,19 +85,30 @@ class SchedulerRecoveryTest {
   }
 
   private static void failFetches(SimulatedProcess process) {
-    process.getTransport().setInterceptor(
-        (target, request, sender) ->
-            request instanceof FetchPages 
-                ? CompletableFuture.failedFuture(new NodeUnreachableException(target, "no route", false))
-                : sender.apply(request));
+    process
+        .getTransport()
+        .setInterceptor(
+            (target, request, sender) ->
+                request instanceof FetchPages && !target.equals(process.getAddress())
+                    ? CompletableFuture.failedFuture(
+                        new NodeUnreachableException(target, "no route", false))
+                    : sender.apply(request));
   }
 
   /** Returns the error, or null if the result is right. */
   private WharfException runQuery(SimulatedCluster cluster, PlanGenerator.Plan plan) {
-    List<FileVersion> files = LongStream.range(1, 100).mapToObj(id -> SimulatedQuery.createFile(id, 5)).toList();
+    List<FileVersion> files =
+        LongStream.range(1, 100).mapToObj(id -> SimulatedQuery.createFile(id, 5)).toList();
     CompletableFuture<WharfException> end = new CompletableFuture<>();
-    cluster.coordinators.values().iterator().next()
-        .startQuery(new SimulatedQuery(plan, files, 1000, 1000, 1 << 20, false), new Cancellation(Duration.ZERO), end::complete);
+    cluster
+        .coordinators
+        .values()
+        .iterator()
+        .next()
+        .startQuery(
+            new SimulatedQuery(plan, files, 1000, 1000, 1 << 20, false),
+            new Cancellation(Duration.ZERO),
+            end::complete);
     assertThat(loop.runUntil(end::isDone, MINUTES.toNanos(1))).as("the query ends").isTrue();
     return end.join();
   }

@@ -107,13 +107,23 @@ class RollupCacheTest {
         }
         readers.add(new Reader(reader, round + random.nextInt(4)));
       }
-      if (random.nextInt(8) == 0) {
-        client.execute("SET TIME ZONE '%s'".formatted(random.nextBoolean() ? "UTC" : "Asia/Tokyo"));
+      if (round % 4 > 0) {
+        awaitChangedRows();
       }
-      String range =
-          random.nextInt(4) == 0 ? RANGES.get(random.nextInt(RANGES.size())) : usualRange;
-      String rows = "events WHERE " + range;
-      assertSameAnswers(clients.get(random.nextInt(4) / 3), rows);
+      String rows = "events WHERE " + usualRange;
+      assertSameAnswers(client, rows);
+      if (random.nextBoolean()) {
+        try (SqlClient other = cluster.connect(random.nextInt(2))) {
+          if (random.nextInt(4) == 0) {
+            other.execute("SET TIME ZONE 'Asia/Tokyo'");
+          }
+          assertSameAnswers(
+              other,
+              random.nextBoolean()
+                  ? rows
+                  : "events WHERE " + RANGES.get(random.nextInt(RANGES.size())));
+        }
+      }
       for (Reader reader : readers) {
         if (reader.endRound() == round) {
           assertSameAnswers(reader.client(), rows);

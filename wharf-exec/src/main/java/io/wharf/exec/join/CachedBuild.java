@@ -84,12 +84,14 @@ public final class CachedBuild {
   private final ByteBoundedCache cache;
   private final Key key;
   private final List<Version> versions;
+  private final boolean mayBePackable;
 
-  private CachedBuild(TableScan scan, Key key, List<Version> versions) {
+  private CachedBuild(TableScan scan, Key key, List<Version> versions, JoinLayout layout) {
     this.scan = scan;
     this.cache = scan.getResultCache();
     this.key = key;
     this.versions = versions;
+    this.mayBePackable = PackedTableBuilder.isApplicable(layout, countScannedRows());
   }
 
   /** Returns null if the build side of {@code node} cannot be cached. */
@@ -115,7 +117,10 @@ public final class CachedBuild {
     EvaluationContext.Conventions conventions =
         runtime.getContext().getEvaluationContext().getConventions();
     return new CachedBuild(
-        scan, new Key(node.right(), node.keys(), layout.buildColumns, conventions), versions);
+        scan,
+        new Key(node.right(), node.keys(), layout.buildColumns, conventions),
+        versions,
+        layout);
   }
 
   /**
@@ -141,8 +146,8 @@ public final class CachedBuild {
     return entry == null ? null : entry.table();
   }
 
-  boolean mayBePackable(JoinLayout layout) {
-    return PackedTableBuilder.isApplicable(layout, countScannedRows());
+  boolean mayBePackable() {
+    return mayBePackable;
   }
 
   /** Builds and caches a packed table on this thread, or returns null if the rows allow none. */
@@ -219,7 +224,9 @@ public final class CachedBuild {
   }
 
   private @Nullable Entry findEntry() {
-    for (ByteBoundedCache tables : List.of(cache, scan.getPackedTableCache())) {
+    // A packed table has no key values, and a join that reads them may have the same cache key.
+    for (ByteBoundedCache tables :
+        mayBePackable ? List.of(cache, scan.getPackedTableCache()) : List.of(cache)) {
       Entry entry = tables.find(key);
       if (entry != null && entry.versions().equals(versions)) {
         return entry;

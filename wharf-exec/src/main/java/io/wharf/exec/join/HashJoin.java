@@ -51,7 +51,7 @@ public final class HashJoin implements Producer {
       return probeTable(left, cachedTable, null, sinks);
     }
     Producer build = buildSinks -> right.produce(() -> selectBuildColumns(buildSinks.get()));
-    if (cachedBuild == null || !cachedBuild.mayBePackable(layout)) {
+    if (cachedBuild == null || !cachedBuild.mayBePackable()) {
       return join(left, build, 0, true, cachedBuild, null, sinks);
     }
     AtomicReference<@Nullable JoinTable> packedTable = new AtomicReference<>();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,25 @@ class PackedJoinTest {
     compareJoins();
     client.execute("DELETE FROM dimension WHERE k % 1000 = 5");
     compareJoins();
+  }
+
+  /** The statements have equal build sides, and only the first may use a table without keys. */
+  @Test
+  void joinThatReadsBuildKeysIgnoresCachedPackedTable() {
+    client.execute(
+        "CREATE TABLE labels AS SELECT id AS k, id % 3 AS label FROM generate_series(0::bigint, 119999) id");
+    for (String template :
+        List.of(
+            "SELECT sum(label), sum(f.k) FROM facts f LEFT JOIN %s d ON f.k = d.k",
+            "SELECT sum(label), sum(d.k) FROM facts f LEFT JOIN %s d ON f.k = d.k",
+            "SELECT sum(label), sum(d.k) FROM facts f JOIN %s d ON f.k = d.k",
+            "SELECT sum(label), sum(f.k) FROM facts f LEFT JOIN %s d ON f.k = d.k AND d.k + label > f.k")) {
+      String sql = template.formatted("labels");
+      assertThat(client.query("EXPLAIN " + sql)).contains("labels [replicated]");
+      assertThat(client.query(sql))
+          .as(sql)
+          .isEqualTo(client.query(template.formatted("(SELECT * FROM labels WHERE random() < 2)")));
+    }
   }
 
   private static void compareJoins() {

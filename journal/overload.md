@@ -41,7 +41,7 @@ aged, they conflicted, each retry logged a reservation, and every commit was che
 | None | 25 to 40 | 54 | 2,206 | 0.9 s |
 | 32, with every waiter polling under the queue's lock | 85 to 160 | 51 | 1,628 | 1.1 s |
 | 16 | 80 to 125 | 64 | 894 | 0.4 s |
-| 32 | 180 to 200 | About 30, steady; stopped early | | 1.2 s |
+| 32 | 180 to 200 | 30 | 1,224 | 1.2 s |
 
 The loads differ too much to rank the limits. 32 was chosen so that 50 writers on two coordinators do not queue. Writers that wait for a reservation do not count, since they
 would otherwise block the writers of other rows for a whole MERGE.

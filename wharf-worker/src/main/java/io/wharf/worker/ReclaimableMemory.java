@@ -2,7 +2,10 @@ package io.wharf.worker;
 
 import io.wharf.exec.cache.DataCache;
 import io.wharf.memory.HeapGuard;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -16,6 +19,8 @@ record ReclaimableMemory(DataCache cache, AttemptRegistry attempts)
   /** The buffers that a task is assumed to hold beside its reservations. */
   private static final long UNRESERVED_TASK_BYTES = 16 << 20;
 
+  record TaskSize<T>(T task, String userName, long bytes) {}
+
   @Override
   public long shrinkCaches(long bytes) {
     return cache.shrinkLimit(bytes);
@@ -28,20 +33,42 @@ record ReclaimableMemory(DataCache cache, AttemptRegistry attempts)
 
   @Override
   public void failLargestTasks(long bytes) {
-    List<Map.Entry<Attempt, Long>> sizes =
+    List<TaskSize<Attempt>> sizes =
         attempts.listAttempts().stream()
             .filter(Attempt::isHeavy)
-            .map(attempt -> Map.entry(attempt, attempt.getMemoryPool().getReservedBytes()))
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .map(
+                attempt ->
+                    new TaskSize<>(
+                        attempt,
+                        attempt.getStatement().userName(),
+                        attempt.getMemoryPool().getReservedBytes() + UNRESERVED_TASK_BYTES))
             .toList();
-    long freedBytes = 0;
-    for (int i = 0; i < sizes.size() && freedBytes < bytes; i++) {
-      Attempt attempt = sizes.get(i).getKey();
+    for (Attempt attempt : selectTasksToFail(sizes, bytes)) {
       LOGGER.warn(
           "the heap is nearly full: failing a task of statement {}",
           attempt.getStatement().statementId());
       attempt.failForMemory();
-      freedBytes += sizes.get(i).getValue() + UNRESERVED_TASK_BYTES;
     }
+  }
+
+  /** Takes the largest task of the user who holds the most, until {@code bytes} are freed. */
+  static <T> List<T> selectTasksToFail(List<TaskSize<T>> sizes, long bytes) {
+    List<TaskSize<T>> remaining = new ArrayList<>(sizes);
+    Map<String, Long> bytesByUser = new HashMap<>();
+    sizes.forEach(size -> bytesByUser.merge(size.userName(), size.bytes(), Long::sum));
+    List<T> selected = new ArrayList<>();
+    for (long freedBytes = 0; freedBytes < bytes && !remaining.isEmpty(); ) {
+      TaskSize<T> largest =
+          Collections.max(
+              remaining,
+              Comparator.<TaskSize<T>>comparingLong(
+                      size -> bytesByUser.getOrDefault(size.userName(), 0L))
+                  .thenComparingLong(TaskSize::bytes));
+      remaining.remove(largest);
+      selected.add(largest.task());
+      bytesByUser.merge(largest.userName(), -largest.bytes(), Long::sum);
+      freedBytes += largest.bytes();
+    }
+    return selected;
   }
 }

@@ -76,3 +76,29 @@ and 34 s to check; none was wrong.
 
 A synthetic history of 100,000 answers and 1,500 writes on 200 million rows took 257 CPU seconds for the pass and 37 for the
 reads, in a 4 GiB heap on the loaded machine. Its record has 23.9 MiB, and took 26 s to save. Neither was measured at 6 billion rows.
+
+## A second reading
+
+A model that wrote none of this code read it against the search that it replaced.
+
+- **It is stricter.** Answers and row counts are compared by the same, unchanged code. The search could choose any order and any snapshot for
+  each read; now one order must explain all of them, and respect real time.
+- **It trusts no report.** A position only proposes an order. A write that `RESOLVE` denies is left out of the model, so any effect of it is a wrong
+  answer; a write that it confirms must explain its row count. A success without a notice is a failed statement.
+- **Nothing stays undecided.** Ranks never overlap, so no search runs, and a write that cannot be resolved is a violation. A run with `--record`
+  is unchecked until `bench check` reads it.
+- **Limits that it inherits.** An average is accepted if it is right to three decimals, for Wharf too. A resolved write counts as acknowledged at the
+  end of the run, so real time hardly constrains it.
+
+Five defects were planted in a copy of the engine, each for one `mixed` run of 12 s on 2 million rows:
+
+| Defect | Faults reported | Answers |
+|---|--:|--:|
+| None | 0 | 1,234 |
+| 5% of reads take the previous snapshot, and report it truthfully | 288 | 2,334 |
+| 5% of statements report a snapshot three entries too new | 44 | 1,023 |
+| 3% of writes are acknowledged without their changes | 87 | 1,023 |
+| 3% of writes commit, and then report 40001 | 40 | 1,035 |
+| The rollup cache skips 5% of changes | 118 | 1,022 |
+
+The stale read passed at first, because its planted condition was never true. The second attempt logged each use.

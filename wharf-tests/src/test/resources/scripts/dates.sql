@@ -51,3 +51,7 @@ CREATE TABLE plain AS SELECT max(a) AS a FROM t;
 MERGE INTO t USING plain p ON t.a = p.a WHEN MATCHED THEN DELETE; -- count: 1
 UPDATE plain SET a = '2026-01-01 00:00:00.25' RETURNING a; -- rows: 2026-01-01 00:00:00.25
 SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'a'; -- rows: timestamp(0) without time zone
+
+-- case: a zone has local mean time before its first transition
+SET TIME ZONE 'Europe/Berlin';
+SELECT to_char(TIMESTAMPTZ '1880-01-01', 'TZ'), to_char(TIMESTAMPTZ '1900-01-01', 'TZ'); -- rows: LMT|CET

@@ -25,8 +25,8 @@ final class PublicationService {
     /** Null before the first request and after a failure. Guarded by this. */
     @Nullable Publisher publisher;
 
-    /** The table's last purge when the publisher began. Guarded by this. */
-    long purgeSequence;
+    /** The table's last purge when the publisher began. Written under this lock. */
+    volatile long purgeSequence;
   }
 
   private final CommitService commits;
@@ -42,6 +42,24 @@ final class PublicationService {
     this.commits = commits;
     this.store = store;
     this.storeLocation = storeLocation;
+    commits.addListener(entry -> dropPurgedPublishers(entry.snapshot()));
+  }
+
+  /** A publisher holds the bounds of the files that it last published. */
+  private void dropPurgedPublishers(Snapshot snapshot) {
+    for (long tableId : snapshot.getErasures().keySet()) {
+      TableSlot slot = slotsByTableId.policy().getIfPresentQuietly(tableId);
+      if (slot != null && slot.purgeSequence < getPurgeSequence(snapshot, tableId)) {
+        slotsByTableId.invalidate(tableId);
+      }
+    }
+  }
+
+  private static long getPurgeSequence(Snapshot snapshot, long tableId) {
+    return snapshot.getErasures(tableId).stream()
+        .mapToLong(ErasureBatch::purgeSequence)
+        .max()
+        .orElse(0);
   }
 
   /** Publishes the newest state that this node knows, or returns null if the table is dropped. */
@@ -58,11 +76,7 @@ final class PublicationService {
         }
         long nowMillis = System.currentTimeMillis();
         // Older metadata holds bounds of erased rows, so a purge starts a new series.
-        long purgeSequence =
-            snapshot.getErasures(tableId).stream()
-                .mapToLong(ErasureBatch::purgeSequence)
-                .max()
-                .orElse(0);
+        long purgeSequence = getPurgeSequence(snapshot, tableId);
         if (publisher == null
             || !publisher.isUsable(table, nowMillis)
             || slot.purgeSequence != purgeSequence) {

@@ -162,12 +162,16 @@ final class DateTimeTemplate {
     if (kind != TypeKind.TIMESTAMPTZ) {
       return "";
     }
+    Instant instant =
+        Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND));
+    // A region has local mean time until its first transition.
+    if (zone.getId().contains("/")
+        && !zone.getRules().isFixedOffset()
+        && zone.getRules().previousTransition(instant.plusSeconds(1)) == null) {
+      return "LMT";
+    }
     String name =
-        zone.equals(ZoneOffset.UTC)
-            ? "UTC"
-            : ZONE_ABBREVIATION.format(
-                Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND))
-                    .atZone(zone));
+        zone.equals(ZoneOffset.UTC) ? "UTC" : ZONE_ABBREVIATION.format(instant.atZone(zone));
     // The time zone database writes the offset for a zone without an abbreviation.
     return name.matches("GMT[+-].*") ? formatOffset().replace(":", "") : name;
   }

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.CodedOutputStream;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.exec.cache.DiskCache;
+import io.wharf.iceberg.RestCatalog;
+import io.wharf.storage.DataFile;
 import io.wharf.storage.DirectoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
@@ -26,6 +28,8 @@ import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import java.io.IOException;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -216,6 +220,27 @@ class PurgeTest {
         .isEqualTo("closed 1 t, purged 4 healthy3");
     assertThat(purger.countOverdueBatches(nowMillis + Duration.ofDays(29).toMillis())).isZero();
     assertThat(purger.countOverdueBatches(nowMillis + Duration.ofDays(31).toMillis())).isOne();
+  }
+
+  @Test
+  void purgeReleasesBoundsThatTheCatalogPublished() {
+    RestCatalog catalog = new RestCatalog(cluster.getCommits(), cluster.store, "/store/");
+    catalog.handleRequest(
+        "GET", List.of("v1", "namespaces", "public", "tables", "t"), null, "wharf");
+    List<WeakReference<DataFile>> files =
+        cluster.getCommits().getFreshSnapshot().findTable("public", "t").getFiles().stream()
+            .map(version -> new WeakReference<>(version.file()))
+            .toList();
+
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+
+    Concurrency.waitUntil(
+        "the descriptors of the purged files are unreachable",
+        () -> {
+          System.gc();
+          return files.stream().allMatch(file -> file.refersTo(null));
+        });
+    Reference.reachabilityFence(catalog);
   }
 
   @Test

@@ -27,7 +27,8 @@ The rejected options were reasoned about, not built.
 | A driver commits each statement of a batch, so only the first has the key | After a repeated write, refuse keyless writes that have its command and table, or were pipelined behind it | Refuse every keyless write that follows: built, but it refused the usual program that retries once and goes on to its next step |
 | A pool sends a plain `SET` and its write to different sessions | Document `SET LOCAL`. Each coordinator remembers recent SETs and keyless writes, and refuses the retry | Refuse a `SET` that outlives its transaction: the only complete fix, but it breaks every program with a key, also on a direct connection. Report "in transaction" while a key is pending, which pins a pooler's connection: drivers then omit BEGIN. Refuse all keyless writes of the user while a key is pending: one idle session would stop the privacy deletes |
 
-The detection misses a retry if the SET and the two runs do not reach one coordinator process, or if another client replaces the pending key first.
+The detection misses a retry if the SET and the two runs do not reach one coordinator process, or if another client uses or replaces the pending key first. The first version also refused the retry after another client had used the key. A history run showed that this
+looks exactly like a recurring keyless write beside a correct retry, which it refused.
 
 A retry that lost the race at the committer was at first not recognized as a repetition, so the rest of its batch ran. The session now checks whether the
 log entry holds its own statement.

@@ -15,27 +15,18 @@ import java.util.SequencedMap;
  * each coordinator, and thread-safe.
  *
  * <p>A key is pending while a session holds it between transactions. A write is such a retry if it
- * has no key and equals the committed write of a pending key, or if it ran without a key after an
- * earlier SET of its key, or of a pending one, that no such write followed in the SET's session.
+ * has no key and equals the committed write of a pending key, or if it ran without a key while an
+ * earlier SET of that key was pending, and no write has reached the key since that SET.
  */
 public final class SeparatedKeyDetector {
   private static final int MAX_ENTRY_COUNT = 10_000;
 
-  /**
-   * The attempts under one key.
-   *
-   * @param writeDigest of the latest first write under the key, which ran {@code writeCount} times
-   */
-  private record KeyUsage(long firstSetTick, int setCount, String writeDigest, int writeCount) {
-    /** One SET without a write is the current attempt's. */
-    boolean hasSetWithoutWrite(String digest) {
-      return setCount - (digest.equals(writeDigest) ? writeCount : 0) > 1;
-    }
-  }
+  /** The number of SETs of one key: now, and at the last write that had the key. */
+  private record KeyUsage(int setCount, int setCountAtLastWrite) {}
 
   private record PendingKey(String userName, String keyName) {}
 
-  private record KeylessWrite(String userName, String digest) {}
+  private record KeylessWrite(String pendingKeyName, String digest) {}
 
   @GuardedBy("this")
   private final Map<TransactionController, PendingKey> pendingKeys = new HashMap<>();
@@ -44,17 +35,12 @@ public final class SeparatedKeyDetector {
   private final SequencedMap<String, KeyUsage> usagesByKeyName = new LinkedHashMap<>();
 
   @GuardedBy("this")
-  private final SequencedMap<KeylessWrite, Long> ticksByKeylessWrite = new LinkedHashMap<>();
-
-  @GuardedBy("this")
-  private long tick;
+  private final SequencedMap<KeylessWrite, Integer> setCountsByKeylessWrite = new LinkedHashMap<>();
 
   synchronized void recordSet(String keyName) {
-    KeyUsage usage = usagesByKeyName.getOrDefault(keyName, new KeyUsage(++tick, 0, "", 0));
+    KeyUsage usage = getUsage(keyName);
     putBounded(
-        usagesByKeyName,
-        keyName,
-        new KeyUsage(usage.firstSetTick, usage.setCount + 1, usage.writeDigest, usage.writeCount));
+        usagesByKeyName, keyName, new KeyUsage(usage.setCount + 1, usage.setCountAtLastWrite));
   }
 
   synchronized void addPendingKey(TransactionController session, String userName, String keyName) {
@@ -72,38 +58,38 @@ public final class SeparatedKeyDetector {
    */
   synchronized void checkWrite(
       String userName, String keyName, WriteDigest digest, IdempotencyKeys committed) {
-    KeylessWrite write = new KeylessWrite(userName, digest.first());
-    if (keyName.isEmpty()) {
-      for (PendingKey pending : pendingKeys.values()) {
-        IdempotencyKeys.Entry entry = committed.findEntry(pending.keyName);
-        if (pending.userName.equals(userName)
-            && ((entry != null && digest.mayMatch(entry.key()))
-                || hasRunWithoutKey(write, pending.keyName))) {
-          throw createSeparationError(pending.keyName);
-        }
+    if (!keyName.isEmpty()) {
+      if (hasRunWithoutKey(new KeylessWrite(keyName, digest.first()))) {
+        throw createSeparationError(keyName);
       }
-      putBounded(ticksByKeylessWrite, write, ++tick);
+      usagesByKeyName.computeIfPresent(
+          keyName, (_, usage) -> new KeyUsage(usage.setCount, usage.setCount));
       return;
     }
-    if (committed.findEntry(keyName) == null && hasRunWithoutKey(write, keyName)) {
-      throw createSeparationError(keyName);
+    for (PendingKey pending : pendingKeys.values()) {
+      if (pending.userName.equals(userName)) {
+        KeylessWrite write = new KeylessWrite(pending.keyName, digest.first());
+        IdempotencyKeys.Entry entry = committed.findEntry(pending.keyName);
+        if (entry != null ? digest.mayMatch(entry.key()) : hasRunWithoutKey(write)) {
+          throw createSeparationError(pending.keyName);
+        }
+        if (entry == null) {
+          putBounded(setCountsByKeylessWrite, write, getUsage(pending.keyName).setCount);
+        }
+      }
     }
-    usagesByKeyName.computeIfPresent(
-        keyName,
-        (_, usage) ->
-            new KeyUsage(
-                usage.firstSetTick,
-                usage.setCount,
-                write.digest,
-                write.digest.equals(usage.writeDigest) ? usage.writeCount + 1 : 1));
   }
 
   @GuardedBy("this")
-  private boolean hasRunWithoutKey(KeylessWrite write, String keyName) {
-    KeyUsage usage = usagesByKeyName.get(keyName);
-    return usage != null
-        && usage.hasSetWithoutWrite(write.digest)
-        && ticksByKeylessWrite.getOrDefault(write, 0L) > usage.firstSetTick;
+  private boolean hasRunWithoutKey(KeylessWrite write) {
+    KeyUsage usage = getUsage(write.pendingKeyName);
+    int setCount = setCountsByKeylessWrite.getOrDefault(write, 0);
+    return usage.setCountAtLastWrite < setCount && setCount < usage.setCount;
+  }
+
+  @GuardedBy("this")
+  private KeyUsage getUsage(String keyName) {
+    return usagesByKeyName.getOrDefault(keyName, new KeyUsage(0, 0));
   }
 
   private static <K, V> void putBounded(SequencedMap<K, V> map, K key, V value) {

@@ -262,13 +262,14 @@ class IdempotencyTest extends InProcessClusterTest {
   }
 
   @Test
-  void refusesSeparatedRetryWhoseKeyAnotherClientConsumed() {
+  void acceptsRecurringWriteWithoutKeyBesideAnotherSessionsRetry() {
     SqlClient pooled = connect(0);
     first.execute(setKey(), INSERT);
     pooled.execute(INCREMENT);
     first.execute(setKey());
-    assertThat(pooled.tryExecute(INCREMENT)).isEqualTo("55000");
-    assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
+    pooled.execute(INCREMENT);
+    first.execute(INSERT);
+    assertDurableResult(ROWS, "1 2, 2 0, 3 0, 4 0");
   }
 
   @Test

@@ -234,13 +234,16 @@ class PurgeTest {
 
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
 
-    Concurrency.waitUntil(
-        "the descriptors of the purged files are unreachable",
-        () -> {
-          System.gc();
-          return files.stream().allMatch(file -> file.refersTo(null));
-        });
-    Reference.reachabilityFence(catalog);
+    try {
+      Concurrency.waitUntil(
+          "the descriptors of the purged files are unreachable",
+          () -> {
+            System.gc();
+            return files.stream().allMatch(file -> file.refersTo(null));
+          });
+    } finally {
+      Reference.reachabilityFence(catalog);
+    }
   }
 
   @Test

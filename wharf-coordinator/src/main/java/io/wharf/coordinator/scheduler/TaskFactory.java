@@ -39,10 +39,10 @@ final class TaskFactory {
   private static final int MAX_LOCAL_INLINE_BYTES = 2 << 20;
 
   /** Each producer costs a consumer one fetch, which takes as long as this much input. */
-  private static final int FETCH_COST_BYTES = 8 << 10;
+  private static final int FETCH_COST_BYTES = 24 << 10;
 
   /** Smaller fetches would cost the cluster much more than they save the query. */
-  private static final int MIN_FETCH_BYTES = 4 << 10;
+  private static final int MIN_FETCH_BYTES = 8 << 10;
 
   /** Replies bring about this much to the coordinator, which then has no reason to send it on. */
   private static final int LOCAL_BYTES_PER_PRODUCER = 32 << 10;

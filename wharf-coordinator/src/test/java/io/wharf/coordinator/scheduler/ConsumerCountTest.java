@@ -9,9 +9,9 @@ class ConsumerCountTest {
   @ParameterizedTest
   @CsvSource({
     "1, 2, 2, 2",
-    "10, 300, 120, 8",
-    "80, 300, 120, 60",
-    "160, 300, 120, 120",
+    "10, 300, 120, 4",
+    "80, 300, 120, 30",
+    "160, 300, 120, 60",
     "5000, 300, 300, 300"
   })
   void growsWithTheInputInEqualShares(

@@ -13,6 +13,8 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.backup.Verifier;
+import io.wharf.table.gc.RetainedObjects;
+import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Damage;
 import io.wharf.table.log.LogStore;
 import java.io.IOException;
@@ -257,7 +259,7 @@ class BackupTest {
       }
     }
     assertThat(Verifier.verify(copy, true).damages()).isEmpty();
-    List<String> names = listNames(copy, "data/");
+    List<String> names = listCommittedNames(copy);
     assertThat(names)
         .map(name -> name.substring(name.indexOf('.')))
         .contains(".parquet", ".index", ".span", ".puffin", ".map");
@@ -289,6 +291,19 @@ class BackupTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Returns the table objects that the retained history names. The store may also hold the output
+   * of a background compaction that has not committed, which verification ignores.
+   */
+  private static List<String> listCommittedNames(ObjectStore store) throws IOException {
+    CommitLog log = StoreAudit.openLog(store);
+    Snapshot latest = log.getLatest();
+    Set<String> names = new HashSet<>();
+    RetainedObjects.visitHistory(
+        log, latest, latest.getWarehouseFence().snapshotSequence(), latest.getSequence(), names::add);
+    return listNames(store, "data/").stream().filter(names::contains).toList();
   }
 
   private static List<String> listDamagedNames(ObjectStore store) throws IOException {

@@ -10,6 +10,7 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.cache.PlanKeys;
 import io.wharf.exec.pipeline.Priority;
 import io.wharf.schema.Field;
+import io.wharf.sql.expression.EvaluationContext;
 import io.wharf.sql.expression.Expression;
 import io.wharf.sql.expression.Variable;
 import io.wharf.sql.expression.VariableAllocator;
@@ -23,7 +24,6 @@ import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.worker.LocalInputs;
 import io.wharf.worker.protocol.StatementContext;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ final class PredicateScanner {
   private static final Expression NO_OFFSET = new Expression.Constant(Type.BIGINT, Value.NULL);
 
   /** What the predicates of one scan have in common. */
-  private record Rows(int schemaVersion, ZoneId timeZone, List<FileVersion> files) {
+  private record Rows(int schemaVersion, EvaluationContext.Conventions conventions, List<FileVersion> files) {
     @Override
     public int hashCode() {
       return 31 * files.size() + Long.hashCode(files.getFirst().file().id());
@@ -69,7 +69,7 @@ final class PredicateScanner {
     return PlanKeys.isReproducible(predicate.scan())
         ? Completions.join(
             passes.ask(
-                new Rows(schemaVersion, predicate.evaluation().timeZone(), files), predicate))
+                new Rows(schemaVersion, predicate.evaluation().getConventions(), files), predicate))
         : findMatches(List.of(predicate), files).get(0);
   }
 

@@ -79,6 +79,25 @@ class WriteRaceTest extends InProcessClusterTest {
     assertDurableResult("SELECT count(*) FROM t", "2");
   }
 
+  /** The reads of one transaction are validated concurrently, so they can share a scan. */
+  @Test
+  void eachPredicateIsValidatedWithItsOwnDateStyle() {
+    first.execute(
+        "CREATE TABLE t (id integer, days text)", "INSERT INTO t VALUES (1, '{2026-01-02}')");
+    first.execute("BEGIN", "SET DateStyle = 'ISO, DMY'");
+    for (int remainder = 10; remainder < 50; remainder++) {
+      first.execute("DELETE FROM t WHERE id % 100 = " + remainder);
+    }
+    first.execute(
+        "RESET DateStyle", "DELETE FROM t WHERE DATE '2026-01-02' = ANY (days::date[])");
+
+    // The date is valid under DMY. Under the default it is ambiguous, and fails the last DELETE.
+    second.execute("INSERT INTO t VALUES (2, '{01/02/2026}'), (1002, '{01/02/2026}')");
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+    assertDurableResult("SELECT count(*) FROM t", "3");
+  }
+
   /** F2. */
   @ParameterizedTest
   @CsvSource({

@@ -47,7 +47,8 @@ final class PredicateScanner {
   private static final Expression NO_OFFSET = new Expression.Constant(Type.BIGINT, Value.NULL);
 
   /** What the predicates of one scan have in common. */
-  private record Rows(int schemaVersion, EvaluationContext.Conventions conventions, List<FileVersion> files) {
+  private record Rows(
+      int schemaVersion, EvaluationContext.Conventions conventions, List<FileVersion> files) {
     @Override
     public int hashCode() {
       return 31 * files.size() + Long.hashCode(files.getFirst().file().id());

@@ -302,7 +302,11 @@ class BackupTest {
     Snapshot latest = log.getLatest();
     Set<String> names = new HashSet<>();
     RetainedObjects.visitHistory(
-        log, latest, latest.getWarehouseFence().snapshotSequence(), latest.getSequence(), names::add);
+        log,
+        latest,
+        latest.getWarehouseFence().snapshotSequence(),
+        latest.getSequence(),
+        names::add);
     return listNames(store, "data/").stream().filter(names::contains).toList();
   }
 

@@ -88,8 +88,7 @@ class WriteRaceTest extends InProcessClusterTest {
     for (int remainder = 10; remainder < 50; remainder++) {
       first.execute("DELETE FROM t WHERE id % 100 = " + remainder);
     }
-    first.execute(
-        "RESET DateStyle", "DELETE FROM t WHERE DATE '2026-01-02' = ANY (days::date[])");
+    first.execute("RESET DateStyle", "DELETE FROM t WHERE DATE '2026-01-02' = ANY (days::date[])");
 
     // The date is valid under DMY. Under the default it is ambiguous, and fails the last DELETE.
     second.execute("INSERT INTO t VALUES (2, '{01/02/2026}'), (1002, '{01/02/2026}')");

@@ -18,6 +18,19 @@ EXECUTE add_row(0.00000000000000000004); -- error: 22003
 SELECT s::numeric FROM (VALUES ('1'), ('0.12345678901234567')) v(s); -- error: 22003
 SELECT n FROM t ORDER BY n; -- rows: 0.123456789 1.5 100
 
+-- case: exact results of a plain numeric print no trailing zeros
+CREATE TABLE t (n int, v numeric);
+INSERT INTO t VALUES (1, 1.5), (2, 100);
+SELECT CASE WHEN n = 1 THEN v ELSE 0 END, coalesce(v, 0), greatest(v, 2) FROM t ORDER BY n; -- rows: 1.5|1.5|2 0|100|100
+SELECT v + 1, n - v, v * 3, v * v, v % 7, round(v, 2) FROM t ORDER BY n; -- rows: 2.5|-0.5|4.5|2.25|1.5|1.50 101|-98|300|10000|2|100.00
+SELECT sum(v), sum(v * n)::text FROM t; -- rows: 101.5|201.5
+SELECT sum(v) OVER (ORDER BY n) FROM t ORDER BY n; -- rows: 1.5 101.5
+SELECT v FROM t UNION SELECT 7 ORDER BY 1; -- rows: 1.5 7 100
+UPDATE t SET v = v + v / 7;
+SELECT round(v * v * v, 2) FROM t WHERE n = 1; -- rows: 5.04
+CREATE TABLE wide AS SELECT n, n * 30000000000000000001 AS v FROM t;
+SELECT CASE WHEN n = 1 THEN v END FROM wide ORDER BY n; -- rows: 30000000000000000001 NULL
+
 -- Wharf-only case: a plain numeric rounds an inexact result
 CREATE TABLE t (n numeric);
 INSERT INTO t SELECT avg(n) / 3 + 1 FROM generate_series(1, 3) g(n);

@@ -170,4 +170,14 @@ public final class Decimals {
   public static Type inheritInexactness(Type result, Type operand) {
     return operand.isInexact() ? result.withVariant(Type.Variant.INEXACT) : result;
   }
+
+  /**
+   * Returns {@code result}, the type of an operation that rounds no digit of {@code operand}, as an
+   * inexact type if either is one, and otherwise as a plain {@code numeric} if either is one.
+   */
+  public static Type inheritVariant(Type result, Type operand) {
+    return operand.isUnconstrained() && !result.isInexact()
+        ? result.withVariant(Type.Variant.UNCONSTRAINED)
+        : inheritInexactness(result, operand);
+  }
 }

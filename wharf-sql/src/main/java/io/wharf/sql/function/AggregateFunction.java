@@ -106,7 +106,7 @@ public enum AggregateFunction {
       case SUM -> {
         Type argument = argumentTypes.getFirst();
         if (isExact(argument)) {
-          yield Decimals.inheritInexactness(
+          yield Decimals.inheritVariant(
               Decimals.createType(Type.MAX_DECIMAL_PRECISION, argument.scale()), argument);
         }
         yield argument.kind() == TypeKind.REAL ? Type.DOUBLE : argument;
@@ -146,7 +146,7 @@ public enum AggregateFunction {
               switch (type.kind()) {
                 case SMALLINT, INTEGER -> Type.BIGINT;
                 case BIGINT, DECIMAL ->
-                    Decimals.inheritInexactness(
+                    Decimals.inheritVariant(
                         Decimals.createType(Type.MAX_DECIMAL_PRECISION, type.scale()), type);
                 case REAL, DOUBLE, INTERVAL -> type;
                 default -> null;

@@ -244,7 +244,7 @@ public final class Coercions {
     }
     Type common = Decimals.createType(integerDigits, scale);
     for (Expression expression : expressions) {
-      common = Decimals.inheritInexactness(common, expression.type());
+      common = Decimals.inheritVariant(common, expression.type());
     }
     return common;
   }

@@ -48,7 +48,15 @@ final class NumericResultTypes {
           case EXTRACT -> getExtractType(arguments.getFirst(), right);
           default -> Decimals.DEFAULT_TYPE;
         };
-    return Decimals.inheritInexactness(Decimals.inheritInexactness(result, left), right);
+    boolean keepsAllDigits =
+        switch (function) {
+          case ADD, SUBTRACT, MODULO -> true;
+          case MULTIPLY -> result.scale() == left.scale() + right.scale();
+          default -> false;
+        };
+    return keepsAllDigits
+        ? Decimals.inheritVariant(Decimals.inheritVariant(result, left), right)
+        : Decimals.inheritInexactness(Decimals.inheritInexactness(result, left), right);
   }
 
   private static int getRoundedScale(Type operandType, Expression digitCount) {

@@ -154,6 +154,8 @@ final class DistinctCountAccumulator implements Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return setBytes + buffer.getRetainedBytes() + (bitsets == null ? 0 : bitsets.getRetainedBytes());
+    return setBytes
+        + buffer.getRetainedBytes()
+        + (bitsets == null ? 0 : bitsets.getRetainedBytes());
   }
 }

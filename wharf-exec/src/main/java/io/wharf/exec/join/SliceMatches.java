@@ -11,7 +11,9 @@ import java.util.List;
 
 /**
  * Carries the match flags of probe rows from one slice of a build side to the next. Every slice
- * reads the same probe batches, each tagged with its index in an additional last column.
+ * reads the same probe batches. An additional last column tags each row with the index of its batch
+ * (high 32 bits) and its index in that batch (low 32 bits), because a pipeline splits a batch of
+ * wide rows into ranges.
  *
  * @param flagsByBatch shared by the slices, which run one after another
  * @param isLastSlice whether the flags are final after this slice
@@ -25,7 +27,7 @@ record SliceMatches(List<BitSet> flagsByBatch, boolean isLastSlice) {
           BatchSource.Reader reader = probeRows.openReader();
           long[] tags = new long[Batch.MAX_ROWS];
           return (morsel, sink) -> {
-            Arrays.fill(tags, morsel);
+            Arrays.setAll(tags, row -> ((long) morsel << Integer.SIZE) | row);
             return reader.read(
                 morsel,
                 batch -> sink.accept(Batches.appendColumns(batch, new LongColumn(tags, null))));
@@ -34,18 +36,24 @@ record SliceMatches(List<BitSet> flagsByBatch, boolean isLastSlice) {
   }
 
   void loadFlags(Batch probe, boolean[] matched) {
-    getFlags(probe).stream().forEach(row -> matched[row] = true);
+    int firstRow = (int) getFirstTag(probe);
+    getFlags(probe).get(firstRow, firstRow + probe.rowCount()).stream()
+        .forEach(row -> matched[row] = true);
   }
 
   void storeFlags(Batch probe, boolean[] matched) {
     BitSet flags = getFlags(probe);
+    int firstRow = (int) getFirstTag(probe);
     for (int row = 0; row < probe.rowCount(); row++) {
-      flags.set(row, matched[row]);
+      flags.set(firstRow + row, matched[row]);
     }
   }
 
   private BitSet getFlags(Batch probe) {
-    return flagsByBatch.get(
-        (int) ((LongColumn) probe.getColumn(probe.columns().length - 1)).values()[0]);
+    return flagsByBatch.get((int) (getFirstTag(probe) >>> Integer.SIZE));
+  }
+
+  private static long getFirstTag(Batch probe) {
+    return ((LongColumn) probe.getColumn(probe.columns().length - 1)).values()[0];
   }
 }

@@ -16,6 +16,7 @@ import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Batch;
 import io.wharf.vector.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,14 +88,30 @@ class HashJoinTest extends OperatorTestBase {
   @ParameterizedTest
   @EnumSource(names = {"LEFT", "FULL", "SEMI", "ANTI", "SINGLE"})
   void remembersProbeMatchesBetweenSlices(JoinKind kind) {
-    List<Type> types = List.of(Type.INTEGER, Type.INTEGER);
+    checkSlicedJoin(kind, "");
+  }
+
+  /** A spilled probe batch that exceeds the byte limit reaches the join in several parts. */
+  @ParameterizedTest
+  @EnumSource(names = {"LEFT", "FULL", "SEMI", "ANTI", "SINGLE"})
+  void remembersMatchesOfWideProbeRowsBetweenSlices(JoinKind kind) {
+    checkSlicedJoin(kind, "x".repeat(Batch.MAX_STRING_BYTES + 1));
+  }
+
+  private void checkSlicedJoin(JoinKind kind, String probePayload) {
+    List<Type> types = List.of(Type.INTEGER, Type.INTEGER, Type.TEXT);
     List<List<Value>> buildRows =
         IntStream.range(0, 20_000)
-            .mapToObj(row -> List.of(Value.of(1), Value.of(row == 9000 ? 5 : 0)))
+            .mapToObj(row -> List.of(Value.of(1), Value.of(row == 9000 ? 5 : 0), Value.NULL))
             .toList();
     List<List<Value>> probeRows =
         IntStream.range(0, 30)
-            .mapToObj(row -> List.of(Value.of(row % 3), Value.of(row % 10)))
+            .mapToObj(
+                row ->
+                    List.of(
+                        Value.of(row % 3),
+                        Value.of(row % 10),
+                        Value.of(row % 9 == 7 ? probePayload : "")))
             .toList();
     PlanNode left = fixture.createInput(types, probeRows, random);
     PlanNode right = fixture.createInput(types, buildRows, random);

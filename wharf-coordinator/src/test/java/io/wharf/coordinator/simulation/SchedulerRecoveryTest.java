@@ -1,5 +1,9 @@
 package io.wharf.coordinator.simulation;
 
+import io.wharf.worker.protocol.RunTask;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,10 +81,15 @@ class SchedulerRecoveryTest {
     loop.runScenario(
         () -> {
           SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, 30);
-          failFetches(cluster.workers.values().iterator().next().process);
+          SimulatedProcess worker = cluster.workers.values().iterator().next().process;
+failFetches(worker);
+Map<Integer, Integer> attemptCountsByTaskIndex = new HashMap<>();
+cluster.coordinators.values().iterator().next().process.getTransport().setInterceptor((target, request, sender) -> {
+if (request instanceof RunTask task && !task.inputs().isEmpty() && target.equals(worker.getAddress())) { attemptCountsByTaskIndex.merge(task.taskIndex(), 1, Integer::sum); }
+return sender.apply(request); });
 
           assertThat(runQuery(cluster, PlanGenerator.createShuffle(loop))).isNull();
-          assertThat(loop.getEventCounts()).containsKey("InputLost");
+          assertThat(Collections.max(attemptCountsByTaskIndex.values())).isEqualTo(2);
         });
   }
 

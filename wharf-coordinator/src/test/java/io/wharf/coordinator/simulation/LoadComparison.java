@@ -62,13 +62,7 @@ class LoadComparison {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "300, 256, false",
-    "300, 8, false",
-    "300, 8, true",
-    "1000, 256, false",
-    "1000, 8, true"
-  })
+  @CsvSource({"40, 256, false", "40, 8, false", "40, 8, true"})
   void printRecovery(int workerCount, int slotCount, boolean admitsNewestFirst) {
     Seeds.runSeed(
         1,

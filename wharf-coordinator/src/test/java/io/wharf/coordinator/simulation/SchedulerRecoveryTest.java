@@ -1,9 +1,5 @@
 package io.wharf.coordinator.simulation;
 
-import io.wharf.worker.protocol.RunTask;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,8 +12,12 @@ import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Roster;
 import io.wharf.storage.FileVersion;
 import io.wharf.worker.protocol.FetchPages;
+import io.wharf.worker.protocol.RunTask;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -82,11 +82,24 @@ class SchedulerRecoveryTest {
         () -> {
           SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, 30);
           SimulatedProcess worker = cluster.workers.values().iterator().next().process;
-failFetches(worker);
-Map<Integer, Integer> attemptCountsByTaskIndex = new HashMap<>();
-cluster.coordinators.values().iterator().next().process.getTransport().setInterceptor((target, request, sender) -> {
-if (request instanceof RunTask task && !task.inputs().isEmpty() && target.equals(worker.getAddress())) { attemptCountsByTaskIndex.merge(task.taskIndex(), 1, Integer::sum); }
-return sender.apply(request); });
+          failFetches(worker);
+          Map<Integer, Integer> attemptCountsByTaskIndex = new HashMap<>();
+          cluster
+              .coordinators
+              .values()
+              .iterator()
+              .next()
+              .process
+              .getTransport()
+              .setInterceptor(
+                  (target, request, sender) -> {
+                    if (request instanceof RunTask task
+                        && !task.inputs().isEmpty()
+                        && target.equals(worker.getAddress())) {
+                      attemptCountsByTaskIndex.merge(task.taskIndex(), 1, Integer::sum);
+                    }
+                    return sender.apply(request);
+                  });
 
           assertThat(runQuery(cluster, PlanGenerator.createShuffle(loop))).isNull();
           assertThat(Collections.max(attemptCountsByTaskIndex.values())).isEqualTo(2);

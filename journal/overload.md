@@ -29,6 +29,10 @@ Pausing a task frees no memory, so a statement without a slot restarts its tasks
 has its own. Beside 100 such joins of the same user, a scan of 0.2 s took 10 s during their first seconds, and about a second afterward. A scan of 0.5 s on four threads did not finish until
 the joins timed out after 50 s, with FIFO slots and with alternating ones: it probably reaches the level in which each join spends 2.5 s.
 
+In the full run, the heap guard failed a dashboard query and an UPDATE, and an INSERT of 127 KB waited 30 s for plan memory that the heavy user held. Since then the guard
+fails the tasks of the user who holds the most, each user has a reserve of plan memory, slots alternate between old and new waiters, and demotion needs a running long job.
+The full run was not repeated.
+
 ## Writes in flight
 
 A write left its admission slot before it committed, so nothing bounded the writes in flight. With 500 writers and 160 writes/s offered, 421 were committing. Their snapshots

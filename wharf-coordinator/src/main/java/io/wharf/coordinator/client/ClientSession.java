@@ -89,6 +89,8 @@ public interface ClientSession extends AutoCloseable {
    */
   Runnable beginWait();
 
+  String getUserName();
+
   int getProcessId();
 
   /** Returns what a cancel request must send with the process id. */

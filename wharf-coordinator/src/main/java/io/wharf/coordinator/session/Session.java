@@ -162,6 +162,11 @@ final class Session implements ClientSession, SessionDirectory.Member {
   }
 
   @Override
+  public String getUserName() {
+    return context.user().getRole().name();
+  }
+
+  @Override
   public Runnable beginWait() {
     return statements.beginSessionCommand()::throwIfRequested;
   }

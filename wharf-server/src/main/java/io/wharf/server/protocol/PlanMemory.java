@@ -1,5 +1,7 @@
 package io.wharf.server.protocol;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -22,9 +24,14 @@ final class PlanMemory {
   /** A statement that runs alone may be this many times longer than those that run together. */
   private static final int SINGLE_STATEMENT_FACTOR = 4;
 
+  private static final int USER_RESERVE_RATIO = 8;
+
   private final int sharedTextLength;
   private final Semaphore characters;
   private final Duration timeout;
+
+  /** Used when the shared memory is taken, so that one user cannot block the others' statements. */
+  private final LoadingCache<String, Semaphore> reservesByUser;
 
   /** The timeout restarts whenever a statement ends, so a queue that moves refuses none. */
   private volatile long lastReleaseNanos = System.nanoTime();
@@ -33,6 +40,10 @@ final class PlanMemory {
     this.sharedTextLength = Math.clamp(limitBytes / HEAP_BYTES_PER_CHARACTER, 1, Integer.MAX_VALUE);
     this.characters = new Semaphore(sharedTextLength, true);
     this.timeout = timeout;
+    this.reservesByUser =
+        Caffeine.newBuilder()
+            .weakValues()
+            .build(_ -> new Semaphore(sharedTextLength / USER_RESERVE_RATIO, true));
   }
 
   /**
@@ -41,7 +52,8 @@ final class PlanMemory {
    * @param cancellationChecks gives a long statement the check that throws if it is canceled while
    *     it waits
    */
-  void runStatement(int textLength, Supplier<Runnable> cancellationChecks, Runnable action) {
+  void runStatement(
+      String userName, int textLength, Supplier<Runnable> cancellationChecks, Runnable action) {
     if (textLength < MIN_COUNTED_TEXT_LENGTH) {
       action.run();
       return;
@@ -55,10 +67,14 @@ final class PlanMemory {
           maxTextLength);
     }
     int permitCount = Math.min(textLength, sharedTextLength);
+    boolean usesReserve =
+        permitCount <= sharedTextLength / USER_RESERVE_RATIO
+            && (characters.hasQueuedThreads() || characters.availablePermits() < permitCount);
+    Semaphore permits = usesReserve ? reservesByUser.get(userName) : characters;
     Runnable cancellationCheck = cancellationChecks.get();
     long startNanos = System.nanoTime();
     Completions.acquirePermits(
-        characters,
+        permits,
         permitCount,
         () -> {
           cancellationCheck.run();
@@ -75,7 +91,7 @@ final class PlanMemory {
       action.run();
     } finally {
       lastReleaseNanos = System.nanoTime();
-      characters.release(permitCount);
+      permits.release(permitCount);
     }
   }
 }

@@ -108,10 +108,16 @@ final class QueryProcessor implements AutoCloseable {
     switch (message.getType()) {
       case 'Q' ->
           PlanMemory.INSTANCE.runStatement(
-              message.getBody().length, session::beginWait, () -> runSimpleQuery(message));
+              session.getUserName(),
+              message.getBody().length,
+              session::beginWait,
+              () -> runSimpleQuery(message));
       case 'P' ->
           PlanMemory.INSTANCE.runStatement(
-              message.getBody().length, session::beginWait, () -> parseStatement(message));
+              session.getUserName(),
+              message.getBody().length,
+              session::beginWait,
+              () -> parseStatement(message));
       case 'B' -> bindPortal(message);
       case 'D' -> describeTarget(message);
       case 'E' -> executePortal(message);
@@ -254,6 +260,7 @@ final class QueryProcessor implements AutoCloseable {
     try {
       Prepared prepared = portal.getStatement().prepared();
       PlanMemory.INSTANCE.runStatement(
+          session.getUserName(),
           prepared == null ? 0 : prepared.text().length(),
           session::beginWait,
           () ->

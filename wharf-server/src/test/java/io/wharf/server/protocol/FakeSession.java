@@ -249,6 +249,11 @@ final class FakeSession implements ClientSession {
   }
 
   @Override
+  public String getUserName() {
+    return "wharf";
+  }
+
+  @Override
   public Runnable beginWait() {
     return () -> {};
   }

@@ -33,7 +33,24 @@ class PlanMemoryTest {
     assertThat(executed).containsExactly("next");
   }
 
+  @Test
+  void userRunsAStatementWhileAnotherHoldsAllSharedMemory() {
+    PlanMemory shared = new PlanMemory(1000L * TEXT_LENGTH, Duration.ofMillis(1));
+    List<String> executed = new ArrayList<>();
+
+    shared.runStatement(
+        "analyst",
+        10 * TEXT_LENGTH,
+        () -> () -> {},
+        () ->
+            shared.runStatement(
+                "loader", TEXT_LENGTH, () -> () -> {}, () -> executed.add("insert")));
+
+    assertThat(executed).containsExactly("insert");
+  }
+
   private void runStatement(Duration timeout, Runnable action) {
-    memory.runStatement(TEXT_LENGTH, () -> new Cancellation(timeout)::throwIfRequested, action);
+    memory.runStatement(
+        "analyst", TEXT_LENGTH, () -> new Cancellation(timeout)::throwIfRequested, action);
   }
 }

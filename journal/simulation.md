@@ -20,7 +20,8 @@ interceptors of messages, so production code has no branch for them.
 | A durable commit that was reported as 08007 stayed invisible until the next write, which failed with 40001 (1 of 10,000 seeds) | The node probes the log until that slot is resolved |
 | A task with a local input moved to a worker after it lost exchange input twice | It stays on the coordinator |
 
-With the first two fixes, 2,500 scheduler seeds passed. Commit routing passed 9,999 of 10,000 seeds before the fourth fix, and the
+With the first two fixes, 10,000 scheduler seeds of 3 to 63 workers passed. During their faults, 2.7% of the queries ended with
+58030 or 53000, mostly because two crashes or connection resets count as exits that the statement caused. Commit routing passed 9,999 of 10,000 seeds before the fourth fix, and the
 remaining seed after it.
 
 Random seeds are poor at changes of the coordinator list: a planted skip of the old list's confirmation failed 1 seed of 400.

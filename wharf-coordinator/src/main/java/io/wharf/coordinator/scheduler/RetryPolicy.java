@@ -19,14 +19,19 @@ import java.util.concurrent.TimeUnit;
  * Decides for one execution whether and where a failed task runs again. Confined to the statement's
  * thread.
  *
- * <p>Invariant: a task that may itself make nodes exit is given to at most two workers, and a
- * statement under which two workers have exited is never moved to the coordinator.
+ * <p>Invariant: a task that may itself make nodes exit is given to at most two workers, or three
+ * of a large cluster, and a statement under which two workers have exited is never moved to the coordinator.
  */
 final class RetryPolicy {
   private static final int MAX_ATTEMPTS_PER_TASK = 12;
 
   /** One exit is taken for a failure of the machine. */
   private static final int MAX_EXIT_COUNT = 1;
+
+  /** Machines of a large cluster fail in groups, so a retry can meet another failed one. */
+  private static final int LARGE_CLUSTER_MAX_EXIT_COUNT = 2;
+
+  private static final int LARGE_CLUSTER_WORKER_COUNT = 20;
 
   /** A suspected node's work is kept for this fraction of the statement's age. */
   private static final int GRACE_PERIOD_RATIO = 6;
@@ -67,7 +72,7 @@ final class RetryPolicy {
     }
     task.failedNodes.add(attempt.node);
     if (recordExit(attempt.node, failure)) {
-      requireFewExits(++task.exitCount);
+      requireFewExits(++task.exitCount, getMaxTaskExitCount());
       task.hedges.forEach(hedge -> hedge.exitCount = task.exitCount);
     }
   }
@@ -75,8 +80,7 @@ final class RetryPolicy {
   /** Like {@link #recordFailure}, for the only request of this policy's owner. */
   void recordRequestFailure(NodeAddress node, WharfException failure) {
     requireRetryable(failure, isCoordinator(node));
-    if (recordExit(node, failure)) {
-      requireFewExits(exitedNodes.size());
+    if (recordExit(node, failure)) { requireFewExits(exitedNodes.size(), getMaxTaskExitCount());
     }
   }
 
@@ -95,8 +99,7 @@ final class RetryPolicy {
       return List.of(task);
     }
     List<Share> shares = nodes.moveShare(task.stage, task.getShare(), task.failedNodes);
-    if (shares.isEmpty()) {
-      requireFewExits(exitedNodes.size());
+    if (shares.isEmpty()) { requireFewExits(exitedNodes.size(), MAX_EXIT_COUNT);
       shares = List.of(task.getShare().withNode(nodes.getCoordinator()));
     }
     List<Task> subtasks = shares.stream().map(task::createSubtask).toList();
@@ -144,8 +147,11 @@ final class RetryPolicy {
     return hasExited;
   }
 
-  private void requireFewExits(int exitCount) {
-    if (exitCount > MAX_EXIT_COUNT) {
+  private int getMaxTaskExitCount() {
+    return nodes.listWorkers().size() >= LARGE_CLUSTER_WORKER_COUNT ? LARGE_CLUSTER_MAX_EXIT_COUNT : MAX_EXIT_COUNT;
+  }
+
+  private void requireFewExits(int exitCount, int maxExitCount) { if (exitCount > maxExitCount) {
       throw WharfException.format(
           SqlState.IO_ERROR,
           "workers %s exited while they ran this statement; it is not retried, because it may be the cause",

@@ -19,7 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,7 +72,7 @@ class SchedulerRecoveryTest {
           SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, 30);
           cluster.coordinators.values().forEach(coordinator -> failFetches(coordinator.process));
 
-          assertThat(runQuery(cluster, PlanGenerator.createLocalJoin(loop)))
+          assertThat(runQuery(cluster, PlanGenerator.createLocalJoin(loop), 99))
               .hasFieldOrPropertyWithValue("sqlState", SqlState.INSUFFICIENT_RESOURCES)
               .hasMessageContaining("did not finish in 12 attempts");
         });
@@ -101,8 +103,28 @@ class SchedulerRecoveryTest {
                     return sender.apply(request);
                   });
 
-          assertThat(runQuery(cluster, PlanGenerator.createShuffle(loop))).isNull();
+          assertThat(runQuery(cluster, PlanGenerator.createShuffle(loop), 99)).isNull();
           assertThat(Collections.max(attemptCountsByTaskIndex.values())).isEqualTo(2);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1,", "10, 2, IO_ERROR", "30, 2,", "30, 3, IO_ERROR"})
+  void largerClusterToleratesMoreExitsUnderOneTask(int workerCount, int exitCount, SqlState expectedState) {
+    loop.runScenario(
+        () -> {
+          SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, workerCount);
+          AtomicInteger attemptCount = new AtomicInteger();
+          cluster.coordinators.values().iterator().next().process.getTransport()
+              .setInterceptor(
+                  (target, request, sender) ->
+                      request instanceof RunTask && attemptCount.incrementAndGet() <= exitCount
+                          ? CompletableFuture.failedFuture(new NodeUnreachableException(target, "connection reset", true))
+                          : sender.apply(request));
+
+          WharfException failure = runQuery(cluster, PlanGenerator.createShuffle(loop), 1);
+
+          assertThat(failure == null ? null : failure.getSqlState()).isEqualTo(expectedState);
         });
   }
 
@@ -118,9 +140,9 @@ class SchedulerRecoveryTest {
   }
 
   /** Returns the error, or null if the result is right. */
-  private WharfException runQuery(SimulatedCluster cluster, PlanGenerator.Plan plan) {
+  private WharfException runQuery(SimulatedCluster cluster, PlanGenerator.Plan plan, int fileCount) {
     List<FileVersion> files =
-        LongStream.range(1, 100).mapToObj(id -> SimulatedQuery.createFile(id, 5)).toList();
+        LongStream.rangeClosed(1, fileCount).mapToObj(id -> SimulatedQuery.createFile(id, 5)).toList();
     CompletableFuture<WharfException> end = new CompletableFuture<>();
     cluster
         .coordinators

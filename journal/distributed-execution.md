@@ -57,3 +57,43 @@ concurrent predicates on the same rows are evaluated in one.
 
 Twenty canceled joins had left workers busy and unresponsive. An interactive task started on its request's virtual thread, where nothing could preempt a long
 morsel, so the cancellation found no carrier. Scans, joins, series and windows now start on the CPU pool, and a cancellation is handled on the network thread.
+
+## Runs on 300 workers
+
+[docs/scaling.md](../docs/scaling.md) has the machines and the second run's details. Each column is one run, and the two new ones differ in several ways at once.
+
+| | 11d07ce | First run (66082d54) | Second run |
+|---|--:|--:|--:|
+| Warm-up, s | | 60 | 120 |
+| p50; p99 before the MERGE, ms | 138; 2,800 | 260; 2,593 | 86; 2,028 |
+| After its commit | A collapse of 100 s | 628; 4,489 | 226; 3,581 |
+| p99 from the start until a minute after the commit | 51 s over the whole run | 4.1 s | 2.8 s |
+| MERGE, s | | 83 | 61 |
+| A2's median, s | 38 | 3.2 | 3.8 |
+| Answers checked; wrong | | 17,418; 0 | Not checked |
+
+The first run compared collectors, each on a third of the workers, by how often a worker had the slowest task of a slow stage:
+
+| Collector | Slowest tasks |
+|---|--:|
+| Serial (chosen) | 502 |
+| Serial, with a higher `MarkSweepDeadRatio` | 567 |
+| G1 | 620 |
+
+**Wrong guess:** a young generation of a quarter of the heap, instead of a seventh, was expected to end the full collections. They still came every 60 to 90 s,
+and young collections took 40 to 80 ms. The second run returned to a seventh, where they took 30 to 40 ms on the one worker examined.
+
+D7 had 42 to 130 consumers that each fetched from 300 producers, and took 370 to 1,480 ms for that. The formula now gives about half as many. A
+consumer stage of 64 tasks in the second run still took 700 ms, so the gain is not established.
+
+A task failed its statement once two workers had exited under it. When 15 workers were killed together, one retry went to a second killed worker, and a
+read failed. Clusters of 20 or more workers now tolerate one more exit. That is simulated, and has not run on real machines.
+
+## What remains
+
+- **D7 sets p99.** Its exchange is all-to-all and pulled. A two-level or pushed exchange, or a cache that is clustered by the distinct column, is not built.
+- The rollup caches fetch each commit's changed rows separately on each coordinator. A privacy delete touches about 200 files, so at two deletes a second four
+  coordinators send some 1,600 tasks a second, by calculation. Stages of that shape were most of the slow ones in the log. The commit could carry those rows instead.
+- Workers used their whole core at 40 queries/s, about half of it outside the JVM. Each task still carries its plan and file list.
+- A burst is queued, not shed: 4,000 queries in 10 s left a median of 21 s in the window that ended 25 s later. [The simulation](simulation.md) suggests a queue that is bounded by waiting time.
+- A2 takes up to 28 s when workers first build its replicated join table.

@@ -19,8 +19,9 @@ import java.util.concurrent.TimeUnit;
  * Decides for one execution whether and where a failed task runs again. Confined to the statement's
  * thread.
  *
- * <p>Invariant: a task that may itself make nodes exit is given to at most two workers, or three
- * of a large cluster, and a statement under which two workers have exited is never moved to the coordinator.
+ * <p>Invariant: a task that may itself make nodes exit is given to at most two workers, or three of
+ * a large cluster, and a statement under which two workers have exited is never moved to the
+ * coordinator.
  */
 final class RetryPolicy {
   private static final int MAX_ATTEMPTS_PER_TASK = 12;
@@ -80,7 +81,8 @@ final class RetryPolicy {
   /** Like {@link #recordFailure}, for the only request of this policy's owner. */
   void recordRequestFailure(NodeAddress node, WharfException failure) {
     requireRetryable(failure, isCoordinator(node));
-    if (recordExit(node, failure)) { requireFewExits(exitedNodes.size(), getMaxTaskExitCount());
+    if (recordExit(node, failure)) {
+      requireFewExits(exitedNodes.size(), getMaxTaskExitCount());
     }
   }
 
@@ -99,7 +101,8 @@ final class RetryPolicy {
       return List.of(task);
     }
     List<Share> shares = nodes.moveShare(task.stage, task.getShare(), task.failedNodes);
-    if (shares.isEmpty()) { requireFewExits(exitedNodes.size(), MAX_EXIT_COUNT);
+    if (shares.isEmpty()) {
+      requireFewExits(exitedNodes.size(), MAX_EXIT_COUNT);
       shares = List.of(task.getShare().withNode(nodes.getCoordinator()));
     }
     List<Task> subtasks = shares.stream().map(task::createSubtask).toList();
@@ -148,10 +151,13 @@ final class RetryPolicy {
   }
 
   private int getMaxTaskExitCount() {
-    return nodes.listWorkers().size() >= LARGE_CLUSTER_WORKER_COUNT ? LARGE_CLUSTER_MAX_EXIT_COUNT : MAX_EXIT_COUNT;
+    return nodes.listWorkers().size() >= LARGE_CLUSTER_WORKER_COUNT
+        ? LARGE_CLUSTER_MAX_EXIT_COUNT
+        : MAX_EXIT_COUNT;
   }
 
-  private void requireFewExits(int exitCount, int maxExitCount) { if (exitCount > maxExitCount) {
+  private void requireFewExits(int exitCount, int maxExitCount) {
+    if (exitCount > maxExitCount) {
       throw WharfException.format(
           SqlState.IO_ERROR,
           "workers %s exited while they ran this statement; it is not retried, because it may be the cause",

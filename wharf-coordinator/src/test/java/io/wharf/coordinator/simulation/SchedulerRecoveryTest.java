@@ -21,9 +21,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single faults, in simulated time. */
@@ -110,16 +110,24 @@ class SchedulerRecoveryTest {
 
   @ParameterizedTest
   @CsvSource({"10, 1,", "10, 2, IO_ERROR", "30, 2,", "30, 3, IO_ERROR"})
-  void largerClusterToleratesMoreExitsUnderOneTask(int workerCount, int exitCount, SqlState expectedState) {
+  void largerClusterToleratesMoreExitsUnderOneTask(
+      int workerCount, int exitCount, SqlState expectedState) {
     loop.runScenario(
         () -> {
           SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, workerCount);
           AtomicInteger attemptCount = new AtomicInteger();
-          cluster.coordinators.values().iterator().next().process.getTransport()
+          cluster
+              .coordinators
+              .values()
+              .iterator()
+              .next()
+              .process
+              .getTransport()
               .setInterceptor(
                   (target, request, sender) ->
                       request instanceof RunTask && attemptCount.incrementAndGet() <= exitCount
-                          ? CompletableFuture.failedFuture(new NodeUnreachableException(target, "connection reset", true))
+                          ? CompletableFuture.failedFuture(
+                              new NodeUnreachableException(target, "connection reset", true))
                           : sender.apply(request));
 
           WharfException failure = runQuery(cluster, PlanGenerator.createShuffle(loop), 1);
@@ -140,9 +148,12 @@ class SchedulerRecoveryTest {
   }
 
   /** Returns the error, or null if the result is right. */
-  private WharfException runQuery(SimulatedCluster cluster, PlanGenerator.Plan plan, int fileCount) {
+  private WharfException runQuery(
+      SimulatedCluster cluster, PlanGenerator.Plan plan, int fileCount) {
     List<FileVersion> files =
-        LongStream.rangeClosed(1, fileCount).mapToObj(id -> SimulatedQuery.createFile(id, 5)).toList();
+        LongStream.rangeClosed(1, fileCount)
+            .mapToObj(id -> SimulatedQuery.createFile(id, 5))
+            .toList();
     CompletableFuture<WharfException> end = new CompletableFuture<>();
     cluster
         .coordinators

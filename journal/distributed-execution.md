@@ -70,7 +70,7 @@ morsel, so the cancellation found no carrier. Scans, joins, series and windows n
 | p99 from the start until a minute after the commit | 51 s over the whole run | 4.1 s | 2.8 s |
 | MERGE, s | | 83 | 61 |
 | A2's median, s | 38 | 3.2 | 3.8 |
-| Answers checked; wrong | | 17,418; 0 | Not checked |
+| Answers checked; wrong | | 17,418; 0 | 19,311; 0 |
 
 The first run compared collectors, each on a third of the workers, by how often a worker had the slowest task of a slow stage:
 

@@ -67,3 +67,32 @@ One `mixed` run of each, while the host took half of the CPU time, gave a p50 of
 and 255, and a geometric mean of 33 and 34 ms for single queries. Neither side wins beyond the noise. ZGC never scans primitive
 arrays, so the cache adds little to a collection. The heap stays, because one limit bounds it, and because an evicted
 column outside it is freed only by a major collection, which nothing there triggers.
+
+## Populating the heap through its file
+
+Touching 40% of the heap was too little once the live data outgrew it. ZGC's heap is a shared-memory file, so `HeapFile` maps it a
+second time and populates it with `madvise`, without using up free Java memory as the growing reserve above had to.
+`MADV_COLLAPSE` also gives it huge pages. On a busy machine, allocating 2 GiB then took 0.2 s instead of 1.3, and a dependent
+random read 430 ns instead of 710. Populating 3 GiB took 19 to 25 s on one thread in steps of 2 MiB, mostly to zero pages, and 6.5 s on four in steps of 64 MiB.
+
+These are single unchecked runs of `mixed` for 24 s and `writers` for 8 s. Two clusters ran at a time on separate cores of an idle machine, each with its driver.
+
+| 8 vCPUs, 200 million rows, 3 workers of 7 GiB, default options | p99, ms | during the MERGE | MERGE, s |
+|---|--:|--:|--:|
+| `11d07ce` | 229 | 341 | 8.6 |
+| `a5f108e`, which has other changes too | 75 | 74 | 5.2 |
+
+| 16 vCPUs, 100 million rows, 2 workers of 8 GiB | p99, ms | during the MERGE | `writers`, commits/s |
+|---|--:|--:|--:|
+| `11d07ce`, `--pre-touch` | 20 | 29 | 1,361 |
+| `11d07ce`, default options | 21 | 33 | 1,325 |
+| **ZGC with `HeapFile`** | 21 | 27 | 957 |
+| the same with compact object headers | 20 | 18 | 773 |
+| generational Shenandoah, `--pre-touch` | 20 | 32 | 728 |
+| G1 with a 10 ms goal, `--pre-touch` | 23 | 34 | 973 |
+
+No collector won, so ZGC stays. Huge pages did not speed up single queries measurably, which was a wrong guess.
+
+`writers` is slower than at `11d07ce` with every collector, and by 17% in a profiled pair of 15 s. No added cost exceeds 3% of
+a coordinator's samples: compilation, checking the warehouse id around each write, directory syncs, optimizer passes and `DeletedSet.addMarkers`.
+In a MERGE, every probe thread measured the build side's strings. Doing so once took it from 21% of a worker's samples, on a busy machine, to 0.4%.

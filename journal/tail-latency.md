@@ -134,3 +134,7 @@ These include the fixed cost above.
 One search with 10 s steps and the writes running gave a p99 of 25 ms at 400 queries/s, 47 ms at 800, 127 ms at 1,000 and
 2.4 s at 1,100. The confirming step at 1,000 failed, because the MERGE did not commit in the 5 s that were left of it. The
 machine then ran out of memory while the oracle worked, so none of these answers was checked. A `debris` run ended the same way.
+
+## Three runs at `7475313`, with `--pre-touch`
+
+![The slowest query of each second, in three runs of each engine](../docs/performance/mixed.png)

@@ -129,7 +129,7 @@ class ManyWorkersTest {
   }
 
   @Test
-  void statementUnderWhichTwoWorkersExitFailsAndSparesTheOthers() {
+  void statementUnderWhichThreeWorkersExitFailsAndSparesTheOthers() {
     SqlClient client = cluster.connect(0);
     client.execute(
         "CREATE TABLE fatal WITH (auto_compaction = false) AS SELECT id FROM generate_series(1, 1000) id");
@@ -145,7 +145,7 @@ class ManyWorkersTest {
         });
 
     assertThat(client.tryExecute("SELECT sum(id % 7) FROM fatal")).isEqualTo("58030");
-    assertThat(killedNodes).hasSize(2).allMatch(name -> name.startsWith("worker"));
+    assertThat(killedNodes).hasSize(3).allMatch(name -> name.startsWith("worker"));
   }
 
   @Test

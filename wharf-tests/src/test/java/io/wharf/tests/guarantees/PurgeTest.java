@@ -27,6 +27,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
+import java.io.File;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -35,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -293,28 +295,45 @@ class PurgeTest {
   }
 
   @Test
-  void droppedTableLeavesCachesAndOtherTablesStay() throws IOException {
-    client.execute("SELECT max(name) FROM t");
-    List<Path> keptFiles = listCacheFiles();
+  void droppedTableLeavesCachesAndOtherTablesStay() {
     client.execute(
-        "CREATE TABLE large AS SELECT md5(n::text) AS v FROM generate_series(1, 200000) n",
+        "CREATE TABLE large WITH (auto_compaction = false) AS SELECT md5(n::text) AS v FROM generate_series(1, 200000) n",
+        "SELECT max(name) FROM t",
         "SELECT max(v) FROM large");
-    List<Path> droppedFiles =
-        listCacheFiles().stream().filter(file -> !keptFiles.contains(file)).toList();
-    assertThat(droppedFiles).isNotEmpty();
+    List<String> keptPrefixes = listCachedPrefixes("t");
+    List<String> droppedPrefixes = listCachedPrefixes("large");
+    assertThat(keptPrefixes).isNotEmpty();
+    assertThat(droppedPrefixes).isNotEmpty();
 
     client.execute("DROP TABLE large");
 
     Concurrency.waitUntil(
-        "the nodes have deleted " + droppedFiles,
-        () -> droppedFiles.stream().noneMatch(Files::exists));
-    assertThat(keptFiles).isNotEmpty().allMatch(Files::exists);
+        "the nodes have deleted the cache files with the prefixes " + droppedPrefixes,
+        () -> Collections.disjoint(listCachedPrefixes(), droppedPrefixes));
+    assertThat(listCachedPrefixes()).containsAll(keptPrefixes);
   }
 
-  private List<Path> listCacheFiles() throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files.filter(file -> file.toString().endsWith(".extent")).toList();
-    }
+  private List<String> listCachedPrefixes(String table) {
+    String objectNames =
+        client.query(
+            "SELECT string_agg(object_name, ',') FROM system.files WHERE table_name = '%s'"
+                .formatted(table));
+    return Stream.of(objectNames.split(",", -1))
+        .map(name -> "%016x".formatted(DiskCache.hashObjectName(name)))
+        .filter(listCachedPrefixes()::contains)
+        .toList();
+  }
+
+  /**
+   * Nodes add and merge an object's cache files in the background, but their prefix is constant.
+   */
+  private List<String> listCachedPrefixes() {
+    return Stream.of(directory.toFile().listFiles())
+        .flatMap(nodeDirectory -> Stream.ofNullable(new File(nodeDirectory, "cache").list()))
+        .flatMap(Stream::of)
+        .filter(name -> name.endsWith(".extent"))
+        .map(name -> name.substring(0, name.indexOf('-')))
+        .toList();
   }
 
   private TableState getTable() throws IOException {

@@ -12,7 +12,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code wharf bench} command. Exits with 1 on a wrong answer or a failed statement. */
 @Command(
@@ -58,7 +57,11 @@ public final class BenchCommand implements Callable<Integer> {
 
   /** Returns the exit code. */
   public static int execute(String... arguments) {
-    return new CommandLine(new BenchCommand())
+    return executeCommand(new BenchCommand(), arguments);
+  }
+
+  static int executeCommand(Callable<Integer> command, String... arguments) {
+    return new CommandLine(command)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(LoadProfile.Burst.class, LoadProfile.Burst::parse)
         .setExecutionExceptionHandler(
@@ -95,13 +98,7 @@ public final class BenchCommand implements Callable<Integer> {
         case CHECK -> scenarios.checkRecords();
         case QUERIES -> scenarios.runQueries();
       }
-      Report report = scenarios.report;
-      report.print();
-      report.metrics.put("errors", report.errors);
-      jsonFile.ifPresent(
-          file ->
-              new JsonMapper().writerWithDefaultPrettyPrinter().writeValue(file, report.metrics));
-      return report.errors.isEmpty() ? 0 : 1;
+      return scenarios.report.publishResults(jsonFile);
     }
   }
 }

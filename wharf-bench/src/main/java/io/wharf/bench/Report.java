@@ -1,9 +1,12 @@
 package io.wharf.bench;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The results of a scenario. Any error invalidates the metrics. */
 final class Report {
@@ -16,7 +19,16 @@ final class Report {
     metrics.merge(name, increment, (total, _) -> (Long) total + increment);
   }
 
-  void print() {
+  /** Prints the results, also writes them to {@code jsonFile}, and returns the exit code. */
+  int publishResults(Optional<Path> jsonFile) {
+    print();
+    metrics.put("errors", errors);
+    jsonFile.ifPresent(
+        file -> new JsonMapper().writerWithDefaultPrettyPrinter().writeValue(file, metrics));
+    return errors.isEmpty() ? 0 : 1;
+  }
+
+  private void print() {
     metrics.forEach(
         (name, value) -> {
           if (value instanceof Double number) {

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * except that a write whose outcome is unknown is never sent again. Thread-safe.
  */
 public final class Client {
-  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+  public static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
   public final History history = new History();
   public final LongAdder refusalCount = new LongAdder();
@@ -193,8 +193,13 @@ public final class Client {
               .formatted(statement, error.getSQLState(), error.getMessage()));
       return false;
     }
-    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2_000_000L << Math.min(attempt, 8)));
+    sleepBeforeRetry(attempt);
     return true;
+  }
+
+  /** Exponential backoff with jitter. {@code attempt} starts at 0. */
+  public static void sleepBeforeRetry(int attempt) {
+    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2_000_000L << Math.min(attempt, 8)));
   }
 
   /** Class 08 is a connection exception, and 57P is a server shutdown. */

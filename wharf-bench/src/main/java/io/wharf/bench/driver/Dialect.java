@@ -90,7 +90,7 @@ public enum Dialect {
   }
 
   /** Returns whether the engine supports {@link OrderReports}. */
-  boolean reportsOrder() {
+  public boolean reportsOrder() {
     return this == WHARF;
   }
 
@@ -101,7 +101,7 @@ public enum Dialect {
   }
 
   /** The peers' drivers report no SQLSTATE 40001, so their refusals are recognized by message. */
-  boolean isRefusal(SQLException error) {
+  public boolean isRefusal(SQLException error) {
     String message = Objects.toString(error.getMessage(), "");
     return switch (this) {
       case WHARF -> "40001".equals(error.getSQLState());

@@ -13,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The notices and statements by which Wharf reports each statement's position in its log. */
-final class OrderReports {
+public final class OrderReports {
   private static final Pattern SNAPSHOT_NOTICE = Pattern.compile("snapshot (\\d+)");
   private static final Pattern COMMIT_NOTICE = Pattern.compile("commit (\\d+) position (\\d+)");
 
@@ -24,18 +24,18 @@ final class OrderReports {
   }
 
   /** Gives the session's next write the idempotency key {@code key}. */
-  static void setKey(Session session, UUID key) throws SQLException {
+  public static void setKey(Session session, UUID key) throws SQLException {
     try (Statement statement = session.getConnection().createStatement()) {
       statement.execute("SET wharf.idempotency_key = '%s'".formatted(key));
     }
   }
 
-  static LogPosition getSnapshot(Statement statement) throws SQLException {
+  public static LogPosition getSnapshot(Statement statement) throws SQLException {
     return LogPosition.ofSnapshot(Long.parseLong(getNotice(statement, SNAPSHOT_NOTICE).group(1)));
   }
 
   /** A write with a key has a commit even if it changed no row. */
-  static LogPosition getCommit(Statement statement) throws SQLException {
+  public static LogPosition getCommit(Statement statement) throws SQLException {
     Matcher notice = getNotice(statement, COMMIT_NOTICE);
     return new LogPosition(Long.parseLong(notice.group(1)), Integer.parseInt(notice.group(2)));
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Session implements AutoCloseable {
   private static final int VALIDATION_TIMEOUT_SECONDS = 2;
 
-  final Dialect dialect;
+  public final Dialect dialect;
   private final Endpoints endpoints;
   private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
   private int urlIndex;

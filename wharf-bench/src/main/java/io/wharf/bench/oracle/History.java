@@ -17,14 +17,7 @@ public final class History {
   private final List<WriteEvent> writes = new ArrayList<>();
 
   /** One statement. */
-  public sealed interface Event {
-    long sentNanos();
-
-    long completedNanos();
-
-    /** Empty if the engine reported no position. */
-    Optional<LogPosition> position();
-  }
+  public sealed interface Event extends TimedEvent {}
 
   /** A read that returned an answer. */
   public record ReadEvent(

@@ -12,6 +12,10 @@ public record LogPosition(long sequence, int index) implements Comparable<LogPos
     return new LogPosition(sequence, Integer.MAX_VALUE);
   }
 
+  boolean isSnapshot() {
+    return index == Integer.MAX_VALUE;
+  }
+
   @Override
   public int compareTo(LogPosition other) {
     return sequence == other.sequence
@@ -21,7 +25,7 @@ public record LogPosition(long sequence, int index) implements Comparable<LogPos
 
   @Override
   public String toString() {
-    return index == Integer.MAX_VALUE
+    return isSnapshot()
         ? "snapshot " + sequence
         : "commit %d position %d".formatted(sequence, index);
   }

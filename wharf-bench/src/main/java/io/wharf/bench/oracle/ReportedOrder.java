@@ -6,6 +6,7 @@ import io.wharf.bench.oracle.History.WriteEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The serial order that an engine claims for the statements of a history.
@@ -14,19 +15,13 @@ import java.util.List;
  * statements in it gives every answer and row count, then the history is strictly serializable,
  * wherever the order came from. A false claim can therefore only make a check fail.
  */
-final class ReportedOrder {
+public final class ReportedOrder {
   private final List<Event> orderedEvents;
   private final List<Event> unorderedEvents;
 
   ReportedOrder(History history) {
     List<Event> events = history.getEvents();
-    orderedEvents =
-        events.stream()
-            .filter(event -> event.position().isPresent())
-            .sorted(
-                Comparator.comparing((Event event) -> event.position().orElseThrow())
-                    .thenComparingLong(Event::sentNanos))
-            .toList();
+    orderedEvents = sortByPosition(events);
     unorderedEvents = events.stream().filter(event -> event.position().isEmpty()).toList();
   }
 
@@ -38,19 +33,31 @@ final class ReportedOrder {
   List<String> findViolations() {
     List<String> violations = new ArrayList<>();
     unorderedEvents.forEach(event -> violations.add(describe(event)));
-    Event previous = null;
-    Event lastSent = null;
-    for (Event event : orderedEvents) {
-      if (previous instanceof WriteEvent && previous.position().equals(event.position())) {
-        violations.add("%s has the position of %s".formatted(describe(event), describe(previous)));
+    violations.addAll(findViolations(orderedEvents, ReportedOrder::describe));
+    return violations;
+  }
+
+  /** Describes each of {@code orderedEvents} that repeats a commit or is against real time. */
+  public static <E extends TimedEvent> List<String> findViolations(
+      List<E> orderedEvents, Function<E, String> describer) {
+    List<String> violations = new ArrayList<>();
+    E previous = null;
+    E lastSent = null;
+    for (E event : orderedEvents) {
+      if (previous != null
+          && !event.position().orElseThrow().isSnapshot()
+          && previous.position().equals(event.position())) {
+        violations.add(
+            "%s has the position of %s"
+                .formatted(describer.apply(event), describer.apply(previous)));
       }
       if (lastSent != null && event.completedNanos() < lastSent.sentNanos()) {
         violations.add(
             "%s completed %d ns before %s was sent"
                 .formatted(
-                    describe(event),
+                    describer.apply(event),
                     lastSent.sentNanos() - event.completedNanos(),
-                    describe(lastSent)));
+                    describer.apply(lastSent)));
       }
       if (lastSent == null || event.sentNanos() > lastSent.sentNanos()) {
         lastSent = event;
@@ -58,6 +65,16 @@ final class ReportedOrder {
       previous = event;
     }
     return violations;
+  }
+
+  /** Returns the events that have a position, in their reported order. */
+  public static <E extends TimedEvent> List<E> sortByPosition(List<E> events) {
+    return events.stream()
+        .filter(event -> event.position().isPresent())
+        .sorted(
+            Comparator.comparing((E event) -> event.position().orElseThrow())
+                .thenComparingLong(TimedEvent::sentNanos))
+        .toList();
   }
 
   /** Returns the statements with their ranks in this order as their times, so that none overlap. */

@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,10 +34,15 @@ public final class SuiteFiles {
    */
   public static SuiteFiles generateIfAbsent(Suite suite, double scaleFactor, Path directory)
       throws IOException {
+    return generateIfAbsent(files -> suite.generateTables(files, scaleFactor), directory);
+  }
+
+  public static SuiteFiles generateIfAbsent(Consumer<SuiteFiles> generator, Path directory)
+      throws IOException {
     if (!Files.exists(directory)) {
       Path parent = Files.createDirectories(requireNonNull(directory.toAbsolutePath().getParent()));
       Path staging = Files.createTempDirectory(parent, "incomplete-");
-      suite.generateTables(new SuiteFiles(staging), scaleFactor);
+      generator.accept(new SuiteFiles(staging));
       Files.move(staging, directory);
     }
     return new SuiteFiles(directory);
@@ -44,8 +50,16 @@ public final class SuiteFiles {
 
   /** Writes the result of a DuckDB query as one part of {@code table}. */
   public void writeQuery(String table, int part, String query) {
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = duckDb.createStatement()) {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+      writeQuery(duckDb, table, part, query);
+    } catch (SQLException e) {
+      throw new IllegalStateException("could not open DuckDB to write table " + table, e);
+    }
+  }
+
+  /** Writes the result of a query that depends on the macros or tables of {@code duckDb}. */
+  public void writeQuery(Connection duckDb, String table, int part, String query) {
+    try (Statement statement = duckDb.createStatement()) {
       Path file =
           Files.createDirectories(directory.resolve(table))
               .resolve("part-%03d.parquet".formatted(part));
@@ -92,10 +106,21 @@ public final class SuiteFiles {
 
   /** Replaces the suite's tables. Trino reads the files from {@code local:///import/TABLE}. */
   public void loadTables(Statement statement, Dialect dialect) throws IOException, SQLException {
+    loadTables(statement, dialect, Map.of());
+  }
+
+  /** Only Wharf takes {@code partitioningByTable}, as the table option {@code partitioning}. */
+  public void loadTables(
+      Statement statement, Dialect dialect, Map<String, String> partitioningByTable)
+      throws IOException, SQLException {
     for (String table : listTables()) {
       String files = quotePath(directory.resolve(table).resolve("*.parquet"));
       statement.execute("DROP TABLE IF EXISTS " + table);
-      statement.execute("CREATE TABLE %s (%s)".formatted(table, describeColumns(files)));
+      String options =
+          dialect == Dialect.WHARF && partitioningByTable.containsKey(table)
+              ? " WITH (partitioning = '%s')".formatted(partitioningByTable.get(table))
+              : "";
+      statement.execute("CREATE TABLE %s (%s)%s".formatted(table, describeColumns(files), options));
       switch (dialect) {
         case WHARF -> statement.execute("COPY %s FROM %s (FORMAT parquet)".formatted(table, files));
         case DUCKDB ->

@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       "  version      Shows the version.",
       "  demo         Starts a local cluster, loads data and runs the main job.",
       "  bench        Runs a benchmark scenario against a JDBC URL.",
+      "  bench-bi     Runs the dashboards of a BI tool beside writes, and checks the answers.",
       "  bench-sql    Times TPC-H or another SQL suite against a JDBC URL."
     })
 public final class WharfCommand {

@@ -20,6 +20,7 @@
     <module>wharf-sql</module>
     <module>wharf-exec</module>
     <module>wharf-rpc</module>
+    <module>wharf-protocol</module>
     <module>wharf-worker</module>
     <module>wharf-coordinator</module>
     <module>wharf-iceberg</module>
@@ -69,6 +70,11 @@
       <dependency>
         <groupId>io.wharf</groupId>
         <artifactId>wharf-rpc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.wharf</groupId>
+        <artifactId>wharf-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

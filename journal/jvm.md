@@ -94,5 +94,5 @@ These are single unchecked runs of `mixed` for 24 s and `writers` for 8 s. Two c
 No collector won, so ZGC stays. Huge pages did not speed up single queries measurably, which was a wrong guess.
 
 `writers` is slower than at `11d07ce` with every collector, and by 17% in a profiled pair of 15 s. No added cost exceeds 3% of
-a coordinator's samples: compilation, checking the warehouse id around each write, directory syncs, optimizer passes and `DeletedSet.addMarkers`.
+a coordinator's samples: compilation, checking the warehouse id around each write, directory syncs, optimizer passes and `DeletionVector.addMarkers`.
 In a MERGE, every probe thread measured the build side's strings. Doing so once took it from 21% of a worker's samples, on a busy machine, to 0.4%.

@@ -58,7 +58,7 @@ expression, which the binder refuses. The TPC plans were validated and some were
 `PlanEquivalenceTest` runs random statements, with random false statistics, on simulated tasks, and compares them with a
 nested-loop evaluation of the bound plan. It then replaces every row outside the read set and expects the same result.
 About 23,000 statements showed no difference. Five deliberate faults (the count bug, key filters on anti-joins, a broadcast
-right join, false `coveredByMarkers`, false NOT NULL) were each caught within 700 statements.
+right join, false `coveredByDeletes`, false NOT NULL) were each caught within 700 statements.
 
 The same generator ran 952 statements on a two-worker cluster beside PostgreSQL 18: 890 were equal, PostgreSQL refused 56,
 and 6 were MERGEs that got 21000, which Wharf raises for a repeated match even when no clause acts.

@@ -25,7 +25,7 @@ With the first two fixes, 10,000 scheduler seeds of 3 to 63 workers passed. Duri
 remaining seed after it.
 
 Random seeds are poor at changes of the coordinator list: a planted skip of the old list's confirmation failed 1 seed of 400.
-`FreshnessProverTest` fixes related interleavings instead.
+`ReadBarrierTest` fixes related interleavings instead.
 
 ## Simulated latency
 

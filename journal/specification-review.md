@@ -10,7 +10,7 @@ written the code read it once against the texts below, looking first for wrong a
 |---|---|---|---|
 | `storage.parquet`, the statistics in `ScanFilter`, `Domain` and `ColumnBounds`, `ParquetImportSource` | apache/parquet-format | `c71c5ef`, 2026-12-14 | `parquet.thrift`: statistics, column orders, page indexes, encodings, v2 pages, chunks. `LogicalTypes.md`: numeric, temporal and unsupported types |
 | | apache/arrow | `4e00e0bd17`, 2027-01-01 | `HasCorrectStatistics`, and the writer's name |
-| `wharf-iceberg`, `exec.adopt`, `coordinator.adopt`, `DeletionVectors` | apache/iceberg | `f7ea01160a`, 2026-12-30 | `spec.md`: defaults, evolution, projection, lineage, partitioning, metrics, inheritance, scan planning, delete formats, Parquet types, version 3. `puffin-spec.md`: the vector. `RESTUtil`'s path encoding |
+| `wharf-iceberg`, `exec.adopt`, `coordinator.adopt`, `PuffinFiles` | apache/iceberg | `f7ea01160a`, 2026-12-30 | `spec.md`: defaults, evolution, projection, lineage, partitioning, metrics, inheritance, scan planning, delete formats, Parquet types, version 3. `puffin-spec.md`: the vector. `RESTUtil`'s path encoding |
 | `server.protocol`, start-up settings, COPY's input | postgres/postgres | `c06fff6daf3`, 2027-01-02 | `protocol.sgml`: message flow and SASL. `statement_timeout`. In the backend: start-up options, negotiation, the end of Execute and of COPY, SCRAM's first message, and `recv` for numeric, date, time, interval and arrays |
 | `S3ObjectStore`, `ExportFiles`, `ExternalFiles`, `CommitLog.append` | The S3 service model in boto/botocore | `d5523f5a7`, 2026-12-31 | Conditional puts, ranges, listing, multipart uploads, deletion |
 

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.wharf</groupId>
-      <artifactId>wharf-rpc</artifactId>
+      <artifactId>wharf-protocol</artifactId>
     </dependency>
   </dependencies>
 </project>

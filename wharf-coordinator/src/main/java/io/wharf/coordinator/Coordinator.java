@@ -39,7 +39,7 @@ import io.wharf.rpc.SystemClock;
 import io.wharf.storage.ExportFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import java.util.List;

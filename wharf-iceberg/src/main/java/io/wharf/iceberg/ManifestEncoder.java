@@ -1,10 +1,10 @@
 package io.wharf.iceberg;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.Ranges;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -89,13 +89,13 @@ record ManifestEncoder(
   private StoredManifest writeDeleteManifest(List<FileVersion> files) throws IOException {
     String puffinName = directory.createName(".puffin");
     boolean readsStore = files.stream().anyMatch(file -> !file.deleted().storedVectors().isEmpty());
-    List<DeletionVectors.Entry> entries =
+    List<PuffinFiles.Entry> entries =
         (readsStore
                 ? files.stream()
                     .gather(Gatherers.mapConcurrent(CONCURRENT_VECTOR_READS, this::readVector))
                 : files.stream().map(this::readVector))
             .toList();
-    DeletionVectors.EncodedObject puffin = DeletionVectors.encodeObject(puffinName, entries);
+    PuffinFiles.EncodedObject puffin = PuffinFiles.encodeObject(puffinName, entries);
     directory.store().put(puffinName, puffin.parts());
     long puffinSize = Ranges.computeSize(puffin.parts());
     String name = directory.createName("-deletes.avro");
@@ -124,11 +124,11 @@ record ManifestEncoder(
     return new StoredManifest(writer.toManifestFile(), List.of(name, puffinName));
   }
 
-  private DeletionVectors.Entry readVector(FileVersion version) {
+  private PuffinFiles.Entry readVector(FileVersion version) {
     try {
-      return new DeletionVectors.Entry(
+      return new PuffinFiles.Entry(
           directory.getUri(version.file().objectName()),
-          DeletionVectors.read(directory.store(), version.deleted()));
+          PuffinFiles.read(directory.store(), version.deleted()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

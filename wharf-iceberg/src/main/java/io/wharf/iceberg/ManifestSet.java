@@ -1,7 +1,7 @@
 package io.wharf.iceberg;
 
 import io.wharf.iceberg.ManifestEncoder.StoredManifest;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

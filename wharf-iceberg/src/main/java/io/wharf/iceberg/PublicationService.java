@@ -4,9 +4,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.ErasureBatch;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.model.ErasureBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -83,9 +83,9 @@ final class PublicationService {
           slot.purgeSequence = purgeSequence;
           publisher = new Publisher(store, storeLocation, tableId, executor);
         }
-        // A collector that raised the fence past the snapshot may not have seen the new lease.
+        // A collector that raised the watermark past the snapshot may not have seen the new lease.
         if (publisher.renewLease(table, snapshot.getSequence(), nowMillis)
-            && commits.getFreshSnapshot().getFence(tableId).snapshotSequence()
+            && commits.getFreshSnapshot().getWatermark(tableId).snapshotSequence()
                 > snapshot.getSequence()) {
           publisher = null;
           continue;

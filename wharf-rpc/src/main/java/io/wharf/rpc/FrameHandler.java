@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * that it is paused or cut off, and the calling end closes the connection.
  */
 abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
-  static final int SILENCE_TIMEOUT_SECONDS = 10;
+  static final int HEARTBEAT_TIMEOUT_SECONDS = 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameHandler.class);
 

@@ -67,8 +67,8 @@ final class InboundConnection extends FrameHandler {
   void handleIdleSecond(ChannelHandlerContext context, boolean isFirst) {
     idleSeconds = isFirst ? 1 : idleSeconds + 1;
     if (context.pipeline().get(Handshake.class) != null) {
-      if (idleSeconds >= SILENCE_TIMEOUT_SECONDS) {
-        fail(context, "no handshake for " + SILENCE_TIMEOUT_SECONDS + " s");
+      if (idleSeconds >= HEARTBEAT_TIMEOUT_SECONDS) {
+        fail(context, "no handshake for " + HEARTBEAT_TIMEOUT_SECONDS + " s");
       }
     } else if (runningCount.get() > 0 || receivesRequest || idleSeconds >= IDLE_PING_SECONDS) {
       receivesRequest = false;

@@ -141,15 +141,15 @@ public final class Membership implements AutoCloseable {
     for (WorkerState worker : List.copyOf(workers.values())) {
       // A coordinator that reaches no worker is probably cut off, so that time is no absence.
       boolean countsTick =
-          !reachableMembers.isEmpty() || worker.silentTickCount.get() < SUSPICION_TICKS;
+          !reachableMembers.isEmpty() || worker.missedHeartbeatCount.get() < SUSPICION_TICKS;
       worker.decayLateness();
-      int silentTickCount = worker.silentTickCount.addAndGet(countsTick ? 1 : 0);
-      if (silentTickCount > FORGET_TICKS && !roster.workers().contains(worker.getProcess())) {
+      int missedHeartbeatCount = worker.missedHeartbeatCount.addAndGet(countsTick ? 1 : 0);
+      if (missedHeartbeatCount > FORGET_TICKS && !roster.workers().contains(worker.getProcess())) {
         workers.remove(worker.getAddress());
         continue;
       }
       if (worker.hasPendingProbe
-          && Math.min(silentTickCount, tick - worker.probeTick) >= SUSPICION_TICKS) {
+          && Math.min(missedHeartbeatCount, tick - worker.probeTick) >= SUSPICION_TICKS) {
         worker.hasPendingProbe = false;
         suspect(worker);
       }
@@ -229,11 +229,11 @@ public final class Membership implements AutoCloseable {
     roster.workers().forEach(entry -> entries.put(entry.address(), entry));
     for (WorkerState worker : workers.values()) {
       boolean isCurrent = !worker.suspected && hasRoster(worker);
-      boolean isAbsent = worker.silentTickCount.get() > ABSENCE_TICKS;
+      boolean isAbsent = worker.missedHeartbeatCount.get() > ABSENCE_TICKS;
       if (isAbsent || (isCurrent && worker.isDraining())) {
         if (entries.remove(worker.getAddress()) != null && isAbsent) {
           // Another coordinator may reach the worker and add it again.
-          worker.silentTickCount.set(SUSPICION_TICKS);
+          worker.missedHeartbeatCount.set(SUSPICION_TICKS);
         }
       } else if (isCurrent) {
         entries.put(worker.getAddress(), worker.getProcess());

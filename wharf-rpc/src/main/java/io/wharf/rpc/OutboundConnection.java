@@ -19,7 +19,7 @@ final class OutboundConnection extends FrameHandler {
   private volatile @Nullable String failureReason;
 
   /** For how long calls have been pending without a byte from the peer. */
-  private int silentSeconds;
+  private int unresponsiveSeconds;
 
   OutboundConnection(NodeAddress peer) {
     this.peer = peer;
@@ -61,9 +61,9 @@ final class OutboundConnection extends FrameHandler {
 
   @Override
   void handleIdleSecond(ChannelHandlerContext context, boolean isFirst) {
-    silentSeconds = pendingCalls.isEmpty() ? 0 : isFirst ? 1 : silentSeconds + 1;
-    if (silentSeconds >= SILENCE_TIMEOUT_SECONDS) {
-      fail(context, "no data for " + SILENCE_TIMEOUT_SECONDS + " s");
+    unresponsiveSeconds = pendingCalls.isEmpty() ? 0 : isFirst ? 1 : unresponsiveSeconds + 1;
+    if (unresponsiveSeconds >= HEARTBEAT_TIMEOUT_SECONDS) {
+      fail(context, "no data for " + HEARTBEAT_TIMEOUT_SECONDS + " s");
     }
   }
 
@@ -84,7 +84,7 @@ final class OutboundConnection extends FrameHandler {
   void handleFailure(Channel channel, String reason) {
     failureReason = reason;
     failPendingCalls(
-        reason, authenticatedChannel.isDone() && silentSeconds < SILENCE_TIMEOUT_SECONDS);
+        reason, authenticatedChannel.isDone() && unresponsiveSeconds < HEARTBEAT_TIMEOUT_SECONDS);
   }
 
   @Override

@@ -31,7 +31,7 @@ public final class WorkerState {
   volatile boolean suspected;
 
   /** The detector's ticks since the last reply of any kind. */
-  final AtomicInteger silentTickCount = new AtomicInteger();
+  final AtomicInteger missedHeartbeatCount = new AtomicInteger();
 
   /** The tick at which the last probe was sent, and whether that is unanswered. */
   long probeTick;
@@ -99,7 +99,7 @@ public final class WorkerState {
 
   /** Records a reply to any request, which shows as well as a probe that the worker is alive. */
   public void recordReply() {
-    silentTickCount.set(0);
+    missedHeartbeatCount.set(0);
   }
 
   @Override

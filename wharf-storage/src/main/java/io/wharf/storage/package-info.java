@@ -1,4 +1,4 @@
-/** Object stores, and the descriptors of the immutable objects that make up a table. */
+/** Object stores, and ranged reads of their objects. */
 @NullMarked
 package io.wharf.storage;
 

@@ -3,7 +3,9 @@ package io.wharf.table;
 import com.google.protobuf.ByteString;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableKeys;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.DistinctSketch;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.format.AccessCodec;
 import io.wharf.table.format.ChangeCodec;
@@ -15,8 +17,8 @@ import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.SpanningIndexCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.DistinctSketch;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.GcWatermark;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -34,7 +36,8 @@ public final class CheckpointCodec {
             .addAllSchemaNames(snapshot.getSchemaNames())
             .setCoordinators(ChangeCodec.encodeCoordinators(snapshot.coordinators))
             .addFences(
-                ChangeCodec.encodeFence(new Change.RaiseFence(null, snapshot.warehouseFence)));
+                ChangeCodec.encodeWatermark(
+                    new Change.RaiseWatermark(null, snapshot.warehouseWatermark)));
     snapshot.getTables().forEach(table -> checkpoint.addTables(encodeTable(table)));
     snapshot.getViews().forEach(view -> checkpoint.addViews(DefinitionCodec.encodeView(view)));
     snapshot
@@ -43,9 +46,10 @@ public final class CheckpointCodec {
         .forEach(change -> checkpoint.addAccess(AccessCodec.encode(change)));
     snapshot.reservations.forEach(
         reservation -> checkpoint.addReservations(DefinitionCodec.encodeReservation(reservation)));
-    snapshot.tableFences.forEach(
-        (tableId, fence) ->
-            checkpoint.addFences(ChangeCodec.encodeFence(new Change.RaiseFence(tableId, fence))));
+    snapshot.tableWatermarks.forEach(
+        (tableId, watermark) ->
+            checkpoint.addFences(
+                ChangeCodec.encodeWatermark(new Change.RaiseWatermark(tableId, watermark))));
     checkpoint.addAllResults(IdempotencyCodec.encodeKeys(snapshot.idempotencyKeys));
     snapshot.erasures.forEach(
         (tableId, batches) -> checkpoint.addErasures(ErasureCodec.encodeBatches(tableId, batches)));
@@ -79,11 +83,11 @@ public final class CheckpointCodec {
           editor.erasures.plus(stored.getTableId(), ErasureCodec.decodeBatches(stored));
     }
     for (Stored.Fence stored : checkpoint.getFencesList()) {
-      Fence fence = ChangeCodec.decodeFence(stored).fence();
+      GcWatermark watermark = ChangeCodec.decodeWatermark(stored).watermark();
       if (stored.hasTableId()) {
-        editor.tableFences = editor.tableFences.plus(stored.getTableId(), fence);
+        editor.tableWatermarks = editor.tableWatermarks.plus(stored.getTableId(), watermark);
       } else {
-        editor.warehouseFence = fence;
+        editor.warehouseWatermark = watermark;
       }
     }
     editor.idempotencyKeys =
@@ -146,7 +150,7 @@ public final class CheckpointCodec {
               FileCodec.decodeFile(file.getFile()),
               file.getFirstRowId(),
               file.getDataSequence(),
-              DeletedSets.compact(FileCodec.decodePositions(file.getDeleted())),
+              DeletionVectorOperations.compact(FileCodec.decodePositions(file.getDeleted())),
               true),
           file.getFirstDeleteMillis());
     }

@@ -2,14 +2,14 @@ package io.wharf.table;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.storage.DataFile;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.format.PackedStatistics;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Ordering;
 import io.wharf.type.PhysicalType;
-import io.wharf.type.PrefixKeys;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
+import io.wharf.vector.PrefixKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.table.model.ErasureBatch;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -2,11 +2,11 @@ package io.wharf.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
-import io.wharf.type.Domain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -280,7 +280,7 @@ final class FileIndex {
             new DataFile(0, "", 0, 0, List.of(), List.of(), List.of()),
             0,
             0,
-            DeletedSet.EMPTY,
+            DeletionVector.EMPTY,
             true);
 
     /** The chunks that have received a file, and so need new bounds. */

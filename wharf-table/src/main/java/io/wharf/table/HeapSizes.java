@@ -1,9 +1,12 @@
 package io.wharf.table;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.format.PackedStatistics;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.PositionDeleteDigest;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +23,9 @@ public final class HeapSizes {
   private static final int VECTOR_REFERENCE_BYTES = 56;
   private static final int MAP_ENTRY_BYTES = 96;
 
-  /** An entry of {@link CommitRecord#markedFiles}, and a hash of its {@link MarkerDigest}. */
+  /**
+   * An entry of {@link CommitRecord#markedFiles}, and a hash of its {@link PositionDeleteDigest}.
+   */
   private static final int MARKED_FILE_BYTES = 20;
 
   private HeapSizes() {}
@@ -56,7 +61,7 @@ public final class HeapSizes {
     if (older == newer) {
       return 0;
     }
-    DeletedSet deleted = older.deleted();
+    DeletionVector deleted = older.deleted();
     if (newer == null || older.file() != newer.file()) {
       return FILE_VERSION_BYTES + estimateDescriptor(older.file()) + estimatePositions(deleted);
     }
@@ -81,9 +86,11 @@ public final class HeapSizes {
   private static long estimateTableChange(Change.TableChange change) {
     return switch (change) {
       case Change.WriteRows write ->
-          estimateDescriptors(write.addedFiles()) + estimateMarkers(write.markers());
+          estimateDescriptors(write.addedFiles())
+              + estimatePositionDeletes(write.positionDeletes());
       case Change.Rewrite rewrite ->
-          estimateDescriptors(rewrite.outputs()) + estimateMarkers(rewrite.carriedMarkers());
+          estimateDescriptors(rewrite.outputs())
+              + estimatePositionDeletes(rewrite.carriedDeletes());
       case Change.RecordVerification verification -> estimateDescriptors(verification.files());
       case Change.Fold fold -> VECTOR_REFERENCE_BYTES + estimatePositions(fold.replaced());
       case Change.ReplaceIndexes(_, _, var added) ->
@@ -92,19 +99,19 @@ public final class HeapSizes {
     };
   }
 
-  private static long estimateMarkers(Map<Long, DeletedSet> markers) {
-    return markers instanceof PackedFileMap<DeletedSet> packed
+  private static long estimatePositionDeletes(Map<Long, DeletionVector> positionDeletes) {
+    return positionDeletes instanceof PackedFileMap<DeletionVector> packed
         ? packed.getHeapBytes()
-        : markers.values().stream()
+        : positionDeletes.values().stream()
             .mapToLong(positions -> MAP_ENTRY_BYTES + estimatePositions(positions))
             .sum();
   }
 
-  private static long estimatePositions(DeletedSet positions) {
+  private static long estimatePositions(DeletionVector positions) {
     return positions.estimateInlineBytes() + estimateVectors(positions);
   }
 
-  private static long estimateVectors(DeletedSet positions) {
+  private static long estimateVectors(DeletionVector positions) {
     return (long) VECTOR_REFERENCE_BYTES * positions.storedVectors().size();
   }
 

@@ -1,8 +1,8 @@
 package io.wharf.table;
 
-import io.wharf.type.Domain;
-import io.wharf.type.PrefixKeys;
+import io.wharf.statistics.Domain;
 import io.wharf.type.Type;
+import io.wharf.vector.PrefixKeys;
 
 /** A {@link Domain} as closed ranges of {@link PrefixKeys}. */
 record KeyRanges(int fieldId, Domain domain, long[] lows, long[] highs, boolean exact) {

@@ -1,6 +1,6 @@
 package io.wharf.table;
 
-import io.wharf.storage.DataFile;
+import io.wharf.storage.file.DataFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

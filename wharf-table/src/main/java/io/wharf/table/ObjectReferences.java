@@ -1,11 +1,14 @@
 package io.wharf.table;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.ScanRead;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +47,17 @@ public final class ObjectReferences {
     switch (change) {
       case Change.WriteRows write -> {
         write.addedFiles().forEach(visitor::acceptFile);
-        write.markers().values().forEach(markers -> visitPositions(markers, visitor));
+        write
+            .positionDeletes()
+            .values()
+            .forEach(positionDeletes -> visitPositions(positionDeletes, visitor));
       }
       case Change.Rewrite rewrite -> {
         rewrite.outputs().forEach(visitor::acceptFile);
-        rewrite.carriedMarkers().values().forEach(markers -> visitPositions(markers, visitor));
+        rewrite
+            .carriedDeletes()
+            .values()
+            .forEach(positionDeletes -> visitPositions(positionDeletes, visitor));
         visitor.accept(rewrite.positionMapName());
       }
       case Change.Fold fold -> visitor.acceptVector(fold.vector());
@@ -70,7 +79,7 @@ public final class ObjectReferences {
           Change.Truncate _,
           Change.RecordVerification _,
           Change.Release _,
-          Change.RaiseFence _,
+          Change.RaiseWatermark _,
           Change.Erase _,
           Change.AdvancePurge _,
           Change.ProposeCoordinators _,
@@ -89,7 +98,7 @@ public final class ObjectReferences {
     }
   }
 
-  private static void visitPositions(DeletedSet positions, Visitor visitor) {
+  private static void visitPositions(DeletionVector positions, Visitor visitor) {
     positions.storedVectors().forEach(visitor::acceptVector);
   }
 }

@@ -2,8 +2,8 @@ package io.wharf.table;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Arrays;
@@ -17,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * An immutable map by file id in a few arrays. The log keeps tens of thousands of recent commits,
- * and in hash maps of bitmaps each of their markers would be a dozen objects to collect.
+ * and in hash maps of bitmaps each of their position deletes would be a dozen objects to collect.
  */
 final class PackedFileMap<V> extends AbstractMap<Long, V> {
   private static final int MIN_FILE_COUNT = 4;
@@ -45,25 +45,27 @@ final class PackedFileMap<V> extends AbstractMap<Long, V> {
   }
 
   /**
-   * Returns a map that equals {@code markers}: itself, unless it has few positions in many files.
+   * Returns a map that equals {@code positionDeletes}: itself, unless it has few positions in many
+   * files.
    */
-  static Map<Long, DeletedSet> packMarkers(Map<Long, DeletedSet> markers) {
+  static Map<Long, DeletionVector> packPositionDeletes(Map<Long, DeletionVector> positionDeletes) {
     long positionCount = 0;
-    for (DeletedSet marked : markers.values()) {
+    for (DeletionVector marked : positionDeletes.values()) {
       if (!marked.storedVectors().isEmpty()) {
-        return markers;
+        return positionDeletes;
       }
       positionCount += marked.cardinality();
     }
-    if (markers.size() < MIN_FILE_COUNT
-        || positionCount > (long) MAX_POSITIONS_PER_FILE * markers.size()) {
-      return markers;
+    if (positionDeletes.size() < MIN_FILE_COUNT
+        || positionCount > (long) MAX_POSITIONS_PER_FILE * positionDeletes.size()) {
+      return positionDeletes;
     }
-    long[] fileIds = sortIds(markers);
+    long[] fileIds = sortIds(positionDeletes);
     int[] offsets = new int[fileIds.length + 1];
     int[] positions = new int[Math.toIntExact(positionCount)];
     for (int index = 0; index < fileIds.length; index++) {
-      int[] marked = requireNonNull(markers.get(fileIds[index])).inlinePositions().toArray();
+      int[] marked =
+          requireNonNull(positionDeletes.get(fileIds[index])).inlinePositions().toArray();
       System.arraycopy(marked, 0, positions, offsets[index], marked.length);
       offsets[index + 1] = offsets[index] + marked.length;
     }
@@ -71,7 +73,7 @@ final class PackedFileMap<V> extends AbstractMap<Long, V> {
         fileIds,
         Integer.BYTES * (offsets.length + positionCount),
         index ->
-            DeletedSet.of(
+            DeletionVector.of(
                 RoaringBitmap.bitmapOf(
                     Arrays.copyOfRange(positions, offsets[index], offsets[index + 1]))));
   }

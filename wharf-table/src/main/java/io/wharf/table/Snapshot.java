@@ -3,8 +3,14 @@ package io.wharf.table;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.ViewDefinition;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Coordinators;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.Reservation;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,12 +30,12 @@ public final class Snapshot {
   final long sequence;
   final long timestampMillis;
   final String committer;
-  final Namespace namespace;
+  final RelationNames namespace;
   final AccessControl access;
   final PMap<Long, TableState> tables;
   final List<Reservation> reservations;
-  final Fence warehouseFence;
-  final PMap<Long, Fence> tableFences;
+  final GcWatermark warehouseWatermark;
+  final PMap<Long, GcWatermark> tableWatermarks;
   final Coordinators coordinators;
   final PMap<Long, List<ErasureBatch>> erasures;
   final IdempotencyKeys idempotencyKeys;
@@ -44,12 +50,12 @@ public final class Snapshot {
     sequence = -1;
     timestampMillis = 0;
     committer = "";
-    namespace = Namespace.EMPTY;
+    namespace = RelationNames.EMPTY;
     access = AccessControl.INITIAL;
     tables = TreePMap.empty();
     reservations = List.of();
-    warehouseFence = Fence.NONE;
-    tableFences = TreePMap.empty();
+    warehouseWatermark = GcWatermark.NONE;
+    tableWatermarks = TreePMap.empty();
     coordinators = Coordinators.NONE;
     erasures = TreePMap.empty();
     idempotencyKeys = IdempotencyKeys.EMPTY;
@@ -64,8 +70,8 @@ public final class Snapshot {
     access = editor.access;
     tables = editor.tables;
     reservations = editor.reservations;
-    warehouseFence = editor.warehouseFence;
-    tableFences = editor.tableFences;
+    warehouseWatermark = editor.warehouseWatermark;
+    tableWatermarks = editor.tableWatermarks;
     coordinators = editor.coordinators;
     erasures = editor.erasures;
     idempotencyKeys = editor.idempotencyKeys;
@@ -117,13 +123,13 @@ public final class Snapshot {
 
   /** Returns null if there is no such table. */
   public @Nullable TableState findTable(String schemaName, String name) {
-    Long tableId = namespace.tableIds().get(new Namespace.RelationName(schemaName, name));
+    Long tableId = namespace.tableIds().get(new RelationNames.RelationName(schemaName, name));
     return tableId == null ? null : tables.get(tableId);
   }
 
   /** Returns null if there is no such view. */
   public @Nullable ViewDefinition findView(String schemaName, String name) {
-    return namespace.views().get(new Namespace.RelationName(schemaName, name));
+    return namespace.views().get(new RelationNames.RelationName(schemaName, name));
   }
 
   public IdempotencyKeys getIdempotencyKeys() {
@@ -154,17 +160,17 @@ public final class Snapshot {
     return erasures.getOrDefault(tableId, List.of());
   }
 
-  public Fence getWarehouseFence() {
-    return warehouseFence;
+  public GcWatermark getWarehouseWatermark() {
+    return warehouseWatermark;
   }
 
-  public Fence getFence(long tableId) {
-    return warehouseFence.raiseTo(tableFences.getOrDefault(tableId, Fence.NONE));
+  public GcWatermark getWatermark(long tableId) {
+    return warehouseWatermark.raiseTo(tableWatermarks.getOrDefault(tableId, GcWatermark.NONE));
   }
 
   /** Throws 72000 if, as of this snapshot, the table's version {@code oldSequence} has expired. */
   public void requireRetained(long tableId, long oldSequence) {
-    long oldestSequence = getFence(tableId).snapshotSequence();
+    long oldestSequence = getWatermark(tableId).snapshotSequence();
     if (oldSequence < oldestSequence) {
       throw WharfException.format(
           SqlState.SNAPSHOT_TOO_OLD,

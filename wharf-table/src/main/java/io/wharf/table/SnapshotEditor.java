@@ -6,10 +6,20 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
-import io.wharf.table.access.Securable;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.Coordinators;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.PositionDeleteDigest;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.Securable;
+import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,12 +37,12 @@ public final class SnapshotEditor {
   long sequence;
   long timestampMillis;
   String committer;
-  Namespace namespace;
+  RelationNames namespace;
   AccessControl access;
   PMap<Long, TableState> tables;
   List<Reservation> reservations;
-  Fence warehouseFence;
-  PMap<Long, Fence> tableFences;
+  GcWatermark warehouseWatermark;
+  PMap<Long, GcWatermark> tableWatermarks;
   Coordinators coordinators;
   PMap<Long, List<ErasureBatch>> erasures;
   IdempotencyKeys idempotencyKeys;
@@ -47,8 +57,8 @@ public final class SnapshotEditor {
     access = base.access;
     tables = base.tables;
     reservations = base.reservations;
-    warehouseFence = base.warehouseFence;
-    tableFences = base.tableFences;
+    warehouseWatermark = base.warehouseWatermark;
+    tableWatermarks = base.tableWatermarks;
     coordinators = base.coordinators;
     erasures = base.erasures;
     idempotencyKeys = base.idempotencyKeys;
@@ -95,25 +105,25 @@ public final class SnapshotEditor {
         position,
         timestampMillis,
         summary,
-        changes.stream().map(SnapshotEditor::packMarkers).toList(),
+        changes.stream().map(SnapshotEditor::packPositionDeletes).toList(),
         PackedFileMap.packFiles(markedFiles),
-        MarkerDigest.of(changes),
+        PositionDeleteDigest.of(changes),
         null);
   }
 
-  private static Change packMarkers(Change change) {
+  private static Change packPositionDeletes(Change change) {
     return change instanceof Change.WriteRows write
         ? new Change.WriteRows(
             write.tableId(),
             write.schemaVersion(),
             write.addedFiles(),
-            PackedFileMap.packMarkers(write.markers()))
+            PackedFileMap.packPositionDeletes(write.positionDeletes()))
         : change;
   }
 
   /** Records a refusal that no other submission of the statement may overturn. */
   public CommitRecord applyRefusal(
-      int position, StatementSummary summary, CommitOutcome.Refused refusal) {
+      int position, StatementSummary summary, CommitOutcome.Aborted refusal) {
     return new CommitRecord(
         sequence,
         position,
@@ -121,7 +131,7 @@ public final class SnapshotEditor {
         summary,
         List.of(),
         Map.of(),
-        MarkerDigest.of(List.of()),
+        PositionDeleteDigest.of(List.of()),
         refusal);
   }
 
@@ -166,7 +176,7 @@ public final class SnapshotEditor {
           putTable(getTable(replace.tableId()).replaceIndexes(replace));
       case Change.Reserve(Reservation reservation) -> reserve(reservation);
       case Change.Release(UUID ownerId) -> release(ownerId);
-      case Change.RaiseFence raise -> raiseFence(raise);
+      case Change.RaiseWatermark raise -> raiseWatermark(raise);
       case Change.ProposeCoordinators(List<String> proposed) ->
           coordinators = new Coordinators(coordinators.active(), proposed);
       case Change.ActivateCoordinators(Coordinators expected) -> {
@@ -185,7 +195,7 @@ public final class SnapshotEditor {
       case VIEW ->
           namespace
               .views()
-              .containsKey(new Namespace.RelationName(object.schemaName(), object.name()));
+              .containsKey(new RelationNames.RelationName(object.schemaName(), object.name()));
       case FUTURE_RELATIONS ->
           access.findRole(object.name()) != null
               && (object.schemaName().isEmpty()
@@ -216,7 +226,7 @@ public final class SnapshotEditor {
       TableKind.TOMBSTONE_KINDS.forEach(kind -> tables = tables.minus(kind.getTableId(tableId)));
     }
     if (erasures.containsKey(tableId)) {
-      tableFences = tableFences.plus(tableId, new Fence(sequence, sequence));
+      tableWatermarks = tableWatermarks.plus(tableId, new GcWatermark(sequence, sequence));
       advancePurge(new Change.AdvancePurge(tableId, ErasureBatch.State.CLOSED, sequence, 0, 0));
       advancePurge(new Change.AdvancePurge(tableId, ErasureBatch.State.REWRITTEN, sequence, 0, 0));
     }
@@ -339,21 +349,22 @@ public final class SnapshotEditor {
     }
   }
 
-  private void raiseFence(Change.RaiseFence raise) {
-    Fence fence = raise.fence().limitTo(sequence);
+  private void raiseWatermark(Change.RaiseWatermark raise) {
+    GcWatermark watermark = raise.watermark().limitTo(sequence);
     for (Reservation reservation : reservations) {
-      fence = fence.limitTo(reservation.startSequence());
+      watermark = watermark.limitTo(reservation.startSequence());
     }
     Long tableId = raise.tableId();
     if (tableId != null) {
-      tableFences =
-          tableFences.plus(tableId, fence.raiseTo(tableFences.getOrDefault(tableId, Fence.NONE)));
+      tableWatermarks =
+          tableWatermarks.plus(
+              tableId, watermark.raiseTo(tableWatermarks.getOrDefault(tableId, GcWatermark.NONE)));
       return;
     }
-    warehouseFence = warehouseFence.raiseTo(fence);
-    for (Map.Entry<Long, Fence> entry : tableFences.entrySet()) {
-      if (warehouseFence.raiseTo(entry.getValue()).equals(warehouseFence)) {
-        tableFences = tableFences.minus(entry.getKey());
+    warehouseWatermark = warehouseWatermark.raiseTo(watermark);
+    for (Map.Entry<Long, GcWatermark> entry : tableWatermarks.entrySet()) {
+      if (warehouseWatermark.raiseTo(entry.getValue()).equals(warehouseWatermark)) {
+        tableWatermarks = tableWatermarks.minus(entry.getKey());
       }
     }
     idempotencyKeys = idempotencyKeys.removeExpired(timestampMillis);

@@ -3,16 +3,17 @@ package io.wharf.table;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.DistinctSketch;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.table.format.FileCodec;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.DistinctSketch;
-import io.wharf.type.Ordering;
+import io.wharf.table.model.Change;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -53,7 +54,10 @@ final class TableEditor {
           write.schemaVersion());
     }
     write.addedFiles().forEach(file -> addFile(file, true));
-    write.markers().forEach((fileId, markers) -> markedFiles.put(fileId, mark(fileId, markers)));
+    write
+        .positionDeletes()
+        .forEach(
+            (fileId, positionDeletes) -> markedFiles.put(fileId, mark(fileId, positionDeletes)));
     return build();
   }
 
@@ -61,7 +65,7 @@ final class TableEditor {
   TableState rewrite(Change.Rewrite rewrite) {
     rewrite.inputFileIds().forEach(files::remove);
     rewrite.outputs().forEach(file -> addFile(file, false));
-    rewrite.carriedMarkers().forEach(this::mark);
+    rewrite.carriedDeletes().forEach(this::mark);
     TableState next = build();
     if (next.getLiveRowCount() != base.getLiveRowCount()) {
       throw new IllegalArgumentException(
@@ -75,7 +79,7 @@ final class TableEditor {
     files.update(
         fold.fileId(),
         timestampMillis,
-        file -> withDeleted(file, DeletedSets.fold(file.deleted(), fold)));
+        file -> withDeleted(file, DeletionVectorOperations.fold(file.deleted(), fold)));
     return build();
   }
 
@@ -127,7 +131,7 @@ final class TableEditor {
       long firstRowId = isCommitted() ? nextRowId : FileVersion.UNASSIGNED;
       nextRowId = Math.addExact(nextRowId, file.rowCount());
       index(
-          new FileVersion(file, firstRowId, sequence, DeletedSet.EMPTY, isCommitted()),
+          new FileVersion(file, firstRowId, sequence, DeletionVector.EMPTY, isCommitted()),
           0,
           hasNewRows);
     }
@@ -165,22 +169,24 @@ final class TableEditor {
         firstDeleteMillis);
   }
 
-  private DataFile mark(long fileId, DeletedSet markers) {
+  private DataFile mark(long fileId, DeletionVector positionDeletes) {
     FileVersion previous =
         files.update(
-            fileId, timestampMillis, file -> withDeleted(file, file.deleted().addMarkers(markers)));
-    if (previous == null || markers.cardinality() > previous.getLiveRowCount()) {
+            fileId,
+            timestampMillis,
+            file -> withDeleted(file, file.deleted().addMarkers(positionDeletes)));
+    if (previous == null || positionDeletes.cardinality() > previous.getLiveRowCount()) {
       throw WharfException.format(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access: file %d of table \"%s\" lacks the %d rows to delete",
           fileId,
           definition.name(),
-          markers.cardinality());
+          positionDeletes.cardinality());
     }
     return previous.file();
   }
 
-  private FileVersion withDeleted(FileVersion file, DeletedSet deleted) {
+  private FileVersion withDeleted(FileVersion file, DeletionVector deleted) {
     return new FileVersion(
         file.file(), file.firstRowId(), file.dataSequence(), deleted, isCommitted());
   }

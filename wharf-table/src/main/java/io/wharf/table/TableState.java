@@ -2,12 +2,13 @@ package io.wharf.table;
 
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
+import io.wharf.table.model.Change;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One table in one snapshot. Immutable. Invariant: every file has at least one live row. */
 public final class TableState {
-  /** A file whose deleted set has more stored vectors than this should be folded. */
+  /** A file whose deletion vector has more stored vectors than this should be folded. */
   public static final int MAX_STORED_VECTORS = 4;
 
-  /** A file whose deleted set has more inline positions than this should be folded. */
+  /** A file whose deletion vector has more inline positions than this should be folded. */
   public static final int MAX_INLINE_POSITIONS = 4096;
 
   /** The inline positions of a table may take this much heap, and more for each file. */
@@ -200,7 +201,7 @@ public final class TableState {
     List<Candidate> candidates = new ArrayList<>();
     long totalBytes = 0;
     for (FileVersion file : getFiles()) {
-      DeletedSet deleted = file.deleted();
+      DeletionVector deleted = file.deleted();
       if (deleted.storedVectors().size() > MAX_STORED_VECTORS
           || deleted.getInlineCardinality() > MAX_INLINE_POSITIONS) {
         selected.add(file);

@@ -1,6 +1,6 @@
 /**
  * The state of a warehouse as immutable values. A {@link io.wharf.table.Snapshot} is the result of
- * applying the {@link io.wharf.table.Change}s of every log entry up to its sequence.
+ * applying the {@link io.wharf.table.model.Change}s of every log entry up to its sequence.
  *
  * <pre>
  * format   values to and from Protocol Buffers

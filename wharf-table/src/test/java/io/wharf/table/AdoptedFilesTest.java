@@ -2,9 +2,10 @@ package io.wharf.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.storage.Adoption;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
+import io.wharf.storage.file.Adoption;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.model.Change;
 import io.wharf.table.testing.TestNode;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -33,7 +34,7 @@ class AdoptedFilesTest {
                 TestNode.TABLE_ID,
                 1,
                 List.of(),
-                Map.of(102L, DeletedSet.of(RoaringBitmap.bitmapOf(0))))));
+                Map.of(102L, DeletionVector.of(RoaringBitmap.bitmapOf(0))))));
 
     TableState restored =
         CheckpointCodec.decode("checkpoint", CheckpointCodec.encode(node.log.getLatest()))

@@ -2,12 +2,18 @@ package io.wharf.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.table.access.Securable;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Stored;
-import io.wharf.type.Domain;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Coordinators;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.ScanRead;
+import io.wharf.table.model.Securable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -47,7 +53,7 @@ class ChangeEncodingTest {
         "a201100a0b0a06534348454d411a0173220172");
     assertEncoding(new Change.Truncate(7), "510700000000000000");
     assertEncoding(
-        new Change.Fold(7, 8, DeletedSet.of(VECTOR), VECTOR),
+        new Change.Fold(7, 8, DeletionVector.of(VECTOR), VECTOR),
         "622a090700000000000000121409080000000000000012090a01761004181420031a090a01761004"
             + "18142003");
     assertEncoding(
@@ -59,7 +65,8 @@ class ChangeEncodingTest {
             + "0000000010021a1c080112080a06424947494e541a0c0a02080a10011a02080c2001200122020109"
             + "2a016b");
     assertEncoding(new Change.Release(OWNER_ID), "7212090100000000000000110200000000000000");
-    assertEncoding(new Change.RaiseFence(7L, new Fence(3, 2)), "7a0d09070000000000000010031802");
+    assertEncoding(
+        new Change.RaiseWatermark(7L, new GcWatermark(3, 2)), "7a0d09070000000000000010031802");
     assertEncoding(
         new Change.AdvancePurge(7, ErasureBatch.State.REWRITTEN, 3, 4, 5),
         "92011a090700000000000000120952455752495454454e180320042805");

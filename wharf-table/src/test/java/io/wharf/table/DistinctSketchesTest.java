@@ -2,10 +2,11 @@ package io.wharf.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.storage.DataFile;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.DistinctSketch;
+import io.wharf.storage.file.DataFile;
+import io.wharf.table.model.Change;
 import io.wharf.table.testing.TestNode;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.DistinctSketch;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

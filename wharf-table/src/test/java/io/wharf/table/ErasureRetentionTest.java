@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

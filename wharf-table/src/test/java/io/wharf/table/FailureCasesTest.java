@@ -7,10 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.CommitOutcome.Committed;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.CommitOutcome.Committed;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.InterceptingStore.Call;
 import io.wharf.table.testing.InterceptingStore.Operation;
@@ -193,7 +194,7 @@ class FailureCasesTest {
 
     CommitOutcome outcome = outcomes.isEmpty() ? writer.commit(merge) : outcomes.getFirst();
     boolean commits = commitPoint.equals("before fence");
-    // A commit keeps the data file, but not the vector, whose markers it translated.
+    // A commit keeps the data file, but not the vector, whose position deletes it translated.
     assertThat(report.objects()).hasSize(commits ? 1 : 2);
     if (!commits) {
       assertRefused(outcome, SqlState.SNAPSHOT_TOO_OLD);

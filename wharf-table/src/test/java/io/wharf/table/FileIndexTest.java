@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
-import io.wharf.type.Ordering;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.table.model.Change;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,14 +46,15 @@ class FileIndexTest {
     Map<Snapshot, List<DataFile>> versions = new LinkedHashMap<>();
     for (int fileId = 1; fileId <= 400; fileId++) {
       DataFile file = createFile(fileId, type, random);
-      Map<Long, DeletedSet> markers =
+      Map<Long, DeletionVector> positionDeletes =
           fileId > 1 && random.nextInt(3) == 0
               ? Map.of(
                   liveFiles.remove(random.nextInt(liveFiles.size())).id(),
-                  DeletedSet.of(RoaringBitmap.bitmapOfRange(0, ROW_COUNT)))
+                  DeletionVector.of(RoaringBitmap.bitmapOfRange(0, ROW_COUNT)))
               : Map.of();
       liveFiles.add(file);
-      snapshot = snapshot.overlay(List.of(new Change.WriteRows(1, 1, List.of(file), markers)));
+      snapshot =
+          snapshot.overlay(List.of(new Change.WriteRows(1, 1, List.of(file), positionDeletes)));
       versions.put(snapshot, List.copyOf(liveFiles));
     }
 

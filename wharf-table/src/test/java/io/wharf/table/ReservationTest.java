@@ -2,7 +2,9 @@ package io.wharf.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.type.Domain;
+import io.wharf.statistics.Domain;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.ScanRead;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;

@@ -1,4 +1,4 @@
-/** SQL types, scalar values, their ordering, and sets of values for pruning. */
+/** SQL types, scalar values and their arithmetic. */
 @NullMarked
 package io.wharf.type;
 

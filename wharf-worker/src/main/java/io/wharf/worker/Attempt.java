@@ -3,19 +3,19 @@ package io.wharf.worker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.OperatorFigures;
 import io.wharf.exec.pipeline.OperatorProfiler;
+import io.wharf.exec.pipeline.OperatorStatistics;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.scan.MorselClaims;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.exec.scan.TableScan;
 import io.wharf.exec.spill.SpillQuota;
-import io.wharf.exec.task.TaskContext;
 import io.wharf.memory.MemoryPool;
-import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.protocol.task.StatementContext;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.vector.BatchSource;
-import io.wharf.worker.protocol.StatementContext;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -111,9 +111,9 @@ final class Attempt implements TaskContext {
     return profiler;
   }
 
-  List<OperatorFigures> getOperatorFigures() {
+  List<OperatorStatistics> getOperatorStatistics() {
     OperatorProfiler current = profiler;
-    return current == null ? List.of() : current.getFigures();
+    return current == null ? List.of() : current.getStatistics();
   }
 
   ScanStatistics getScanStatistics() {

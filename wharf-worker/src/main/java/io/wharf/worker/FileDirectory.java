@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.protocol.task.FileDescriptor;
+import io.wharf.protocol.task.FileList;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.vector.Hashing;
-import io.wharf.worker.protocol.FileDescriptor;
-import io.wharf.worker.protocol.FileList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -169,7 +169,7 @@ final class FileDirectory {
         return entry.version();
       }
     }
-    DeletedSet deleted = list.newDeletedSets().get(fileId);
+    DeletionVector deleted = list.newDeletionVectors().get(fileId);
     if (newest == null || deleted == null) {
       return null;
     }
@@ -186,7 +186,7 @@ final class FileDirectory {
   /**
    * Returns the version that {@code addedPositions[start, end)} complete, or null if no cached one
    * is recent enough. The known and the added positions are all deleted in that version, so they
-   * are its deleted set if their number is right.
+   * are its deletion vector if their number is right.
    */
   private @Nullable FileVersion deriveVersion(FileList list, int start, int end) {
     int index = list.getChangedFileIndex(start);
@@ -213,7 +213,7 @@ final class FileDirectory {
     if (missingCount > 0) {
       return null;
     }
-    DeletedSet deleted = known.deleted().union(DeletedSet.of(added));
+    DeletionVector deleted = known.deleted().union(DeletionVector.of(added));
     FileVersion version =
         new FileVersion(known.file(), known.firstRowId(), known.dataSequence(), deleted, true);
     addVersion(version, base.byteCount());

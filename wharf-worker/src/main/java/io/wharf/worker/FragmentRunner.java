@@ -2,19 +2,19 @@ package io.wharf.worker;
 
 import io.wharf.exec.scan.KeySetStore;
 import io.wharf.exec.write.DataFileWriter;
-import io.wharf.exec.write.MarkerWriter;
+import io.wharf.exec.write.PositionDeleteWriter;
 import io.wharf.exec.write.WriteContext;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
+import io.wharf.protocol.task.ExchangeOutput;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.protocol.task.TaskOutput;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
-import io.wharf.worker.protocol.ExchangeOutput;
-import io.wharf.worker.protocol.RunTask;
-import io.wharf.worker.protocol.TaskOutput;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,8 +62,8 @@ final class FragmentRunner {
           yield new TaskOutput.Written(writer.finish().join(), rowCount.sum());
         }
       }
-      case Fragment.ToMarkers destination -> {
-        MarkerWriter writer = new MarkerWriter(destination, columns, writeContext);
+      case Fragment.ToPositionDeletes destination -> {
+        PositionDeleteWriter writer = new PositionDeleteWriter(destination, columns, writeContext);
         execute(() -> List.of(writer.createSink()));
         yield new TaskOutput.Marked(writer.finish(), rowCount.sum());
       }
@@ -79,7 +79,7 @@ final class FragmentRunner {
     }
     try {
       destination
-          .keySources()
+          .dynamicFilterSources()
           .forEach(
               source ->
                   builders.put(

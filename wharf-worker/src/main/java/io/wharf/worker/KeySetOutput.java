@@ -4,9 +4,9 @@ import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetBuilder;
 import io.wharf.exec.scan.KeySetStore;
 import io.wharf.memory.MemoryPool;
+import io.wharf.protocol.task.RunTask;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.vector.BatchSink;
-import io.wharf.worker.protocol.RunTask;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,13 +21,14 @@ final class KeySetOutput implements AutoCloseable {
 
   private static final int MIN_INLINE_KEYS = 1 << 10;
 
-  private final Fragment.KeySource source;
+  private final Fragment.DynamicFilterSource source;
   private final RunTask task;
   private final KeySetStore store;
   private final KeySetBuilder builder;
   private final Queue<byte[]> runs = new ConcurrentLinkedQueue<>();
 
-  KeySetOutput(Fragment.KeySource source, RunTask task, KeySetStore store, MemoryPool memoryPool) {
+  KeySetOutput(
+      Fragment.DynamicFilterSource source, RunTask task, KeySetStore store, MemoryPool memoryPool) {
     this.source = source;
     this.task = task;
     this.store = store;

@@ -1,6 +1,6 @@
 package io.wharf.worker;
 
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.vector.BatchSource;
 
 /**

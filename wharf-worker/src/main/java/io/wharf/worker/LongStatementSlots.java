@@ -1,7 +1,7 @@
 package io.wharf.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.wharf.exec.pipeline.CpuAccount;
+import io.wharf.exec.morsel.CpuAccount;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

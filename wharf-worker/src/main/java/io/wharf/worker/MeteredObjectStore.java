@@ -1,9 +1,9 @@
 package io.wharf.worker;
 
+import io.wharf.protocol.admin.NodeReport.StoreCalls;
+import io.wharf.protocol.admin.NodeReport.StoreOperation;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
-import io.wharf.worker.protocol.NodeReport.StoreCalls;
-import io.wharf.worker.protocol.NodeReport.StoreOperation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

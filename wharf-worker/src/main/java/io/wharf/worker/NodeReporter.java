@@ -1,9 +1,9 @@
 package io.wharf.worker;
 
 import io.wharf.exec.spill.SpillCounter;
+import io.wharf.protocol.admin.NodeReport;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.RpcNode;
-import io.wharf.worker.protocol.NodeReport;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;

@@ -3,7 +3,7 @@ package io.wharf.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
@@ -29,30 +29,30 @@ import org.jspecify.annotations.Nullable;
  * through the coordinators. Thread-safe.
  *
  * <p>Invariant: a call is relayed only after the store has answered no call of this node for {@link
- * #SILENCE_TIMEOUT_MILLIS}, so a store that is merely slow or throttles requests sends no traffic
+ * #HEARTBEAT_TIMEOUT_MILLIS}, so a store that is merely slow or throttles requests sends no traffic
  * to the coordinators. Only reads, put-if-absent and puts of objects that are never replaced may
  * run twice, and none of them uses a caller's buffer.
  */
 final class RelayingObjectStore implements ObjectStore {
-  private static final long SILENCE_TIMEOUT_MILLIS = 1000;
+  private static final long HEARTBEAT_TIMEOUT_MILLIS = 1000;
   private static final long POLL_MILLIS = 50;
 
   /**
    * A call is repeated once the store has answered one that started this much later. Its own
    * connection is then probably half-open, which the SDK would notice only after 10 s.
    */
-  private static final long OVERTAKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private static final int MAX_RELAYED_PUT_BYTES = 64 << 20;
   private static final int MAX_HEDGED_PUT_BYTES = 1 << 20;
-  private static final long NOT_SILENT = Long.MIN_VALUE;
+  private static final long RESPONSIVE = Long.MIN_VALUE;
 
   private final ObjectStore delegate;
   private final RpcNode rpc;
   private final List<NodeAddress> peers;
 
   /** When the first call after the store's last answer started. */
-  private final AtomicLong silentSinceNanos = new AtomicLong(NOT_SILENT);
+  private final AtomicLong unresponsiveSinceNanos = new AtomicLong(RESPONSIVE);
 
   private volatile long lastAnsweredStartNanos = System.nanoTime();
 
@@ -203,7 +203,7 @@ final class RelayingObjectStore implements ObjectStore {
   }
 
   private StoreReply execute(RelayStoreCall call) throws IOException {
-    silentSinceNanos.compareAndSet(NOT_SILENT, System.nanoTime());
+    unresponsiveSinceNanos.compareAndSet(RESPONSIVE, System.nanoTime());
     try {
       // Calls that wait for a stalled store must leave the CPU slots to queries on cached data.
       return MorselScheduler.callBlocking(() -> awaitReply(call));
@@ -228,7 +228,7 @@ final class RelayingObjectStore implements ObjectStore {
     return rpc.call(peer, call)
         .thenApply(
             reply -> {
-              if (isSilent()) {
+              if (isUnresponsive()) {
                 workingPeer = peer;
               }
               return reply;
@@ -255,7 +255,7 @@ final class RelayingObjectStore implements ObjectStore {
             case RUNNING -> {}
           }
         }
-        if (!isRelayed && isSilent()) {
+        if (!isRelayed && isUnresponsive()) {
           isRelayed = true;
           peers.forEach(peer -> routes.add(callThrough(peer, call)));
         }
@@ -264,7 +264,7 @@ final class RelayingObjectStore implements ObjectStore {
         }
         if (!isRepeated
             && !isThrottled()
-            && lastAnsweredStartNanos - startNanos > OVERTAKEN_NANOS) {
+            && lastAnsweredStartNanos - startNanos > HEDGE_DELAY_NANOS) {
           isRepeated = true;
           routes.add(callDirectly(call));
         }
@@ -283,15 +283,15 @@ final class RelayingObjectStore implements ObjectStore {
     }
   }
 
-  private boolean isSilent() {
-    long sinceNanos = silentSinceNanos.get();
-    return sinceNanos != NOT_SILENT
+  private boolean isUnresponsive() {
+    long sinceNanos = unresponsiveSinceNanos.get();
+    return sinceNanos != RESPONSIVE
         && !isThrottled()
-        && System.nanoTime() - sinceNanos > TimeUnit.MILLISECONDS.toNanos(SILENCE_TIMEOUT_MILLIS);
+        && System.nanoTime() - sinceNanos > TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_TIMEOUT_MILLIS);
   }
 
   private void recordAnswer() {
-    silentSinceNanos.set(NOT_SILENT);
+    unresponsiveSinceNanos.set(RESPONSIVE);
     workingPeer = null;
   }
 }

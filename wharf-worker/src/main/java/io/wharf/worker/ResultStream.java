@@ -1,9 +1,9 @@
 package io.wharf.worker;
 
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.protocol.task.TaskOutput;
 import io.wharf.vector.BatchCodec;
-import io.wharf.worker.protocol.TaskOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;

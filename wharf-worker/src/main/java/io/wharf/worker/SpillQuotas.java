@@ -3,7 +3,7 @@ package io.wharf.worker;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.exec.spill.SpillQuota;
-import io.wharf.worker.protocol.StatementContext;
+import io.wharf.protocol.task.StatementContext;
 import java.nio.file.Path;
 import java.util.UUID;
 

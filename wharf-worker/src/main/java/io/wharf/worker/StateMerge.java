@@ -2,13 +2,13 @@ package io.wharf.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.sql.expression.Expression;
+import io.wharf.protocol.task.TaskOutput;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSource;
-import io.wharf.worker.protocol.TaskOutput;
 import java.io.Reader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ record StateMerge(PlanNode node, List<byte[]> pages) implements BatchSource {
     if (!(isPartial
         && fragment.destination() instanceof Fragment.ToExchanges destination
         && destination.exchanges().size() == 1
-        && destination.keySources().isEmpty())) {
+        && destination.dynamicFilterSources().isEmpty())) {
       return null;
     }
     Exchange exchange = destination.exchanges().getFirst();

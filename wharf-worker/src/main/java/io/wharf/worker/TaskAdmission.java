@@ -1,11 +1,11 @@
 package io.wharf.worker;
 
 import io.wharf.error.Completions;
-import io.wharf.exec.pipeline.CpuAccount;
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.worker.protocol.ExchangePages;
-import io.wharf.worker.protocol.RunTask;
-import io.wharf.worker.protocol.StatementContext;
+import io.wharf.exec.morsel.CpuAccount;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.protocol.task.ExchangePages;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.protocol.task.StatementContext;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CancellationException;

@@ -3,8 +3,8 @@ package io.wharf.worker;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.memory.MemoryPool;
+import io.wharf.protocol.task.MemoryQuota;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.worker.protocol.MemoryQuota;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a node's operator memory among users and their tasks. Thread-safe. */

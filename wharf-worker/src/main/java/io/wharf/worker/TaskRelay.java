@@ -6,14 +6,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.protocol.task.RunTaskGroup;
+import io.wharf.protocol.task.TaskOutput;
+import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.RunTask;
-import io.wharf.worker.protocol.RunTaskGroup;
-import io.wharf.worker.protocol.TaskOutput;
-import io.wharf.worker.protocol.TaskReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -100,7 +100,8 @@ public final class TaskRelay {
   }
 
   private CompletableFuture<TaskReply> startMember(RunTask template, RunTaskGroup.Member member) {
-    RunTask task = template.withShare(member.attemptNumber(), member.taskIndex(), member.files());
+    RunTask task =
+        template.withAssignment(member.attemptNumber(), member.taskIndex(), member.files());
     return transport
         .callNonBlocking(member.node(), task)
         .exceptionally(

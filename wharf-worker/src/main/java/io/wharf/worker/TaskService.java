@@ -8,23 +8,48 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.FileAdopter;
 import io.wharf.exec.adopt.StatisticsVerifier;
 import io.wharf.exec.cache.StoreReader;
+import io.wharf.exec.compiler.PlanExecutor;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
 import io.wharf.exec.copy.RejectedRow;
-import io.wharf.exec.pipeline.CpuAccount;
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.exec.pipeline.PlanExecutor;
-import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.morsel.CpuAccount;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.Priority;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.TableScan;
 import io.wharf.exec.spill.SpillFile;
-import io.wharf.exec.task.TaskContext;
 import io.wharf.exec.write.FileRewriter;
 import io.wharf.exec.write.SpanningIndexBuilder;
 import io.wharf.exec.write.WriteContext;
 import io.wharf.memory.HeapGuard;
 import io.wharf.memory.MemoryPool;
+import io.wharf.protocol.admin.NodeReport;
+import io.wharf.protocol.cache.WarmFiles;
+import io.wharf.protocol.maintenance.AdoptFiles;
+import io.wharf.protocol.maintenance.CompactDeletionVectors;
+import io.wharf.protocol.maintenance.IndexFiles;
+import io.wharf.protocol.maintenance.MergeIndexes;
+import io.wharf.protocol.maintenance.MergeKeyRuns;
+import io.wharf.protocol.maintenance.RewriteFiles;
+import io.wharf.protocol.maintenance.VerifyFile;
+import io.wharf.protocol.task.AbandonProducer;
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.FetchFiles;
+import io.wharf.protocol.task.FetchPages;
+import io.wharf.protocol.task.FetchResults;
+import io.wharf.protocol.task.FetchScanProgress;
+import io.wharf.protocol.task.FileDescriptor;
+import io.wharf.protocol.task.FileImport;
+import io.wharf.protocol.task.FileList;
+import io.wharf.protocol.task.ReleaseAttempts;
+import io.wharf.protocol.task.ReleaseSplits;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.protocol.task.RunTaskGroup;
+import io.wharf.protocol.task.StatementContext;
+import io.wharf.protocol.task.TaskOutput;
+import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
@@ -32,35 +57,10 @@ import io.wharf.rpc.SystemClock;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.ExternalFiles;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.format.FileCodec;
 import io.wharf.vector.BatchSource;
-import io.wharf.worker.protocol.AbandonProducer;
-import io.wharf.worker.protocol.AdoptFiles;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.FetchFiles;
-import io.wharf.worker.protocol.FetchPages;
-import io.wharf.worker.protocol.FetchResults;
-import io.wharf.worker.protocol.FetchScanProgress;
-import io.wharf.worker.protocol.FileDescriptor;
-import io.wharf.worker.protocol.FileImport;
-import io.wharf.worker.protocol.FileList;
-import io.wharf.worker.protocol.FoldDeletedSets;
-import io.wharf.worker.protocol.IndexFiles;
-import io.wharf.worker.protocol.MergeIndexes;
-import io.wharf.worker.protocol.MergeKeyRuns;
-import io.wharf.worker.protocol.NodeReport;
-import io.wharf.worker.protocol.ReleaseAttempts;
-import io.wharf.worker.protocol.ReleaseSplits;
-import io.wharf.worker.protocol.RewriteFiles;
-import io.wharf.worker.protocol.RunTask;
-import io.wharf.worker.protocol.RunTaskGroup;
-import io.wharf.worker.protocol.StatementContext;
-import io.wharf.worker.protocol.TaskOutput;
-import io.wharf.worker.protocol.TaskReply;
-import io.wharf.worker.protocol.VerifyFile;
-import io.wharf.worker.protocol.WarmFiles;
 import java.io.Reader;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -183,13 +183,13 @@ public final class TaskService implements AutoCloseable {
                 request.table(),
                 rewriter -> rewriter.rewrite(request.inputs(), request.sorting()).join()));
     rpc.register(
-        FoldDeletedSets.class,
+        CompactDeletionVectors.class,
         request ->
             runRewriter(
                 request.statement(),
                 request.attemptNumber(),
                 request.table(),
-                rewriter -> rewriter.foldDeletedSets(request.files())));
+                rewriter -> rewriter.compactDeletionVectors(request.files())));
     rpc.register(
         MergeKeyRuns.class,
         request ->
@@ -314,7 +314,7 @@ public final class TaskService implements AutoCloseable {
       return new TaskReply.Succeeded(
           output,
           attempt.getScanStatistics(),
-          attempt.getOperatorFigures(),
+          attempt.getOperatorStatistics(),
           rejectedRows,
           attempt.sealSplits());
     } catch (RuntimeException e) {

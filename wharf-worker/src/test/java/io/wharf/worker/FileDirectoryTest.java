@@ -2,14 +2,14 @@ package io.wharf.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.protocol.task.FileDescriptor;
+import io.wharf.protocol.task.FileList;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
-import io.wharf.type.ColumnStatistics;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.type.Value;
-import io.wharf.worker.protocol.FileDescriptor;
-import io.wharf.worker.protocol.FileList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ class FileDirectoryTest {
 
   private final AtomicInteger fetchedCount = new AtomicInteger();
 
-  private static List<FileVersion> createFiles(int fileCount, DeletedSet deleted) {
+  private static List<FileVersion> createFiles(int fileCount, DeletionVector deleted) {
     List<ColumnStatistics> statistics =
         List.of(ColumnStatistics.ofConstant(1, new Value.LongValue(7), 10));
     return IntStream.rangeClosed(1, fileCount)
@@ -60,7 +60,7 @@ class FileDirectoryTest {
   @Test
   void concurrentTasksShareLargeFetches() {
     FileDirectory directory = new FileDirectory(1L << 30);
-    List<FileVersion> files = createFiles(5 * FileDirectory.FILES_PER_FETCH, DeletedSet.EMPTY);
+    List<FileVersion> files = createFiles(5 * FileDirectory.FILES_PER_FETCH, DeletionVector.EMPTY);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       Stream.generate(
               () -> CompletableFuture.supplyAsync(() -> resolveFiles(directory, files), threads))
@@ -74,17 +74,18 @@ class FileDirectoryTest {
 
   @Test
   void resolvesMoreFilesThanItCaches() {
-    List<FileVersion> files = createFiles(3000, DeletedSet.EMPTY);
+    List<FileVersion> files = createFiles(3000, DeletionVector.EMPTY);
     assertThat(resolveFiles(new FileDirectory(10_000), files)).isEqualTo(files);
   }
 
   @Test
   void derivesVersionOnlyFromSufficientPositions() {
     FileDirectory directory = new FileDirectory(1L << 30);
-    List<FileVersion> first = createFiles(1, DeletedSet.of(RoaringBitmap.bitmapOf(4)));
-    List<FileVersion> second = createFiles(1, DeletedSet.of(RoaringBitmap.bitmapOf(2, 4)));
-    List<FileVersion> third = createFiles(1, DeletedSet.of(RoaringBitmap.bitmapOf(2, 4, 7)));
-    List<FileVersion> fifth = createFiles(1, DeletedSet.of(RoaringBitmap.bitmapOf(1, 2, 4, 7, 8)));
+    List<FileVersion> first = createFiles(1, DeletionVector.of(RoaringBitmap.bitmapOf(4)));
+    List<FileVersion> second = createFiles(1, DeletionVector.of(RoaringBitmap.bitmapOf(2, 4)));
+    List<FileVersion> third = createFiles(1, DeletionVector.of(RoaringBitmap.bitmapOf(2, 4, 7)));
+    List<FileVersion> fifth =
+        createFiles(1, DeletionVector.of(RoaringBitmap.bitmapOf(1, 2, 4, 7, 8)));
 
     assertThat(resolveFiles(directory, first)).isEqualTo(first);
     assertThat(resolveFiles(directory, third, 7, 7, 4, 2)).isEqualTo(third);
@@ -97,8 +98,8 @@ class FileDirectoryTest {
   @Test
   void distinguishesTheVersionsOfAFile() {
     FileDirectory directory = new FileDirectory(1L << 30);
-    List<FileVersion> older = createFiles(3, DeletedSet.EMPTY);
-    List<FileVersion> newer = createFiles(3, DeletedSet.of(RoaringBitmap.bitmapOf(4)));
+    List<FileVersion> older = createFiles(3, DeletionVector.EMPTY);
+    List<FileVersion> newer = createFiles(3, DeletionVector.of(RoaringBitmap.bitmapOf(4)));
     for (List<FileVersion> files : List.of(newer, older, newer, older)) {
       assertThat(resolveFiles(directory, files)).isEqualTo(files);
     }

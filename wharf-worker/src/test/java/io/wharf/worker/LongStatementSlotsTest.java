@@ -2,8 +2,8 @@ package io.wharf.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.exec.pipeline.CpuAccount;
-import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.morsel.CpuAccount;
+import io.wharf.exec.morsel.Priority;
 import io.wharf.worker.LongStatementSlots.Ticket;
 import java.util.ArrayList;
 import java.util.List;

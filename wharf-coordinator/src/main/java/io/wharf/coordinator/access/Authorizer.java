@@ -8,13 +8,13 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.binder.AccessPolicy;
 import io.wharf.sql.binder.BuiltinCatalog;
-import io.wharf.table.Change;
-import io.wharf.table.IdempotencyKey;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.access.AccessControl;
-import io.wharf.table.access.Role;
-import io.wharf.table.access.Securable;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.Role;
+import io.wharf.table.model.Securable;
 
 /**
  * What one role may do.

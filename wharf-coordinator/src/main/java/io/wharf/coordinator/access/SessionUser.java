@@ -6,8 +6,8 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
 import io.wharf.table.Snapshot;
-import io.wharf.table.access.Role;
 import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.Role;
 
 /**
  * The roles of one session, as of its latest statement. Privileges are those of SET ROLE, but

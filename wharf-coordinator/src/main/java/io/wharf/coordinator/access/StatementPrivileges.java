@@ -3,7 +3,7 @@ package io.wharf.coordinator.access;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
-import io.wharf.table.access.Securable;
+import io.wharf.table.model.Securable;
 
 /**
  * What each kind of statement needs, besides the privileges that the binder has checked on the rows

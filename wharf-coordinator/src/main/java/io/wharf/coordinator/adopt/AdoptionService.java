@@ -9,23 +9,23 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.AdoptionResult;
 import io.wharf.exec.adopt.SourceFile;
-import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.morsel.Priority;
+import io.wharf.protocol.maintenance.AdoptFiles;
+import io.wharf.protocol.task.StatementContext;
 import io.wharf.schema.Field;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.HiveLayout;
 import io.wharf.storage.ObjectNames;
-import io.wharf.table.Change;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.PublicationLease;
+import io.wharf.table.model.Change;
 import io.wharf.text.DateOrder;
-import io.wharf.worker.protocol.AdoptFiles;
-import io.wharf.worker.protocol.StatementContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneOffset;
@@ -115,17 +115,17 @@ public final class AdoptionService {
       }
     }
     List<DataFile> files = new ArrayList<>();
-    Map<Long, DeletedSet> sourceMarkers = new HashMap<>();
+    Map<Long, DeletionVector> sourceDeletes = new HashMap<>();
     Map<String, Integer> addedNames = new HashMap<>();
     for (AdoptionResult result : runOnWorkers(table, sources, startSequence, cancellation)) {
       files.addAll(result.decodeFiles());
-      sourceMarkers.putAll(result.markers());
+      sourceDeletes.putAll(result.positionDeletes());
       addedNames.putAll(result.addedNames());
     }
     Map<Long, Long> newIds = ShardAllocator.allocateIds(files);
-    Map<Long, DeletedSet> markers = new HashMap<>();
-    sourceMarkers.forEach(
-        (fileId, deleted) -> markers.put(requireNonNull(newIds.get(fileId)), deleted));
+    Map<Long, DeletionVector> positionDeletes = new HashMap<>();
+    sourceDeletes.forEach(
+        (fileId, deleted) -> positionDeletes.put(requireNonNull(newIds.get(fileId)), deleted));
     List<Change> changes = new ArrayList<>(earlierChanges);
     TableDefinition mapped = table;
     if (!addedNames.isEmpty()) {
@@ -133,12 +133,13 @@ public final class AdoptionService {
       changes.add(new Change.AlterTable(mapped));
     }
     changes.add(new Change.WriteRows(table.id(), mapped.schemaVersion(), files, Map.of()));
-    changes.add(new Change.WriteRows(table.id(), mapped.schemaVersion(), List.of(), markers));
+    changes.add(
+        new Change.WriteRows(table.id(), mapped.schemaVersion(), List.of(), positionDeletes));
     return new AdoptionPlan(
         changes,
         files.size(),
         files.stream().mapToLong(DataFile::rowCount).sum()
-            - markers.values().stream().mapToLong(DeletedSet::cardinality).sum());
+            - positionDeletes.values().stream().mapToLong(DeletionVector::cardinality).sum());
   }
 
   private List<AdoptionResult> runOnWorkers(

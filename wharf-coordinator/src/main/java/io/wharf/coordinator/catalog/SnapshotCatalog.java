@@ -11,13 +11,13 @@ import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Statistics;
-import io.wharf.storage.FileVersion;
-import io.wharf.table.Change;
-import io.wharf.table.ErasureBatch;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -168,7 +168,8 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       long id = table.getDefinition().id();
       newest.requireRetained(id, oldestSequence);
       if (hasUncommittedFiles
-          && newest.getFence(id).statementSequence() > snapshot.getFence(id).statementSequence()) {
+          && newest.getWatermark(id).statementSequence()
+              > snapshot.getWatermark(id).statementSequence()) {
         throw WharfException.format(
             SqlState.SNAPSHOT_TOO_OLD,
             "snapshot too old: garbage collection since version %d has deleted uncommitted files",

@@ -2,8 +2,8 @@ package io.wharf.coordinator.client;
 
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
-import io.wharf.sql.expression.Expression;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.sql.plan.Expression;
 import io.wharf.text.DateOrder;
 import io.wharf.type.Type;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.wharf.coordinator.client;
 
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,15 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
-import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
+import io.wharf.protocol.commit.CommitMessages.SubmitReply;
 import io.wharf.rpc.Clock;
-import io.wharf.table.CommitOutcome;
 import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
 import io.wharf.table.commit.Validator;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.CommitOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -63,7 +63,7 @@ final class CommitQueue implements AutoCloseable {
 
   SubmitReply handleSubmit(SubmitCommit submit) {
     Submission submission =
-        new Submission(submit.request(), submit.resubmitted(), submit.withdrawal());
+        new Submission(submit.request(), submit.resubmitted(), submit.abortRequest());
     // A sender that is ahead saw an entry of this node that is written but not yet applied here.
     boolean takesLease =
         submit.takesLease() || submit.leaseSequence() > log.getLatest().getSequence();

@@ -1,18 +1,18 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
-import io.wharf.coordinator.commit.CommitMessages.SubmitReply;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
+import io.wharf.protocol.commit.CommitMessages.SubmitReply;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -86,14 +86,14 @@ final class CommitRouter {
       CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
     Deadline lockDeadline = null;
     Deadline resolutionDeadline = null;
-    CommitOutcome.Refused withdrawal = null;
+    CommitOutcome.Aborted abortRequest = null;
     long backoffNanos = 0;
     while (true) {
-      switch (submit(request, resolutionDeadline != null, withdrawal)) {
+      switch (submit(request, resolutionDeadline != null, abortRequest)) {
         case CommitOutcome.Committed committed -> {
           return committed;
         }
-        case CommitOutcome.Refused refused -> throw refused.toException();
+        case CommitOutcome.Aborted refused -> throw refused.toException();
         case CommitOutcome.Blocked blocked -> {
           lockDeadline = lockDeadline != null ? lockDeadline : Deadline.after(clock, lockTimeout);
           try {
@@ -103,7 +103,7 @@ final class CommitRouter {
             if (resolutionDeadline == null) {
               throw e;
             }
-            withdrawal = CommitOutcome.Refused.from(e);
+            abortRequest = CommitOutcome.Aborted.from(e);
           }
         }
         case CommitOutcome.Unknown(String reason) -> {
@@ -155,7 +155,7 @@ final class CommitRouter {
   }
 
   private CommitOutcome submit(
-      CommitRequest request, boolean resubmitted, CommitOutcome.@Nullable Refused withdrawal) {
+      CommitRequest request, boolean resubmitted, CommitOutcome.@Nullable Aborted abortRequest) {
     while (true) {
       Snapshot known = log.getLatest();
       String holder = known.getCommitter();
@@ -170,7 +170,11 @@ final class CommitRouter {
             transport.call(
                 NodeAddress.parse(target),
                 new SubmitCommit(
-                    request, known.getSequence(), resubmitted, !target.equals(holder), withdrawal));
+                    request,
+                    known.getSequence(),
+                    resubmitted,
+                    !target.equals(holder),
+                    abortRequest));
         SubmitReply reply = forwards ? awaitReply(call, holder) : clock.join(call);
         follower.awaitSequence(reply.sequence(), target);
         outcome = reply.outcome();

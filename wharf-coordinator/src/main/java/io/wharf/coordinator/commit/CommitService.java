@@ -4,18 +4,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.Transport;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
 import io.wharf.table.HeapSizes;
-import io.wharf.table.Reservation;
-import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.PredicateEvaluator;
@@ -28,6 +24,11 @@ import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.ScanRead;
+import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -57,12 +58,12 @@ public final class CommitService implements AutoCloseable {
   private final CommitLog log;
   private final CommitRuntime runtime;
   private final LogFollower follower;
-  private final FreshnessProver prover;
+  private final ReadBarrier readBarrier;
   private final Validator validator;
   private final CommitQueue queue;
   private final CommitRouter router;
   private final LeaseHandover handover;
-  private final ReservationKeeper reservations;
+  private final PredicateLockManager reservations;
   private final LogSummaries summaries;
   private final GarbageCollector collector;
   private final LoadingCache<Long, Snapshot> oldSnapshots;
@@ -74,14 +75,14 @@ public final class CommitService implements AutoCloseable {
     this.runtime = runtime;
     this.log = log;
     follower = new LogFollower(log, runtime);
-    prover = new FreshnessProver(log, follower, runtime.clock());
+    readBarrier = new ReadBarrier(log, follower, runtime.clock());
     validator = new Validator(log, evaluator, follower::prefetchManifest);
     queue = new CommitQueue(log, validator, follower.getAddress(), runtime.clock());
     handover = new LeaseHandover(log, runtime, follower, queue);
     ReservationWaiters waiters = new ReservationWaiters(log, runtime.clock());
     log.addListener(waiters::handleEntry);
     router = new CommitRouter(log, runtime, follower, waiters);
-    reservations = new ReservationKeeper(log, runtime, follower, router, waiters);
+    reservations = new PredicateLockManager(log, runtime, follower, router, waiters);
     summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, router::commit);
     checkpointer = new Checkpointer(log);
@@ -161,7 +162,7 @@ public final class CommitService implements AutoCloseable {
 
   /** Returns a snapshot with every commit acknowledged before this call, or throws 57P03. */
   public Snapshot getFreshSnapshot() {
-    return prover.getFreshSnapshot();
+    return readBarrier.getFreshSnapshot();
   }
 
   /** Returns the newest snapshot that this node has, which may be stale. */
@@ -178,7 +179,7 @@ public final class CommitService implements AutoCloseable {
     if (sequence == known.getSequence()) {
       return known;
     }
-    if (sequence < known.getWarehouseFence().snapshotSequence()) {
+    if (sequence < known.getWarehouseWatermark().snapshotSequence()) {
       oldSnapshots.invalidate(sequence);
     }
     return callStore(() -> oldSnapshots.get(sequence));
@@ -355,7 +356,8 @@ public final class CommitService implements AutoCloseable {
     transport.register(LeaseHandover.TakeLease.class, handover::handleTakeLease);
     queue.start(runtime.committerExecutor());
     startTask("coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats);
-    startTask("reservation renewal", ReservationKeeper.TICK_INTERVAL, reservations::renewAndExpire);
+    startTask(
+        "reservation renewal", PredicateLockManager.TICK_INTERVAL, reservations::renewAndExpire);
     startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeIfEntryMayBeMissed);
     startTask("checkpoint", HOUSEKEEPING_INTERVAL, this::writeCheckpointIfDue);
     startTask("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue);

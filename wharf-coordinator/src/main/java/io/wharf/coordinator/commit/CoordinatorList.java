@@ -2,12 +2,13 @@ package io.wharf.coordinator.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.table.Change;
-import io.wharf.table.Coordinators;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Coordinators;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.coordinator.commit.CommitMessages.SubmitCommit;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;

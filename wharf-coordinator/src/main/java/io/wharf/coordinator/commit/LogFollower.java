@@ -1,12 +1,12 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.coordinator.commit.CommitMessages.FetchLogTail;
-import io.wharf.coordinator.commit.CommitMessages.GetLogSequence;
-import io.wharf.coordinator.commit.CommitMessages.LogTail;
-import io.wharf.coordinator.commit.CommitMessages.PrefetchManifest;
-import io.wharf.coordinator.commit.CommitMessages.PushLogEntry;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.FetchLogTail;
+import io.wharf.protocol.commit.CommitMessages.GetLogSequence;
+import io.wharf.protocol.commit.CommitMessages.LogTail;
+import io.wharf.protocol.commit.CommitMessages.PrefetchManifest;
+import io.wharf.protocol.commit.CommitMessages.PushLogEntry;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
@@ -36,7 +36,7 @@ final class LogFollower {
   private final Transport transport;
   private final Clock clock;
   private final String address;
-  private final SharedRounds storeProbes;
+  private final RequestCoalescer storeProbes;
   private final Map<String, Integer> missedHeartbeats = new ConcurrentHashMap<>();
 
   /** Keeps several threads from decoding the same entry. */
@@ -50,7 +50,7 @@ final class LogFollower {
     this.clock = runtime.clock();
     address = transport.getAddress().toString();
     storeProbes =
-        new SharedRounds(
+        new RequestCoalescer(
             () ->
                 CompletableFuture.runAsync(
                     () -> readFromStore(Long.MAX_VALUE), runtime.executor()));

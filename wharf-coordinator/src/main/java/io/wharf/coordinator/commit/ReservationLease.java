@@ -4,10 +4,10 @@ import java.util.UUID;
 
 /** Keeps a transaction's reservation from expiring. Its commit or {@link #close} ends it. */
 public final class ReservationLease implements AutoCloseable {
-  private final ReservationKeeper keeper;
+  private final PredicateLockManager keeper;
   private final UUID ownerId;
 
-  ReservationLease(ReservationKeeper keeper, UUID ownerId) {
+  ReservationLease(PredicateLockManager keeper, UUID ownerId) {
     this.keeper = keeper;
     this.ownerId = ownerId;
   }

@@ -5,7 +5,7 @@
  * <pre>
  * commit -> CommitRouter -> (RPC) -> CommitQueue of the lease holder -> log entry
  *                                                                          | push
- * getFreshSnapshot -> FreshnessProver -> LogFollower of every coordinator <-'
+ * getFreshSnapshot -> ReadBarrier -> LogFollower of every coordinator <-'
  * </pre>
  */
 @NullMarked

@@ -13,16 +13,16 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
-import io.wharf.table.ErasureBatch;
-import io.wharf.table.ErasureBatch.State;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ErasureBatch.State;
 import io.wharf.worker.Node;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,7 +155,8 @@ public final class Purger {
     for (Map.Entry<Long, List<ErasureBatch>> table : fenced.getErasures().entrySet()) {
       long id = table.getKey();
       for (ErasureBatch batch : table.getValue()) {
-        if (tableId.orElse(id) == id && batch.isRemovable(fenced.getFence(id).snapshotSequence())) {
+        if (tableId.orElse(id) == id
+            && batch.isRemovable(fenced.getWatermark(id).snapshotSequence())) {
           steps.add(new Change.AdvancePurge(id, State.PURGED, batch.lastSequence(), 0, 0));
           purgeSequences.merge(id, batch.purgeSequence(), Math::max);
         }
@@ -195,7 +196,7 @@ public final class Purger {
                         nowMillis,
                         () -> rewriteIfDue(table.getDefinition(), batches, nowMillis)));
               }
-              long oldestSequence = snapshot.getFence(tableId).snapshotSequence();
+              long oldestSequence = snapshot.getWatermark(tableId).snapshotSequence();
               if (batches.stream()
                   .anyMatch(
                       batch ->
@@ -288,17 +289,18 @@ public final class Purger {
     if (tombstones == null) {
       return;
     }
-    Map<Long, DeletedSet> positions =
+    Map<Long, DeletionVector> positions =
         tombstones.getFiles().stream()
             .filter(
                 version ->
-                    version.dataSequence() <= snapshot.getFence(tableId).snapshotSequence()
+                    version.dataSequence() <= snapshot.getWatermark(tableId).snapshotSequence()
                         && version.deleted().cardinality() == 0)
             .collect(
                 Collectors.toMap(
                     version -> version.file().id(),
                     version ->
-                        DeletedSet.of(RoaringBitmap.bitmapOfRange(0, version.file().rowCount()))));
+                        DeletionVector.of(
+                            RoaringBitmap.bitmapOfRange(0, version.file().rowCount()))));
     if (!positions.isEmpty()) {
       TableDefinition definition = tombstones.getDefinition();
       MaintenanceCommits.tryCommit(

@@ -1,8 +1,8 @@
 package io.wharf.coordinator.maintenance;
 
 import io.wharf.schema.TableProperty;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.TableState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,25 +35,26 @@ final class CompactionPolicy {
    * Returns the rewrites that pay for themselves, best first. Files merge in size tiers, so a row
    * is rewritten a logarithmic number of times.
    *
-   * @param quietSequence a partition with no newer file is no longer being written, and merges even
+   * @param idleSequence a partition with no newer file is no longer being written, and merges even
    *     two files
    * @param overdueFiles files that must be rewritten to purge their deleted rows
    */
   static List<List<FileVersion>> chooseAutomaticGroups(
-      TableState table, long quietSequence, Set<Long> overdueFiles) {
+      TableState table, long idleSequence, Set<Long> overdueFiles) {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
     boolean merges = table.getDefinition().getProperty(TableProperty.AUTO_COMPACTION);
     List<List<FileVersion>> groups = new ArrayList<>();
     for (List<FileVersion> partition : listPartitions(table)) {
       List<FileVersion> tier = selectSmallestTier(partition, targetRows);
-      boolean quiet = tier.stream().allMatch(version -> version.dataSequence() <= quietSequence);
+      boolean quiet = tier.stream().allMatch(version -> version.dataSequence() <= idleSequence);
       int mergedCount =
           merges && tier.size() >= (quiet ? 2 : MIN_FILES_IN_BUSY_PARTITION) ? tier.size() : 0;
       if (mergedCount > 0) {
         groups.add(tier);
       }
       for (FileVersion version : partition.subList(mergedCount, partition.size())) {
-        if ((merges && hasDebris(version)) || overdueFiles.contains(version.file().id())) {
+        if ((merges && exceedsDeletedRatio(version))
+            || overdueFiles.contains(version.file().id())) {
           groups.add(List.of(version));
         }
       }
@@ -138,7 +139,7 @@ final class CompactionPolicy {
             / Math.max(1, version.file().rowCount()));
   }
 
-  private static boolean hasDebris(FileVersion version) {
+  private static boolean exceedsDeletedRatio(FileVersion version) {
     return version.deleted().cardinality()
         > Math.max(FILE_COST_ROWS / 8.0, MAX_DELETED_FRACTION * version.file().rowCount());
   }

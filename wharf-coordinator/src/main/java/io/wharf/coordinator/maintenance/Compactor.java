@@ -10,21 +10,21 @@ import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.write.RewriteResult;
+import io.wharf.protocol.maintenance.CompactDeletionVectors;
+import io.wharf.protocol.maintenance.RewriteFiles;
+import io.wharf.protocol.task.StatementContext;
 import io.wharf.schema.TableDefinition;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.FileVersion;
-import io.wharf.table.Change;
+import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.model.Change;
 import io.wharf.text.DateOrder;
 import io.wharf.type.Value;
-import io.wharf.worker.protocol.FoldDeletedSets;
-import io.wharf.worker.protocol.RewriteFiles;
-import io.wharf.worker.protocol.StatementContext;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -145,7 +145,7 @@ public final class Compactor {
                 return optimizePermits.runTask(
                     tableId, () -> rewriteGroup(tableId, group, cancellation, writtenBytes));
               } catch (WharfException e) {
-                if (!FileFinder.indicatesDamage(e)) {
+                if (!FileFinder.indicatesCorruption(e)) {
                   throw e;
                 }
                 corruption.set(e);
@@ -163,7 +163,7 @@ public final class Compactor {
    * Runs one round of automatic compaction. A partition whose rewrite fails backs off by itself, so
    * one damaged file does not stop the rest of a large table.
    */
-  void compactTable(TableState table, long quietSequence) {
+  void compactTable(TableState table, long idleSequence) {
     long tableId = table.getDefinition().id();
     long nowMillis = System.currentTimeMillis();
     Set<Long> overdueFileIds =
@@ -172,7 +172,7 @@ public final class Compactor {
             .collect(Collectors.toSet());
     Map<Partition, Boolean> successByPartition = new ConcurrentHashMap<>();
     rewriteGroups(
-        CompactionPolicy.chooseAutomaticGroups(table, quietSequence, overdueFileIds).stream()
+        CompactionPolicy.chooseAutomaticGroups(table, idleSequence, overdueFileIds).stream()
             .filter(group -> !partitionBackoff.isDelayed(getPartition(tableId, group), nowMillis))
             .toList(),
         AUTOMATIC_REWRITES_PER_WORKER,
@@ -230,8 +230,8 @@ public final class Compactor {
     return !outcomes.contains(false);
   }
 
-  /** Replaces the deleted sets that have too many parts by one stored vector each. */
-  void foldDeletedSets(Snapshot snapshot, TableState table) {
+  /** Replaces the deletion vectors that have too many parts by one stored vector each. */
+  void compactDeletionVectors(Snapshot snapshot, TableState table) {
     TableDefinition definition = table.getDefinition();
     for (List<FileVersion> files : scheduler.groupByOwner(table.listFilesToFold()).values()) {
       StatementContext context = createContext(snapshot);
@@ -239,7 +239,7 @@ public final class Compactor {
           scheduler.callOwner(
               files.getFirst().file().id(),
               context,
-              new FoldDeletedSets(context, 0, definition, files),
+              new CompactDeletionVectors(context, 0, definition, files),
               new Cancellation(Duration.ZERO));
       MaintenanceCommits.tryCommit(
           commits,
@@ -291,7 +291,7 @@ public final class Compactor {
                         file,
                         FileVersion.UNASSIGNED,
                         FileVersion.UNASSIGNED,
-                        DeletedSet.EMPTY,
+                        DeletionVector.EMPTY,
                         false))
             .toList();
     long rowCount = outputs.stream().mapToLong(FileVersion::getLiveRowCount).sum();

@@ -5,20 +5,20 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.maintenance.IndexFiles;
+import io.wharf.protocol.maintenance.MergeIndexes;
+import io.wharf.protocol.task.FileDescriptor;
+import io.wharf.protocol.task.StatementContext;
 import io.wharf.rpc.Request;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
-import io.wharf.table.Change;
-import io.wharf.table.ErasureBatch;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
-import io.wharf.worker.protocol.FileDescriptor;
-import io.wharf.worker.protocol.IndexFiles;
-import io.wharf.worker.protocol.MergeIndexes;
-import io.wharf.worker.protocol.StatementContext;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -102,7 +102,7 @@ public final class Indexer {
     boolean run() {
       IndexingPolicy policy = new IndexingPolicy(table);
       Set<SpanningIndex> dropped = new HashSet<>(policy.listUselessIndexes());
-      table.getSpanningIndexes().stream().filter(fileFinder::isDamaged).forEach(dropped::add);
+      table.getSpanningIndexes().stream().filter(fileFinder::isCorrupt).forEach(dropped::add);
       if (!dropped.isEmpty()) {
         return commit(dropped, null);
       }
@@ -130,7 +130,7 @@ public final class Indexer {
             job.indexes(),
             mergeIndexes(Stream.concat(job.indexes().stream(), runs.stream()).toList()));
       } catch (WharfException e) {
-        if (job.indexes().isEmpty() || !FileFinder.indicatesDamage(e)) {
+        if (job.indexes().isEmpty() || !FileFinder.indicatesCorruption(e)) {
           throw e;
         }
         LOGGER.warn(

@@ -3,7 +3,7 @@ package io.wharf.coordinator.maintenance;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.KeyIndexWriter;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.table.TableState;

@@ -18,8 +18,8 @@ public final class MaintenanceLoop {
 
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  /** A partition that gets no file for this many rounds counts as quiet. */
-  private static final int QUIET_ROUND_COUNT = 3;
+  /** A partition that gets no file for this many rounds counts as idle. */
+  private static final int IDLE_PARTITION_ROUND_COUNT = 3;
 
   /** An unchanged table is examined this rarely, for its purge deadline. */
   private static final int IDLE_ROUND_COUNT = 60;
@@ -33,9 +33,9 @@ public final class MaintenanceLoop {
   /** The indexer reads only masks, and lookups scan the files of a bulk change until it has run. */
   private static final int FILES_PER_INDEXING_ROUND = 20 * FILES_PER_ROUND;
 
-  /** What a round does to one table. See {@link CompactionPolicy} for {@code quietSequence}. */
+  /** What a round does to one table. See {@link CompactionPolicy} for {@code idleSequence}. */
   private interface TableAction {
-    void apply(Snapshot snapshot, TableState table, long quietSequence);
+    void apply(Snapshot snapshot, TableState table, long idleSequence);
   }
 
   private final CommitService commits;
@@ -55,7 +55,8 @@ public final class MaintenanceLoop {
   }
 
   /**
-   * Folds have their own loop, so that deleted sets stay bounded during a long round of rewrites.
+   * Folds have their own loop, so that deletion vectors stay bounded during a long round of
+   * rewrites.
    */
   public static List<PeriodicTask> start(
       CommitService commits, Compactor compactor, Indexer indexer, AdoptedFileVerifier verifier) {
@@ -71,12 +72,12 @@ public final class MaintenanceLoop {
             "folding",
             commits,
             FILES_PER_ROUND,
-            (snapshot, table, _) -> compactor.foldDeletedSets(snapshot, table)),
+            (snapshot, table, _) -> compactor.compactDeletionVectors(snapshot, table)),
         startLoop(
             "compaction",
             commits,
             FILES_PER_ROUND,
-            (_, table, quietSequence) -> compactor.compactTable(table, quietSequence)));
+            (_, table, idleSequence) -> compactor.compactTable(table, idleSequence)));
   }
 
   private static PeriodicTask startLoop(
@@ -95,9 +96,9 @@ public final class MaintenanceLoop {
             ? unchangedRoundCount + 1
             : 0;
     recentSequences.addLast(snapshot.getSequence());
-    long quietSequence =
-        recentSequences.size() > QUIET_ROUND_COUNT ? recentSequences.removeFirst() : 0;
-    boolean isIdle = unchangedRoundCount % IDLE_ROUND_COUNT > QUIET_ROUND_COUNT;
+    long idleSequence =
+        recentSequences.size() > IDLE_PARTITION_ROUND_COUNT ? recentSequences.removeFirst() : 0;
+    boolean isIdle = unchangedRoundCount % IDLE_ROUND_COUNT > IDLE_PARTITION_ROUND_COUNT;
     roundCount++;
     for (TableState table : snapshot.getTables()) {
       long tableId = table.getDefinition().id();
@@ -109,17 +110,17 @@ public final class MaintenanceLoop {
                 tableId,
                 TableJobs.formatName(table.getDefinition()),
                 System.currentTimeMillis(),
-                () -> runAction(tableId, quietSequence));
+                () -> runAction(tableId, idleSequence));
       }
     }
   }
 
   /** A job may have waited for others, so it takes its own snapshot. */
-  private void runAction(long tableId, long quietSequence) {
+  private void runAction(long tableId, long idleSequence) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     TableState table = snapshot.findTable(tableId);
     if (table != null) {
-      action.apply(snapshot, table, quietSequence);
+      action.apply(snapshot, table, idleSequence);
     }
   }
 }

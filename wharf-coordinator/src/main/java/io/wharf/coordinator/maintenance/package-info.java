@@ -1,6 +1,6 @@
 /**
- * Compaction and the folding of deleted sets, automatic and by OPTIMIZE. Neither changes a query's
- * result.
+ * Compaction and the folding of deletion vectors, automatic and by OPTIMIZE. Neither changes a
+ * query's result.
  */
 @NullMarked
 package io.wharf.coordinator.maintenance;

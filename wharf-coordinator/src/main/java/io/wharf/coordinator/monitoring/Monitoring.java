@@ -4,8 +4,8 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
-import io.wharf.table.Change;
-import io.wharf.table.CommitRecord;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
 import io.wharf.worker.Node;
 import java.util.List;
 
@@ -103,7 +103,7 @@ public record Monitoring(
           Change.ReplaceIndexes _,
           Change.Reserve _,
           Change.Release _,
-          Change.RaiseFence _,
+          Change.RaiseWatermark _,
           Change.AdvancePurge _,
           Change.ProposeCoordinators _,
           Change.ActivateCoordinators _ ->

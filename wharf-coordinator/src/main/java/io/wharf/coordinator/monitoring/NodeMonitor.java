@@ -2,9 +2,9 @@ package io.wharf.coordinator.monitoring;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.protocol.admin.NodeReport;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.worker.protocol.NodeReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package io.wharf.coordinator.monitoring;
 
+import io.wharf.protocol.admin.NodeReport;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.worker.protocol.NodeReport;
 import org.jspecify.annotations.Nullable;
 
 /**

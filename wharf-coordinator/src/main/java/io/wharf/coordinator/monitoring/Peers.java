@@ -1,6 +1,6 @@
 package io.wharf.coordinator.monitoring;
 
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;

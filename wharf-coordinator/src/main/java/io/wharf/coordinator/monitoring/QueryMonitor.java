@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.monitoring.QueryStatus.Phase;
 import io.wharf.coordinator.progress.StageProgress.TaskTime;
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.FetchScanProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,9 +2,9 @@ package io.wharf.coordinator.monitoring;
 
 import io.wharf.coordinator.progress.StageProgress;
 import io.wharf.coordinator.progress.StageProgress.TaskTime;
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.FetchScanProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.wharf.coordinator.progress;
 
+import io.wharf.protocol.task.AttemptId;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.worker.protocol.AttemptId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

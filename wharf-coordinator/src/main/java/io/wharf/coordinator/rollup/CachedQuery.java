@@ -4,12 +4,12 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.explain.PlanPrinter;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import io.wharf.vector.BatchSource;
 import io.wharf.worker.LocalInputs;
 import java.util.ArrayList;
@@ -51,11 +51,11 @@ public final class CachedQuery {
   }
 
   /** Describes a fragment of the original plan, for EXPLAIN ANALYZE. */
-  public PlanPrinter.RuntimeFigures describeRun(Execution execution, Fragment fragment) {
+  public PlanPrinter.RuntimeStatistics describeRun(Execution execution, Fragment fragment) {
     RollupLookup.Counts counts = countsByFragmentId.get(fragment.id());
     return counts == null
         ? execution.describeRun(fragment)
-        : new PlanPrinter.RuntimeFigures(
+        : new PlanPrinter.RuntimeStatistics(
             List.of(
                 "rollup cache hits: %d partitions, updated for changes: %d, scanned: %d"
                     .formatted(counts.hitCount(), counts.updatedCount(), counts.scannedCount())),

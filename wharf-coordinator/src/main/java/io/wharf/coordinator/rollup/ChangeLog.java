@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
-import io.wharf.table.Change;
-import io.wharf.table.CommitRecord;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -164,12 +164,13 @@ final class ChangeLog {
                   changesByTable.computeIfAbsent(table, _ -> new ArrayList<>());
               write.addedFiles().forEach(file -> files.add(new FileChange(file, null)));
               write
-                  .markers()
+                  .positionDeletes()
                   .forEach(
-                      (fileId, markers) ->
+                      (fileId, positionDeletes) ->
                           files.add(
                               new FileChange(
-                                  requireNonNull(commit.markedFiles().get(fileId)), markers)));
+                                  requireNonNull(commit.markedFiles().get(fileId)),
+                                  positionDeletes)));
             }
           }
           case Change.AlterTable _, Change.Truncate _ -> {

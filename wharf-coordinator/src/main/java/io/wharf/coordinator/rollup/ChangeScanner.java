@@ -9,21 +9,21 @@ import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.exec.pipeline.Priority;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.VariableAllocator;
+import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.sql.plan.VariableAllocator;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.text.DateOrder;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
@@ -78,7 +78,7 @@ final class ChangeScanner {
       IntStream.Builder removed = IntStream.builder();
       IntStream.Builder added = IntStream.builder();
       for (FileChange change : request.files()) {
-        IntStream.Builder rows = change.markers() == null ? added : removed;
+        IntStream.Builder rows = change.positionDeletes() == null ? added : removed;
         for (int position : change.getPositions().toArray()) {
           rows.add(requireNonNull(rowIndexes.get(new RowAddress(change.file().id(), position))));
         }
@@ -106,7 +106,11 @@ final class ChangeScanner {
       skipped.runOptimize();
       versions.add(
           new FileVersion(
-              file, FileVersion.UNASSIGNED, FileVersion.UNASSIGNED, DeletedSet.of(skipped), false));
+              file,
+              FileVersion.UNASSIGNED,
+              FileVersion.UNASSIGNED,
+              DeletionVector.of(skipped),
+              false));
     }
     return versions;
   }

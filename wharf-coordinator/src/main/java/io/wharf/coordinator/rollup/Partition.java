@@ -3,7 +3,7 @@ package io.wharf.coordinator.rollup;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.exec.scan.ScanFilter;
 import io.wharf.schema.PartitionField;
-import io.wharf.type.ColumnStatistics;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;

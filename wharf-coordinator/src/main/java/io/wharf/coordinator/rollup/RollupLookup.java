@@ -3,7 +3,7 @@ package io.wharf.coordinator.rollup;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.GroupedAggregator;
-import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.schema.Field;
 import io.wharf.sql.collection.Lists;

@@ -1,7 +1,7 @@
 package io.wharf.coordinator.rollup;
 
 import io.wharf.exec.cache.PlanKeys;
-import io.wharf.exec.pipeline.RowOperators;
+import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.exec.scan.SystemColumns;
 import io.wharf.schema.Field;
@@ -9,16 +9,16 @@ import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.PartitionTransforms;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -52,7 +52,7 @@ record RollupPlan(
         && aggregate.step() == PlanNode.Step.PARTIAL
         && fragment.destination() instanceof Fragment.ToExchanges destination
         && destination.exchanges().size() == 1
-        && destination.keySources().isEmpty())) {
+        && destination.dynamicFilterSources().isEmpty())) {
       return null;
     }
     PlanNode input = aggregate.input();

@@ -6,7 +6,7 @@ import io.wharf.exec.result.CachedAggregation;
 import io.wharf.exec.scan.ScanFilter;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.wharf.coordinator.rollup;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
-import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.table.Snapshot;
 import java.util.List;

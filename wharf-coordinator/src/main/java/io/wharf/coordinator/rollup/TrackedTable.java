@@ -3,7 +3,7 @@ package io.wharf.coordinator.rollup;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.TableState;
 import io.wharf.type.Value;
 import java.util.Collection;

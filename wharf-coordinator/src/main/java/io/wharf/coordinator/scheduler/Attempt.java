@@ -1,8 +1,8 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.RunTask;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.RunTask;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a task on one node. It is compared by identity. */

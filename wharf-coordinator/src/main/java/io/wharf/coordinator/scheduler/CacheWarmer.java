@@ -2,13 +2,13 @@ package io.wharf.coordinator.scheduler;
 
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.FileBundler;
+import io.wharf.protocol.cache.WarmFiles;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
-import io.wharf.storage.FileVersion;
-import io.wharf.worker.protocol.WarmFiles;
+import io.wharf.storage.file.FileVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,8 +67,8 @@ final class CacheWarmer {
         .getRouter()
         .groupByHolder(warmsSmallFiles ? changedFiles : largeFiles)
         .forEach(
-            (holder, share) ->
-                replies.put(holder, transport.call(holder, WarmFiles.of(tableId, share))));
+            (holder, assignment) ->
+                replies.put(holder, transport.call(holder, WarmFiles.of(tableId, assignment))));
     replies.forEach(
         (holder, reply) -> {
           try {

@@ -3,12 +3,12 @@ package io.wharf.coordinator.scheduler;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.copy.RejectedRow;
+import io.wharf.protocol.task.StatementContext;
+import io.wharf.protocol.task.TaskOutput;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.Transport;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.Fragment;
-import io.wharf.worker.protocol.StatementContext;
-import io.wharf.worker.protocol.TaskOutput;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -98,7 +98,7 @@ public final class Execution implements AutoCloseable {
   /** Returns the key set that the scans of this execution were given as {@code filterId}. */
   public MergedKeySet getKeySet(int filterId) {
     return stages.stream()
-        .filter(stage -> stage.findKeySource(filterId).isPresent())
+        .filter(stage -> stage.findDynamicFilterSource(filterId).isPresent())
         .findFirst()
         .map(stage -> stage.getKeySet(filterId, keySetMerger))
         .orElseGet(() -> requireNonNull(knownKeySets.get(filterId)));
@@ -116,12 +116,12 @@ public final class Execution implements AutoCloseable {
   }
 
   /** Describes the accepted attempts of {@code fragment}, for EXPLAIN ANALYZE. */
-  public PlanPrinter.RuntimeFigures describeRun(Fragment fragment) {
+  public PlanPrinter.RuntimeStatistics describeRun(Fragment fragment) {
     return stages.stream()
         .filter(stage -> stage.fragment.id() == fragment.id())
         .findFirst()
         .map(StageReport::describe)
-        .orElse(PlanPrinter.RuntimeFigures.NONE);
+        .orElse(PlanPrinter.RuntimeStatistics.NONE);
   }
 
   /** Cancels what still runs, and frees the output that nodes hold. */

@@ -10,11 +10,11 @@ import io.wharf.exec.scan.IndexProbe;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.storage.index.SpanningIndexReader;
 import io.wharf.table.TableState;
-import io.wharf.type.Domain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -52,7 +52,7 @@ public final class FileFinder {
   /** About the cost of scanning a file instead, so that a timeout does not add to an overload. */
   private static final Duration PROBE_TIMEOUT_PER_FILE = Duration.ofNanos(100_000);
 
-  private static final Duration DAMAGE_RETENTION = Duration.ofHours(1);
+  private static final Duration CORRUPTION_RETENTION = Duration.ofHours(1);
 
   private static final Duration PREFETCH_INTERVAL = Duration.ofHours(1);
 
@@ -71,8 +71,8 @@ public final class FileFinder {
   private final StoreReader store;
   private final Cache<Long, Boolean> prefetchedIndexIds =
       Caffeine.newBuilder().expireAfterWrite(PREFETCH_INTERVAL).executor(Runnable::run).build();
-  private final Cache<Long, Boolean> damagedIndexIds =
-      Caffeine.newBuilder().expireAfterWrite(DAMAGE_RETENTION).executor(Runnable::run).build();
+  private final Cache<Long, Boolean> corruptIndexIds =
+      Caffeine.newBuilder().expireAfterWrite(CORRUPTION_RETENTION).executor(Runnable::run).build();
 
   public FileFinder(StoreReader store) {
     this.store = store;
@@ -121,7 +121,7 @@ public final class FileFinder {
   public static Map<Integer, Domain> extractDomains(
       PlanNode.Scan scan, Map<Integer, KeySet> keySets) {
     Map<Integer, Domain> domains = new HashMap<>(DomainExtractor.extract(scan));
-    for (PlanNode.KeyFilter filter : scan.keyFilters()) {
+    for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
       KeySet keys = keySets.get(filter.filterId());
       for (PlanNode.ScanColumn column : scan.columns()) {
         int keyIndex = filter.keys().indexOf(column.variable());
@@ -134,12 +134,12 @@ public final class FileFinder {
   }
 
   /** Returns whether a recent read found a part of {@code index} missing or corrupt. */
-  public boolean isDamaged(SpanningIndex index) {
-    return damagedIndexIds.getIfPresent(index.id()) != null;
+  public boolean isCorrupt(SpanningIndex index) {
+    return corruptIndexIds.getIfPresent(index.id()) != null;
   }
 
   /** Returns whether {@code failure} of a read of an index would recur. */
-  public static boolean indicatesDamage(WharfException failure) {
+  public static boolean indicatesCorruption(WharfException failure) {
     SqlState state = failure.getSqlState();
     return state == SqlState.DATA_CORRUPTED || state == SqlState.UNDEFINED_FILE;
   }
@@ -166,7 +166,7 @@ public final class FileFinder {
     for (SpanningIndex index : table.getSpanningIndexes()) {
       if (index.fieldIds().contains(keys.fieldId())
           && fileCounts.getOrDefault(index.id(), 0) >= MIN_FILES_PER_KEY * keys.keys().length
-          && !isDamaged(index)) {
+          && !isCorrupt(index)) {
         for (long key : keys.keys()) {
           probes.add(new Probe(index, SpanningIndex.hashKey(keys.fieldId(), key)));
         }
@@ -218,8 +218,8 @@ public final class FileFinder {
   }
 
   private void recordFailure(TableState table, SpanningIndex index, WharfException failure) {
-    if (indicatesDamage(failure)) {
-      damagedIndexIds.put(index.id(), true);
+    if (indicatesCorruption(failure)) {
+      corruptIndexIds.put(index.id(), true);
     }
     LOGGER.warn(
         "scanning the files of spanning index {} of table {}, because a probe failed: {}",

@@ -6,13 +6,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.FetchFiles;
+import io.wharf.protocol.task.FileDescriptor;
+import io.wharf.protocol.task.FileList;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Transport;
-import io.wharf.storage.FileVersion;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.FetchFiles;
-import io.wharf.worker.protocol.FileDescriptor;
-import io.wharf.worker.protocol.FileList;
+import io.wharf.storage.file.FileVersion;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,18 +37,19 @@ final class FileListEncoder {
     transport.register(FetchFiles.class, this::describeFiles);
   }
 
-  /** Returns the files of {@code share} by scan id, with what its node may lack. */
-  Map<Integer, FileList> encodeFiles(Share share) {
+  /** Returns the files of {@code assignment} by scan id, with what its node may lack. */
+  Map<Integer, FileList> encodeFiles(SplitAssignment assignment) {
     Map<Integer, FileList> lists = new HashMap<>();
-    share
+    assignment
         .files()
-        .forEach((scanId, files) -> lists.put(scanId, sentFiles.get(share.node()).encode(files)));
+        .forEach(
+            (scanId, files) -> lists.put(scanId, sentFiles.get(assignment.node()).encode(files)));
     return lists;
   }
 
   /** Lets the node of {@code attempt} fetch descriptors until {@link #endAttempt}. */
   void startAttempt(Attempt attempt) {
-    filesByRunningAttempt.put(attempt.getId(), attempt.task.getShare().files());
+    filesByRunningAttempt.put(attempt.getId(), attempt.task.getAssignment().files());
   }
 
   void endAttempt(Attempt attempt, boolean hasSucceeded) {

@@ -7,7 +7,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.Fragment;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,8 +90,8 @@ final class HedgingPolicy {
   }
 
   /** Returns the tasks of {@code stage} to hedge now, each with the shares of its hedges. */
-  Map<Task, List<Share>> planHedges(Stage stage, long nowNanos) {
-    Map<Task, List<Share>> hedges = new LinkedHashMap<>();
+  Map<Task, List<SplitAssignment>> planHedges(Stage stage, long nowNanos) {
+    Map<Task, List<SplitAssignment>> hedges = new LinkedHashMap<>();
     StageTimes times = StageTimes.measure(stage);
     for (Task task : stage.tasks) {
       Attempt attempt = task.findRunningAttempt();
@@ -99,10 +99,10 @@ final class HedgingPolicy {
         continue;
       }
       long elapsedNanos = nowNanos - attempt.startNanos;
-      List<Share> shares = List.of();
+      List<SplitAssignment> assignments = List.of();
       if (elapsedNanos > NON_LOCAL_TIMEOUT_NANOS && hasBetterHolder(attempt)) {
         if (budget.tryAcquire(true)) {
-          shares = nodes.moveShare(stage, task.getShare(), Set.of());
+          assignments = nodes.moveAssignment(stage, task.getAssignment(), Set.of());
         }
       } else if (!attempt.node.equals(nodes.getCoordinator())) {
         double delayNanos = computeDelayNanos(task, times);
@@ -111,12 +111,12 @@ final class HedgingPolicy {
           Set<NodeAddress> excluded = new HashSet<>(task.failedNodes);
           excluded.add(attempt.node);
           recordTask(attempt.node, true);
-          shares = nodes.moveShare(stage, task.getShare(), excluded);
-          task.hedgeCount += shares.isEmpty() ? 1 : 0;
+          assignments = nodes.moveAssignment(stage, task.getAssignment(), excluded);
+          task.hedgeCount += assignments.isEmpty() ? 1 : 0;
         }
       }
-      if (!shares.isEmpty()) {
-        hedges.put(task, shares);
+      if (!assignments.isEmpty()) {
+        hedges.put(task, assignments);
       }
     }
     return hedges;
@@ -155,7 +155,7 @@ final class HedgingPolicy {
     if (times == null) {
       return Double.POSITIVE_INFINITY;
     }
-    long fileCount = task.getShare().files().values().stream().mapToLong(List::size).sum();
+    long fileCount = task.getAssignment().files().values().stream().mapToLong(List::size).sum();
     return Math.max(
             MIN_COLD_DELAY_NANOS, (long) (COLD_DELAY_FACTOR * times.estimateMedianNanos(task)))
         + (double) NANOS_PER_COLD_FILE
@@ -165,7 +165,7 @@ final class HedgingPolicy {
   /** Returns whether a hedge of {@code task} would neither read the store nor write to it. */
   private boolean canStartWarm(Task task) {
     Stage stage = task.stage;
-    WorkerState worker = nodes.findWorker(task.getShare().node());
+    WorkerState worker = nodes.findWorker(task.getAssignment().node());
     if (worker == null || stage.fragment.writesTable()) {
       return false;
     }

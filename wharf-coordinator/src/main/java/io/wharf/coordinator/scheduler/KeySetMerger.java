@@ -4,10 +4,10 @@ import io.wharf.error.Completions;
 import io.wharf.exec.scan.KeyRuns;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetStore;
+import io.wharf.protocol.maintenance.MergeKeyRuns;
+import io.wharf.protocol.task.StatementContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.ObjectStore;
-import io.wharf.worker.protocol.MergeKeyRuns;
-import io.wharf.worker.protocol.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +52,7 @@ final class KeySetMerger {
   }
 
   /** Returns the union of the serialized sets {@code parts} of {@code source}. */
-  MergedKeySet merge(Fragment.KeySource source, List<byte[]> parts) {
+  MergedKeySet merge(Fragment.DynamicFilterSource source, List<byte[]> parts) {
     KeySet keys =
         source.isStorable()
             ? mergeStorable(source.tableId(), parts.stream().map(KeySet::deserialize).toList())

@@ -4,7 +4,7 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +71,7 @@ final class NodeSelector {
   /** Returns whether {@code task} is a scan on a node that does not hold its first file. */
   boolean isNonLocal(Task task) {
     FileVersion first = task.findFirstFile();
-    return first != null && !router.isHolder(first.file().id(), task.getShare().node());
+    return first != null && !router.isHolder(first.file().id(), task.getAssignment().node());
   }
 
   /** Returns the holder of a file, then other workers, and at last the coordinator. */
@@ -82,23 +82,26 @@ final class NodeSelector {
   }
 
   /**
-   * Returns {@code share} of {@code stage} on workers that are not {@code excluded}, or nothing if
-   * no worker should try it. The files of a scan go to their holders, and so to several workers.
+   * Returns {@code assignment} of {@code stage} on workers that are not {@code excluded}, or
+   * nothing if no worker should try it. The files of a scan go to their holders, and so to several
+   * workers.
    */
-  List<Share> moveShare(Stage stage, Share share, Set<NodeAddress> excluded) {
+  List<SplitAssignment> moveAssignment(
+      Stage stage, SplitAssignment assignment, Set<NodeAddress> excluded) {
     if (excluded.size() >= MAX_WORKERS_PER_TASK) {
       return List.of();
     }
     PlanNode.Scan scan = stage.partitionedScan;
     if (scan == null) {
       WorkerState worker =
-          router.findSubstitute(31L * share.node().hashCode() + stage.startNanos, excluded);
-      return worker == null ? List.of() : List.of(share.withNode(worker.getAddress()));
+          router.findSubstitute(31L * assignment.node().hashCode() + stage.startNanos, excluded);
+      return worker == null ? List.of() : List.of(assignment.withNode(worker.getAddress()));
     }
-    List<Share> shares = new ArrayList<>();
+    List<SplitAssignment> assignments = new ArrayList<>();
     router
-        .divideFiles(share.getFiles(scan), excluded)
-        .forEach((node, files) -> shares.add(share.withNode(node).withFiles(scan, files)));
-    return shares;
+        .divideFiles(assignment.getFiles(scan), excluded)
+        .forEach(
+            (node, files) -> assignments.add(assignment.withNode(node).withFiles(scan, files)));
+    return assignments;
   }
 }

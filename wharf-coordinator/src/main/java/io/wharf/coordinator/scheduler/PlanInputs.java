@@ -1,10 +1,10 @@
 package io.wharf.coordinator.scheduler;
 
 import io.wharf.exec.scan.KeySet;
+import io.wharf.protocol.task.FileImport;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.worker.LocalInputs;
-import io.wharf.worker.protocol.FileImport;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;

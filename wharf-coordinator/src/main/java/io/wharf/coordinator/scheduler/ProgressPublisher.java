@@ -88,7 +88,7 @@ final class ProgressPublisher {
     switch (stage.fragment.destination()) {
       case Fragment.ToClient _ -> steps.add("return rows");
       case Fragment.ToDataFiles _ -> steps.add("write files");
-      case Fragment.ToMarkers _ -> steps.add("mark deleted rows");
+      case Fragment.ToPositionDeletes _ -> steps.add("mark deleted rows");
       case Fragment.ToExchanges _ -> {}
     }
     return steps.isEmpty() ? "compute" : String.join(", ", steps);

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.protocol.task.TaskOutput;
+import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.RunTask;
-import io.wharf.worker.protocol.TaskOutput;
-import io.wharf.worker.protocol.TaskReply;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -105,7 +105,7 @@ final class QueryStateMachine {
   void checkTimeouts() {
     long nowNanos = clock.getNanos();
     for (Stage stage : stages) {
-      abandonSilentNodes(stage);
+      abandonUnresponsiveNodes(stage);
     }
     for (Stage stage : stages) {
       if (!stage.tasks.isEmpty() && !stage.isComplete() && stage.hasCompleteInput()) {
@@ -175,7 +175,7 @@ final class QueryStateMachine {
       RunTask request = taskFactory.createRequest(task, nextAttemptNumber++);
       Attempt attempt =
           new Attempt(
-              task, task.getShare().node(), request, clock.getNanos(), nodes.isNonLocal(task));
+              task, task.getAssignment().node(), request, clock.getNanos(), nodes.isNonLocal(task));
       task.state = new Task.Running(attempt);
       task.attemptCount++;
       task.stage.attemptCount++;
@@ -186,9 +186,9 @@ final class QueryStateMachine {
     }
   }
 
-  private void startHedges(Task task, List<Share> shares) {
+  private void startHedges(Task task, List<SplitAssignment> assignments) {
     task.hedgeCount++;
-    task.hedges = shares.stream().map(task::createSubtask).toList();
+    task.hedges = assignments.stream().map(task::createSubtask).toList();
     task.hedges.forEach(hedge -> hedge.hedgedTask = task);
     startAttempts(task.hedges);
   }
@@ -297,7 +297,7 @@ final class QueryStateMachine {
   }
 
   /** A paused or cut-off node sends no error, so the failure detector has to reveal it. */
-  private void abandonSilentNodes(Stage stage) {
+  private void abandonUnresponsiveNodes(Stage stage) {
     for (Attempt attempt : stage.listRunningAttempts()) {
       if (retries.isLost(attempt.node)) {
         attempt.task.failedNodes.add(attempt.node);

@@ -2,28 +2,29 @@ package io.wharf.coordinator.scheduler;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
-import io.wharf.worker.protocol.FileList;
+import io.wharf.protocol.task.FileList;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * The positions that recent versions of files added to their deleted sets, so that a task carries
- * only those that its node lacks. Each difference is computed once, for all tasks. Thread-safe.
+ * The positions that recent versions of files added to their deletion vectors, so that a task
+ * carries only those that its node lacks. Each difference is computed once, for all tasks.
+ * Thread-safe.
  */
 final class RecentDeletions {
   private static final int MAX_FILE_COUNT = 4096;
   private static final int VERSIONS_PER_FILE = 32;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
-  /** A smaller deleted set is sent whole. */
+  /** A smaller deletion vector is sent whole. */
   private static final int MIN_CARDINALITY = 16;
 
   /** {@code added} has at least the positions that the previous version of its list lacks. */
-  private record Version(DeletedSet deleted, int cardinality, int[] added) {}
+  private record Version(DeletionVector deleted, int cardinality, int[] added) {}
 
   /** By file id, versions with the same stored vectors and ascending cardinalities. */
   private final LoadingCache<Long, List<Version>> versionsByFileId =
@@ -39,7 +40,7 @@ final class RecentDeletions {
    * unknown.
    */
   boolean visitAddedPositions(FileVersion file, long tag, long knownTag, IntConsumer consumer) {
-    DeletedSet deleted = file.deleted();
+    DeletionVector deleted = file.deleted();
     if (deleted.cardinality() < MIN_CARDINALITY) {
       return false;
     }
@@ -63,7 +64,7 @@ final class RecentDeletions {
   }
 
   /** Returns the index of {@code deleted}, or -1 if it is older than all of {@code versions}. */
-  private static int addVersion(List<Version> versions, DeletedSet deleted) {
+  private static int addVersion(List<Version> versions, DeletionVector deleted) {
     int index = versions.size() - 1;
     while (index >= 0 && versions.get(index).cardinality() > deleted.cardinality()) {
       index--;

@@ -1,10 +1,10 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.protocol.task.FetchResults;
+import io.wharf.protocol.task.TaskOutput;
 import io.wharf.rpc.Transport;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
-import io.wharf.worker.protocol.FetchResults;
-import io.wharf.worker.protocol.TaskOutput;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;

@@ -96,16 +96,17 @@ final class RetryPolicy {
           MAX_ATTEMPTS_PER_TASK,
           task.failedNodes);
     }
-    NodeAddress node = task.getShare().node();
+    NodeAddress node = task.getAssignment().node();
     if ((nodes.isAvailable(node) && !task.failedNodes.contains(node)) || readsLocalInput(task)) {
       return List.of(task);
     }
-    List<Share> shares = nodes.moveShare(task.stage, task.getShare(), task.failedNodes);
-    if (shares.isEmpty()) {
+    List<SplitAssignment> assignments =
+        nodes.moveAssignment(task.stage, task.getAssignment(), task.failedNodes);
+    if (assignments.isEmpty()) {
       requireFewExits(exitedNodes.size(), MAX_EXIT_COUNT);
-      shares = List.of(task.getShare().withNode(nodes.getCoordinator()));
+      assignments = List.of(task.getAssignment().withNode(nodes.getCoordinator()));
     }
-    List<Task> subtasks = shares.stream().map(task::createSubtask).toList();
+    List<Task> subtasks = assignments.stream().map(task::createSubtask).toList();
     subtasks.getFirst().rejectedRows = task.rejectedRows;
     return subtasks;
   }

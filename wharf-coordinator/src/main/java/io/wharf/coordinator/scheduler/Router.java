@@ -9,7 +9,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Roster;
 import io.wharf.rpc.ShardAssignment;
 import io.wharf.rpc.WorkerState;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.vector.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,25 +81,25 @@ final class Router implements AutoCloseable {
       List<FileVersion> files, Set<NodeAddress> excluded) {
     Map<WorkerState, Load> loads = groupByWorker(files, excluded);
     balanceLoads(loads, excluded);
-    return toShares(loads);
+    return toAssignments(loads);
   }
 
   /** Like {@link #divideFiles}, but whatever the load. */
   Map<NodeAddress, List<FileVersion>> groupByOwner(List<FileVersion> files) {
-    return toShares(groupByWorker(files, Set.of()));
+    return toAssignments(groupByWorker(files, Set.of()));
   }
 
   /** Returns for each available worker the {@code files} of which it holds a copy. */
   Map<NodeAddress, List<FileVersion>> groupByHolder(List<FileVersion> files) {
-    Map<NodeAddress, List<FileVersion>> shares = groupByOwner(files);
+    Map<NodeAddress, List<FileVersion>> assignments = groupByOwner(files);
     for (FileVersion version : files) {
       Holders holders = getHolders(version.file().id());
       WorkerState secondary = selectIfEligible(holders.secondary(), Set.of());
       if (secondary != null && selectIfEligible(holders.primary(), Set.of()) != null) {
-        shares.computeIfAbsent(secondary.getAddress(), _ -> new ArrayList<>()).add(version);
+        assignments.computeIfAbsent(secondary.getAddress(), _ -> new ArrayList<>()).add(version);
       }
     }
-    return shares;
+    return assignments;
   }
 
   /**
@@ -179,15 +179,15 @@ final class Router implements AutoCloseable {
     return loads;
   }
 
-  private static Map<NodeAddress, List<FileVersion>> toShares(Map<WorkerState, Load> loads) {
-    Map<NodeAddress, List<FileVersion>> shares = new LinkedHashMap<>();
+  private static Map<NodeAddress, List<FileVersion>> toAssignments(Map<WorkerState, Load> loads) {
+    Map<NodeAddress, List<FileVersion>> assignments = new LinkedHashMap<>();
     loads.forEach(
         (worker, load) -> {
           if (!load.files.isEmpty()) {
-            shares.put(worker.getAddress(), load.files);
+            assignments.put(worker.getAddress(), load.files);
           }
         });
-    return shares;
+    return assignments;
   }
 
   private void balanceLoads(Map<WorkerState, Load> loads, Set<NodeAddress> excluded) {

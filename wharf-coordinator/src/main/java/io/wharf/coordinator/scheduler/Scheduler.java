@@ -1,23 +1,23 @@
 package io.wharf.coordinator.scheduler;
 
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.CpuAccount;
-import io.wharf.exec.pipeline.Priority;
+import io.wharf.exec.morsel.CpuAccount;
+import io.wharf.exec.morsel.Priority;
+import io.wharf.protocol.task.FindEndedStatements;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.protocol.task.StatementContext;
+import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.Transport;
-import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.worker.LocalInputs;
-import io.wharf.worker.protocol.FindEndedStatements;
-import io.wharf.worker.protocol.RunTask;
-import io.wharf.worker.protocol.StatementContext;
-import io.wharf.worker.protocol.TaskReply;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -185,8 +185,10 @@ public final class Scheduler implements AutoCloseable {
    * worker.
    */
   public Map<NodeAddress, List<FileVersion>> groupByOwner(List<FileVersion> files) {
-    Map<NodeAddress, List<FileVersion>> shares = nodes.getRouter().groupByOwner(files);
-    return shares.isEmpty() && !files.isEmpty() ? Map.of(transport.getAddress(), files) : shares;
+    Map<NodeAddress, List<FileVersion>> assignments = nodes.getRouter().groupByOwner(files);
+    return assignments.isEmpty() && !files.isEmpty()
+        ? Map.of(transport.getAddress(), files)
+        : assignments;
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.wharf.coordinator.scheduler;
 
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
-import io.wharf.worker.protocol.FileDescriptor;
-import io.wharf.worker.protocol.FileList;
+import io.wharf.protocol.task.FileDescriptor;
+import io.wharf.protocol.task.FileList;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +41,7 @@ final class SentFiles {
     long[] fileIds = new long[files.size()];
     long[] versionTags = new long[files.size()];
     Map<Integer, FileDescriptor> newFiles = new HashMap<>();
-    Map<Long, DeletedSet> newDeletedSets = new HashMap<>();
+    Map<Long, DeletionVector> newDeletionVectors = new HashMap<>();
     // Short loops let the cache misses of many files overlap.
     Arrays.setAll(fileIds, i -> files.get(i).file().id());
     Arrays.setAll(versionTags, i -> FileList.computeVersionTag(files.get(i)));
@@ -60,12 +60,12 @@ final class SentFiles {
             versionTags[i],
             knownTag,
             position -> addedPositions.add(indexBits | position))) {
-          newDeletedSets.put(fileIds[i], version.deleted());
+          newDeletionVectors.put(fileIds[i], version.deleted());
         }
       }
     }
     return new FileList(
-        fileIds, versionTags, newFiles, newDeletedSets, addedPositions.build().toArray());
+        fileIds, versionTags, newFiles, newDeletionVectors, addedPositions.build().toArray());
   }
 
   void acknowledge(FileList list) {
@@ -79,7 +79,7 @@ final class SentFiles {
                 versionTagsByFileId.put(list.fileIds()[index], list.versionTags()[index]);
               }
             });
-    list.newDeletedSets()
+    list.newDeletionVectors()
         .forEach((fileId, deleted) -> advanceHint(fileId, FileList.computeVersionTag(deleted)));
     for (int start = 0;
         start < list.addedPositions().length;

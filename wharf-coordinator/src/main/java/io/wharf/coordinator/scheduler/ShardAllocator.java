@@ -3,7 +3,7 @@ package io.wharf.coordinator.scheduler;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.rpc.ShardAssignment;
-import io.wharf.storage.DataFile;
+import io.wharf.storage.file.DataFile;
 import io.wharf.type.Value;
 import java.util.Arrays;
 import java.util.Comparator;

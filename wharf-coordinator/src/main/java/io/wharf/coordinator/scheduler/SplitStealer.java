@@ -8,7 +8,7 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -69,31 +69,32 @@ final class SplitStealer {
       return List.of();
     }
     PlanNode.Scan scan = requireNonNull(task.stage.partitionedScan);
-    Share share = task.getShare();
-    List<Share.Split> kept = new ArrayList<>();
-    List<Share.Split> released = new ArrayList<>();
-    for (FileVersion version : share.getFiles(scan)) {
-      RowRange range = share.getSplit(version).range();
+    SplitAssignment assignment = task.getAssignment();
+    List<SplitAssignment.Split> kept = new ArrayList<>();
+    List<SplitAssignment.Split> released = new ArrayList<>();
+    for (FileVersion version : assignment.getFiles(scan)) {
+      RowRange range = assignment.getSplit(version).range();
       int position =
           Math.clamp(
               positions.getOrDefault(version.file().id(), range.end()), range.start(), range.end());
       if (position > range.start()) {
-        kept.add(new Share.Split(version, new RowRange(range.start(), position)));
+        kept.add(new SplitAssignment.Split(version, new RowRange(range.start(), position)));
       }
       if (position < range.end()) {
-        released.add(new Share.Split(version, new RowRange(position, range.end())));
+        released.add(new SplitAssignment.Split(version, new RowRange(position, range.end())));
       }
     }
     if (released.isEmpty()) {
       return List.of();
     }
-    task.shrinkShare(share.withSplits(scan, kept));
+    task.shrinkAssignment(assignment.withSplits(scan, kept));
     List<NodeAddress> idleWorkers = listIdleWorkers(task.stage);
     List<Task> helpers = new ArrayList<>();
-    for (List<Share.Split> part :
+    for (List<SplitAssignment.Split> part :
         divideSplits(released, countHelpers(task.stage, idleWorkers.size()))) {
-      NodeAddress node = takeWorker(idleWorkers, part.getFirst().version().file().id(), share);
-      Task helper = new Task(task.stage, task.index, share.withNode(node).withSplits(scan, part));
+      NodeAddress node = takeWorker(idleWorkers, part.getFirst().version().file().id(), assignment);
+      Task helper =
+          new Task(task.stage, task.index, assignment.withNode(node).withSplits(scan, part));
       helper.isStolen = true;
       helpers.add(helper);
     }
@@ -110,7 +111,7 @@ final class SplitStealer {
     for (Task task : stage.tasks) {
       busyNodes.addAll(task.failedNodes);
       if (!task.isFinished()) {
-        busyNodes.add(task.getShare().node());
+        busyNodes.add(task.getAssignment().node());
       }
     }
     List<NodeAddress> idleWorkers = new ArrayList<>();
@@ -126,7 +127,8 @@ final class SplitStealer {
   }
 
   /** Removes and returns an idle worker, a holder of the file if possible. */
-  private NodeAddress takeWorker(List<NodeAddress> idleWorkers, long fileId, Share victim) {
+  private NodeAddress takeWorker(
+      List<NodeAddress> idleWorkers, long fileId, SplitAssignment victim) {
     if (idleWorkers.isEmpty()) {
       WorkerState other = nodes.getRouter().findWorker(fileId, Set.of(victim.node()));
       return other == null ? victim.node() : other.getAddress();
@@ -141,13 +143,14 @@ final class SplitStealer {
   }
 
   /** Divides {@code splits} into at most {@code partCount} parts with similar row counts. */
-  private static List<List<Share.Split>> divideSplits(List<Share.Split> splits, int partCount) {
-    long rowCount = splits.stream().mapToLong(Share.Split::getRowCount).sum();
+  private static List<List<SplitAssignment.Split>> divideSplits(
+      List<SplitAssignment.Split> splits, int partCount) {
+    long rowCount = splits.stream().mapToLong(SplitAssignment.Split::getRowCount).sum();
     long rowsPerPart = Math.max(1, Math.ceilDiv(rowCount, partCount));
-    List<List<Share.Split>> parts = new ArrayList<>();
+    List<List<SplitAssignment.Split>> parts = new ArrayList<>();
     long freeRowCount = 0;
-    for (Share.Split split : splits) {
-      Share.Split rest = split;
+    for (SplitAssignment.Split split : splits) {
+      SplitAssignment.Split rest = split;
       while (rest != null) {
         if (freeRowCount <= 0) {
           parts.add(new ArrayList<>());
@@ -155,11 +158,14 @@ final class SplitStealer {
         }
         long takenRowCount =
             Math.ceilDiv(freeRowCount, CachedFile.MAX_SEGMENT_ROWS) * CachedFile.MAX_SEGMENT_ROWS;
-        Share.Split taken = rest;
+        SplitAssignment.Split taken = rest;
         if (takenRowCount < rest.getRowCount()) {
           int position = (int) (rest.range().start() + takenRowCount);
-          taken = new Share.Split(rest.version(), new RowRange(rest.range().start(), position));
-          rest = new Share.Split(rest.version(), new RowRange(position, rest.range().end()));
+          taken =
+              new SplitAssignment.Split(
+                  rest.version(), new RowRange(rest.range().start(), position));
+          rest =
+              new SplitAssignment.Split(rest.version(), new RowRange(position, rest.range().end()));
         } else {
           rest = null;
         }

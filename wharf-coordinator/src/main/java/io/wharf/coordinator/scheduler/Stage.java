@@ -2,16 +2,16 @@ package io.wharf.coordinator.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.protocol.task.ExchangeOutput;
+import io.wharf.protocol.task.ExchangePages;
 import io.wharf.rpc.Encoded;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.worker.ExchangeOutputBuilder;
-import io.wharf.worker.protocol.ExchangeOutput;
-import io.wharf.worker.protocol.ExchangePages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -83,7 +83,7 @@ final class Stage {
             input.exchangeId(), requireNonNull(byExchangeId.get(input.exchangeId())));
       }
       for (PlanNode.Scan scan : stage.scans) {
-        scan.keyFilters()
+        scan.dynamicFilters()
             .forEach(
                 filter ->
                     stage.keySetProducers.computeIfAbsent(filter.filterId(), byFilterId::get));
@@ -93,7 +93,9 @@ final class Stage {
       stage.producers.forEach(producer -> producer.consumers.add(stage));
       if (fragment.destination() instanceof Fragment.ToExchanges destination) {
         destination.exchanges().forEach(exchange -> byExchangeId.put(exchange.id(), stage));
-        destination.keySources().forEach(source -> byFilterId.put(source.filterId(), stage));
+        destination
+            .dynamicFilterSources()
+            .forEach(source -> byFilterId.put(source.filterId(), stage));
       }
       stages.add(stage);
     }
@@ -154,26 +156,27 @@ final class Stage {
     return shape.hashCode();
   }
 
-  /** Returns the rows of the files of {@code share}, or the bytes of its buckets. */
-  long measureInput(Share share) {
+  /** Returns the rows of the files of {@code assignment}, or the bytes of its buckets. */
+  long measureInput(SplitAssignment assignment) {
     if (fragment.distribution() == Fragment.Distribution.EXCHANGE) {
-      return sumInputBytes(share.firstBucket(), share.endBucket()) / share.slice().count();
+      return sumInputBytes(assignment.firstBucket(), assignment.endBucket())
+          / assignment.slice().count();
     }
     long rowCount = 0;
     if (partitionedScan != null) {
-      for (FileVersion version : share.getFiles(partitionedScan)) {
+      for (FileVersion version : assignment.getFiles(partitionedScan)) {
         rowCount +=
-            share.rowRanges().isEmpty()
+            assignment.rowRanges().isEmpty()
                 ? version.file().rowCount()
-                : share.getSplit(version).getRowCount();
+                : assignment.getSplit(version).getRowCount();
       }
     }
     return rowCount;
   }
 
-  Optional<Fragment.KeySource> findKeySource(int filterId) {
+  Optional<Fragment.DynamicFilterSource> findDynamicFilterSource(int filterId) {
     return fragment.destination() instanceof Fragment.ToExchanges destination
-        ? destination.keySources().stream()
+        ? destination.dynamicFilterSources().stream()
             .filter(source -> source.filterId() == filterId)
             .findFirst()
         : Optional.empty();
@@ -185,7 +188,7 @@ final class Stage {
         filterId,
         _ ->
             merger.merge(
-                findKeySource(filterId).orElseThrow(),
+                findDynamicFilterSource(filterId).orElseThrow(),
                 tasks.stream()
                     .flatMap(task -> requireNonNull(task.keySets.get(filterId)).stream())
                     .toList()));
@@ -223,12 +226,13 @@ final class Stage {
   }
 
   /**
-   * Returns what this complete stage wrote to {@code share} of an exchange, or all of a broadcast.
+   * Returns what this complete stage wrote to {@code assignment} of an exchange, or all of a
+   * broadcast.
    */
-  ExchangePages selectPages(int exchangeId, Share share) {
+  ExchangePages selectPages(int exchangeId, SplitAssignment assignment) {
     boolean broadcast = isBroadcast(exchangeId);
-    int first = broadcast ? 0 : share.firstBucket();
-    int end = broadcast ? 1 : share.endBucket();
+    int first = broadcast ? 0 : assignment.firstBucket();
+    int end = broadcast ? 1 : assignment.endBucket();
     List<byte[]> inlinePages = new ArrayList<>();
     List<NodeAddress> nodes = new ArrayList<>();
     int[] attemptNumbers = new int[tasks.size()];
@@ -236,7 +240,7 @@ final class Stage {
     int[] endPages = new int[tasks.size()];
     long[] byteCounts = new long[tasks.size()];
     for (Task task : tasks) {
-      if (!share.slice().contains(exchangeId, task.index)) {
+      if (!assignment.slice().contains(exchangeId, task.index)) {
         continue;
       }
       ExchangeOutput output = task.getOutput(exchangeId);

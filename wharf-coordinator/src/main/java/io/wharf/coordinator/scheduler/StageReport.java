@@ -1,6 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
-import io.wharf.exec.pipeline.OperatorFigures;
+import io.wharf.exec.pipeline.OperatorStatistics;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.sql.explain.PlanPrinter;
 import java.util.ArrayList;
@@ -35,31 +35,31 @@ final class StageReport {
     }
   }
 
-  static PlanPrinter.RuntimeFigures describe(Stage stage) {
+  static PlanPrinter.RuntimeStatistics describe(Stage stage) {
     List<Task.Result> results = listResults(stage);
     if (results.isEmpty()) {
-      return PlanPrinter.RuntimeFigures.NONE;
+      return PlanPrinter.RuntimeStatistics.NONE;
     }
     List<String> lines = describeTasks(stage);
-    int destinationIndex = results.getFirst().reply().operatorFigures().size() - 1;
+    int destinationIndex = results.getFirst().reply().operatorStatistics().size() - 1;
     List<String> operatorSuffixes = new ArrayList<>();
     for (int index = 0; index < destinationIndex; index++) {
-      LongSummaryStatistics rows = summarize(results, index, OperatorFigures::rowCount);
+      LongSummaryStatistics rows = summarize(results, index, OperatorStatistics::rowCount);
       operatorSuffixes.add(
           String.format(
               Locale.ROOT,
               "  (rows: %d, bytes: %d, thread time: %.3f ms, skew: %.2f)",
               rows.getSum(),
-              summarize(results, index, OperatorFigures::byteCount).getSum(),
-              summarize(results, index, OperatorFigures::nanos).getSum() / 1e6,
+              summarize(results, index, OperatorStatistics::byteCount).getSum(),
+              summarize(results, index, OperatorStatistics::nanos).getSum() / 1e6,
               rows.getSum() == 0 ? 1 : (double) rows.getMax() / rows.getAverage()));
     }
     lines.add(
         String.format(
             Locale.ROOT,
             "output thread time: %.3f ms",
-            summarize(results, destinationIndex, OperatorFigures::nanos).getSum() / 1e6));
-    return new PlanPrinter.RuntimeFigures(lines, operatorSuffixes);
+            summarize(results, destinationIndex, OperatorStatistics::nanos).getSum() / 1e6));
+    return new PlanPrinter.RuntimeStatistics(lines, operatorSuffixes);
   }
 
   /** Describes the tasks and scans of a stage that has an accepted attempt. */
@@ -110,9 +110,9 @@ final class StageReport {
   }
 
   private static LongSummaryStatistics summarize(
-      List<Task.Result> results, int operatorIndex, ToLongFunction<OperatorFigures> figure) {
+      List<Task.Result> results, int operatorIndex, ToLongFunction<OperatorStatistics> figure) {
     return results.stream()
-        .map(result -> result.reply().operatorFigures().get(operatorIndex))
+        .map(result -> result.reply().operatorStatistics().get(operatorIndex))
         .mapToLong(figure)
         .summaryStatistics();
   }

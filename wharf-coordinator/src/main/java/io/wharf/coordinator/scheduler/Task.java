@@ -3,13 +3,13 @@ package io.wharf.coordinator.scheduler;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.copy.RejectedRow;
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.ExchangeOutput;
+import io.wharf.protocol.task.TaskOutput;
+import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.FileVersion;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.ExchangeOutput;
-import io.wharf.worker.protocol.TaskOutput;
-import io.wharf.worker.protocol.TaskReply;
+import io.wharf.storage.file.FileVersion;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,23 +66,23 @@ final class Task {
   /** The workers that have exited while they ran this share. */
   int exitCount;
 
-  private Share share;
+  private SplitAssignment assignment;
   private long inputSize;
 
-  Task(Stage stage, int index, Share share) {
+  Task(Stage stage, int index, SplitAssignment assignment) {
     this.stage = stage;
     this.index = index;
-    this.share = share;
-    this.inputSize = stage.measureInput(share);
+    this.assignment = assignment;
+    this.inputSize = stage.measureInput(assignment);
   }
 
-  Share getShare() {
-    return share;
+  SplitAssignment getAssignment() {
+    return assignment;
   }
 
   /** Replaces the share of a scan by a part of it. */
-  void shrinkShare(Share remaining) {
-    share = remaining;
+  void shrinkAssignment(SplitAssignment remaining) {
+    assignment = remaining;
     inputSize = stage.measureInput(remaining);
   }
 
@@ -92,7 +92,7 @@ final class Task {
   }
 
   /** Returns a task for a {@code part} of the share, which inherits the failures of this one. */
-  Task createSubtask(Share part) {
+  Task createSubtask(SplitAssignment part) {
     Task subtask = new Task(stage, index, part);
     subtask.failedNodes.addAll(failedNodes);
     subtask.failedNodes.remove(part.node());
@@ -105,7 +105,9 @@ final class Task {
   /** Returns null unless the task has files of a partitioned scan. */
   @Nullable FileVersion findFirstFile() {
     PlanNode.Scan scan = stage.partitionedScan;
-    return scan == null || share.getFiles(scan).isEmpty() ? null : share.getFiles(scan).getFirst();
+    return scan == null || assignment.getFiles(scan).isEmpty()
+        ? null
+        : assignment.getFiles(scan).getFirst();
   }
 
   @Nullable Attempt findRunningAttempt() {

@@ -1,7 +1,7 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.protocol.task.AttemptId;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.worker.protocol.AttemptId;
 import java.util.List;
 
 /** What a {@link QueryStateMachine} asks of the nodes. Outcomes return as {@link TaskEvent}s. */

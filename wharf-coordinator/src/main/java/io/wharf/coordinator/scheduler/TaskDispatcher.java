@@ -3,6 +3,13 @@ package io.wharf.coordinator.scheduler;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
+import io.wharf.protocol.task.AbandonProducer;
+import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.ReleaseAttempts;
+import io.wharf.protocol.task.ReleaseSplits;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.protocol.task.RunTaskGroup;
+import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
@@ -11,13 +18,6 @@ import io.wharf.rpc.Request;
 import io.wharf.rpc.Transport;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.Fragment;
-import io.wharf.worker.protocol.AbandonProducer;
-import io.wharf.worker.protocol.AttemptId;
-import io.wharf.worker.protocol.ReleaseAttempts;
-import io.wharf.worker.protocol.ReleaseSplits;
-import io.wharf.worker.protocol.RunTask;
-import io.wharf.worker.protocol.RunTaskGroup;
-import io.wharf.worker.protocol.TaskReply;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -143,7 +143,7 @@ final class TaskDispatcher implements TaskCommands {
     }
     RunTask relayed = relay.attempt.request;
     // The merge is an attempt too, with a number that no task has.
-    RunTask template = relayed.withShare(~relayed.attemptNumber(), 0, Map.of());
+    RunTask template = relayed.withAssignment(~relayed.attemptNumber(), 0, Map.of());
     var _ =
         send(relay.worker, relay.attempt.node, new RunTaskGroup(template, members))
             .whenComplete(

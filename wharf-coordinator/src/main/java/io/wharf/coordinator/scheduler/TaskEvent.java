@@ -1,7 +1,7 @@
 package io.wharf.coordinator.scheduler;
 
 import io.wharf.error.WharfException;
-import io.wharf.worker.protocol.TaskReply;
+import io.wharf.protocol.task.TaskReply;
 import java.util.List;
 import java.util.Map;
 

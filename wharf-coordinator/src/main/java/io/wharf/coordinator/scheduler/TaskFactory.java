@@ -1,19 +1,19 @@
 package io.wharf.coordinator.scheduler;
 
 import io.wharf.exec.scan.KeySet;
+import io.wharf.protocol.task.ExchangePages;
+import io.wharf.protocol.task.FileImport;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.protocol.task.StatementContext;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.ExternalFiles.ExternalFile;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.format.PackedStatistics;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.worker.protocol.ExchangePages;
-import io.wharf.worker.protocol.FileImport;
-import io.wharf.worker.protocol.RunTask;
-import io.wharf.worker.protocol.StatementContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -86,25 +86,26 @@ final class TaskFactory {
     Map<Integer, List<FileVersion>> files = new HashMap<>();
     stage.scans.forEach(scan -> files.put(scan.scanId(), listFiles(stage, scan)));
     ticket.admitStage(files.values().stream().mapToLong(List::size).sum(), cancellation);
-    List<Share> shares =
+    List<SplitAssignment> assignments =
         switch (stage.fragment.distribution()) {
           case SINGLE -> List.of();
           case SOURCE -> divideSource(stage, files);
           case EXCHANGE ->
-              SkewedShares.balance(
+              SkewedPartitionSplitter.balance(
                   stage, divideBuckets(stage, files), scheduler.getNodes().listWorkers());
         };
-    if (shares.isEmpty()) {
-      shares =
+    if (assignments.isEmpty()) {
+      assignments =
           List.of(
-              Share.createWhole(
+              SplitAssignment.createWhole(
                   scheduler.getNodes().getCoordinator(),
                   files,
                   getInputBucketCount(stage),
                   inputs.fileImport()));
     }
-    shares.forEach(share -> stage.tasks.add(new Task(stage, stage.tasks.size(), share)));
-    stage.initialTaskCount = shares.size();
+    assignments.forEach(
+        assignment -> stage.tasks.add(new Task(stage, stage.tasks.size(), assignment)));
+    stage.initialTaskCount = assignments.size();
     stage.bucketCount = chooseBucketCount(stage, stage.tasks);
     stage.startNanos = scheduler.getClock().getNanos();
     stage.stealingRoundNanos = stage.startNanos;
@@ -112,14 +113,15 @@ final class TaskFactory {
 
   RunTask createRequest(Task task, int attemptNumber) {
     Stage stage = task.stage;
-    Share share = task.getShare();
+    SplitAssignment assignment = task.getAssignment();
     Map<Integer, ExchangePages> pages = new HashMap<>();
     stage.exchangeProducers.forEach(
-        (exchangeId, producer) -> pages.put(exchangeId, producer.selectPages(exchangeId, share)));
+        (exchangeId, producer) ->
+            pages.put(exchangeId, producer.selectPages(exchangeId, assignment)));
     Map<Integer, byte[]> keySets = new HashMap<>(inputs.keySets());
     Map<Integer, String> keySetObjectNames = new HashMap<>(inputs.keySetObjectNames());
     for (PlanNode.Scan scan : stage.scans) {
-      for (PlanNode.KeyFilter filter : scan.keyFilters()) {
+      for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
         MergedKeySet keySet = findKeySet(stage, filter);
         if (keySet != null) {
           keySet.addTo(filter.filterId(), keySets, keySetObjectNames);
@@ -142,24 +144,24 @@ final class TaskFactory {
         stage.initialTaskCount,
         stage.bucketCount,
         inlineBytes,
-        scheduler.getFileLists().encodeFiles(share),
-        share.rowRanges(),
+        scheduler.getFileLists().encodeFiles(assignment),
+        assignment.rowRanges(),
         pages,
         keySets,
         keySetObjectNames,
-        share.fileImport());
+        assignment.fileImport());
   }
 
   private List<FileVersion> listFiles(Stage stage, PlanNode.Scan scan) {
     Map<Integer, KeySet> keySets = new HashMap<>();
-    for (PlanNode.KeyFilter filter : scan.keyFilters()) {
+    for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
       MergedKeySet keySet = findKeySet(stage, filter);
       if (keySet != null) {
         keySets.put(filter.filterId(), keySet.keys());
       }
     }
     List<FileVersion> files = inputs.fileLister().apply(scan, keySets);
-    for (PlanNode.KeyFilter filter : scan.keyFilters()) {
+    for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
       KeySet keys = keySets.get(filter.filterId());
       if (keys != null) {
         files = pruneByKeys(files, scan, filter, keys);
@@ -169,7 +171,7 @@ final class TaskFactory {
   }
 
   /** Returns null for a key set of a read predicate, which only the tasks decode. */
-  private @Nullable MergedKeySet findKeySet(Stage stage, PlanNode.KeyFilter filter) {
+  private @Nullable MergedKeySet findKeySet(Stage stage, PlanNode.DynamicFilter filter) {
     Stage producer = stage.keySetProducers.get(filter.filterId());
     return producer != null
         ? producer.getKeySet(filter.filterId(), keySetMerger)
@@ -177,7 +179,7 @@ final class TaskFactory {
   }
 
   private static List<FileVersion> pruneByKeys(
-      List<FileVersion> files, PlanNode.Scan scan, PlanNode.KeyFilter filter, KeySet keys) {
+      List<FileVersion> files, PlanNode.Scan scan, PlanNode.DynamicFilter filter, KeySet keys) {
     List<FileVersion> remaining = new ArrayList<>(files);
     for (PlanNode.ScanColumn column : scan.columns()) {
       int keyIndex = filter.keys().indexOf(column.variable());
@@ -194,32 +196,34 @@ final class TaskFactory {
     return remaining;
   }
 
-  private List<Share> divideSource(Stage stage, Map<Integer, List<FileVersion>> files) {
-    List<Share> shares = new ArrayList<>();
-    Share whole = Share.createWhole(scheduler.getNodes().getCoordinator(), files, 1, null);
+  private List<SplitAssignment> divideSource(Stage stage, Map<Integer, List<FileVersion>> files) {
+    List<SplitAssignment> assignments = new ArrayList<>();
+    SplitAssignment whole =
+        SplitAssignment.createWhole(scheduler.getNodes().getCoordinator(), files, 1, null);
     if (stage.partitionedScan != null) {
-      return scheduler.getNodes().moveShare(stage, whole, Set.of());
+      return scheduler.getNodes().moveAssignment(stage, whole, Set.of());
     }
     List<Membership.Member> workers = scheduler.getNodes().listWorkers();
     FileImport fileImport = inputs.fileImport();
-    int shareCount =
+    int assignmentCount =
         fileImport == null ? workers.size() : Math.min(workers.size(), fileImport.files().size());
-    for (int index = 0; index < shareCount; index++) {
-      shares.add(
+    for (int index = 0; index < assignmentCount; index++) {
+      assignments.add(
           whole
               .withNode(workers.get(index).address())
-              .withImport(fileImport == null ? null : selectShare(fileImport, index, shareCount)));
+              .withImport(
+                  fileImport == null ? null : selectShare(fileImport, index, assignmentCount)));
     }
-    return shares;
+    return assignments;
   }
 
-  private static FileImport selectShare(FileImport all, int index, int shareCount) {
+  private static FileImport selectShare(FileImport all, int index, int assignmentCount) {
     int fileCount = all.files().size();
     List<ExternalFile> files =
         all.files()
             .subList(
-                (int) ((long) index * fileCount / shareCount),
-                (int) ((index + 1L) * fileCount / shareCount));
+                (int) ((long) index * fileCount / assignmentCount),
+                (int) ((index + 1L) * fileCount / assignmentCount));
     return new FileImport(files, all.fields(), all.options());
   }
 
@@ -286,7 +290,7 @@ final class TaskFactory {
     return Math.ceilDiv(bucketCount, Math.max(1, Math.round((float) bucketCount / count)));
   }
 
-  private List<Share> divideBuckets(Stage stage, Map<Integer, List<FileVersion>> files) {
+  private List<SplitAssignment> divideBuckets(Stage stage, Map<Integer, List<FileVersion>> files) {
     int bucketCount = getInputBucketCount(stage);
     long inputBytes = stage.sumInputBytes(0, bucketCount);
     if (inputBytes <= MAX_LOCAL_INLINE_BYTES && finishesInlineInput(stage)) {
@@ -298,20 +302,21 @@ final class TaskFactory {
     if (inputBytes < Math.max(MIN_TASK_BYTES, producerCount * LOCAL_BYTES_PER_PRODUCER)) {
       return List.of();
     }
-    int shareCount =
+    int assignmentCount =
         Math.min(chooseConsumerCount(inputBytes, producerCount, bucketCount), workers.size());
-    List<Membership.Member> consumers = scheduler.getNodes().listFastWorkers(shareCount);
-    List<Share> shares = new ArrayList<>();
-    for (int index = 0; index < shareCount && !consumers.isEmpty(); index++) {
+    List<Membership.Member> consumers = scheduler.getNodes().listFastWorkers(assignmentCount);
+    List<SplitAssignment> assignments = new ArrayList<>();
+    for (int index = 0; index < assignmentCount && !consumers.isEmpty(); index++) {
       NodeAddress worker =
           consumers
               .get(Math.floorMod((long) context.statementId().hashCode() + index, consumers.size()))
               .address();
-      shares.add(
-          Share.createWhole(worker, files, bucketCount, null)
+      assignments.add(
+          SplitAssignment.createWhole(worker, files, bucketCount, null)
               .withBuckets(
-                  index * bucketCount / shareCount, (index + 1) * bucketCount / shareCount));
+                  index * bucketCount / assignmentCount,
+                  (index + 1) * bucketCount / assignmentCount));
     }
-    return shares;
+    return assignments;
   }
 }

@@ -16,7 +16,7 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
-import io.wharf.table.CommitOutcome;
+import io.wharf.table.model.CommitOutcome;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;

@@ -21,7 +21,7 @@ import io.wharf.coordinator.workload.SessionAdmission;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.util.List;
 import java.util.Map;
 

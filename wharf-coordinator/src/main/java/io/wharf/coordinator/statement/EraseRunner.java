@@ -11,9 +11,9 @@ import io.wharf.schema.TableKind;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.EraseSteps;
 import io.wharf.sql.plan.DistributedPlan;
-import io.wharf.table.Change;
-import io.wharf.table.ScanRead;
 import io.wharf.table.TableState;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,7 +125,7 @@ public final class EraseRunner {
    * was last written before the retained history has no version with another key, and needs none.
    */
   private long deleteRows(StatementScope scope, TableDefinition table, BoundStatement deletion) {
-    long oldestSequence = scope.catalog().getSnapshot().getFence(table.id()).snapshotSequence();
+    long oldestSequence = scope.catalog().getSnapshot().getWatermark(table.id()).snapshotSequence();
     List<Value> rowIds = new ArrayList<>();
     try (Results results = modifications.run(scope, deletion)) {
       long rowCount =

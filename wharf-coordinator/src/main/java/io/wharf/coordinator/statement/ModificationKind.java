@@ -5,8 +5,8 @@ import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.storage.ExternalFiles;
-import io.wharf.table.Change;
-import io.wharf.table.ScanRead;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import java.util.List;
 
 /** What differs between the statements that a {@link ModificationRunner} runs. */

@@ -8,18 +8,18 @@ import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.task.TaskOutput;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
-import io.wharf.storage.DataFile;
 import io.wharf.storage.ExternalFiles;
-import io.wharf.storage.FileVersion;
-import io.wharf.table.Change;
-import io.wharf.table.ScanRead;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
-import io.wharf.worker.protocol.TaskOutput;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -159,14 +159,15 @@ public final class ModificationRunner {
     List<ScanRead> reads = new ArrayList<>(executor.describeReads(scope, plan, execution));
     reads.replaceAll(
         read ->
-            read.coveredByMarkers()
+            read.coveredByDeletes()
                 ? read.withUnchangedPositions(rows.unchangedPositions())
                 : read);
     TableDefinition table = modification.table();
     List<Change> changes = new ArrayList<>(kind.listInitialChanges());
     if (rows.rowCount() > 0) {
       changes.add(
-          new Change.WriteRows(table.id(), table.schemaVersion(), rows.files(), rows.markers()));
+          new Change.WriteRows(
+              table.id(), table.schemaVersion(), rows.files(), rows.positionDeletes()));
     }
     scheduler.warmFiles(
         table.id(),
@@ -198,7 +199,8 @@ public final class ModificationRunner {
       StatementScope scope, long tableId, List<Change> changes, WrittenRows rows) {
     TableState changed =
         requireNonNull(scope.catalog().getSnapshot().overlay(changes).findTable(tableId));
-    return Stream.concat(rows.files().stream().map(DataFile::id), rows.markers().keySet().stream())
+    return Stream.concat(
+            rows.files().stream().map(DataFile::id), rows.positionDeletes().keySet().stream())
         .map(changed::findFile)
         .filter(Objects::nonNull)
         .toList();

@@ -30,7 +30,7 @@ import java.util.function.Function;
 public final class QueryRunner {
   /** A running query, and the figures of its fragments for EXPLAIN ANALYZE. */
   record StartedQuery(
-      Execution execution, Function<Fragment, PlanPrinter.RuntimeFigures> figures) {}
+      Execution execution, Function<Fragment, PlanPrinter.RuntimeStatistics> figures) {}
 
   private final StatementExecutor executor;
   private final RollupCache rollups;

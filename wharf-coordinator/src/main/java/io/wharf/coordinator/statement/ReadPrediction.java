@@ -4,16 +4,16 @@ import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.MergedKeySet;
 import io.wharf.coordinator.scheduler.PlanInputs;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.table.ScanRead;
+import io.wharf.sql.plan.Variable;
+import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +28,7 @@ import java.util.Set;
 final class ReadPrediction {
   /** What a key set was computed from. */
   private record Source(PlanNode root, List<Variable> keys, long tableId) {
-    Source(Fragment fragment, Fragment.KeySource source) {
+    Source(Fragment fragment, Fragment.DynamicFilterSource source) {
       this(fragment.root(), source.keys(), source.tableId());
     }
   }
@@ -47,7 +47,7 @@ final class ReadPrediction {
       for (Fragment fragment : plan.fragments()) {
         if (fragment.destination() instanceof Fragment.ToExchanges destination
             && dependsOnlyOnFiles(fragment.root())) {
-          for (Fragment.KeySource source : destination.keySources()) {
+          for (Fragment.DynamicFilterSource source : destination.dynamicFilterSources()) {
             repeatableKeySets.put(
                 new Source(fragment, source), execution.getKeySet(source.filterId()));
           }
@@ -69,8 +69,8 @@ final class ReadPrediction {
         reduced.add(fragment);
         continue;
       }
-      List<Fragment.KeySource> unknownSources = new ArrayList<>();
-      for (Fragment.KeySource source : destination.keySources()) {
+      List<Fragment.DynamicFilterSource> unknownSources = new ArrayList<>();
+      for (Fragment.DynamicFilterSource source : destination.dynamicFilterSources()) {
         MergedKeySet keySet = repeatableKeySets.get(new Source(fragment, source));
         if (keySet != null && scansSameFiles(fragment.root(), scope.catalog())) {
           knownKeySets.put(source.filterId(), keySet);
@@ -90,7 +90,7 @@ final class ReadPrediction {
             root,
             node ->
                 node instanceof PlanNode.ExchangeInput
-                    || (node instanceof PlanNode.Scan scan && !scan.keyFilters().isEmpty()));
+                    || (node instanceof PlanNode.Scan scan && !scan.dynamicFilters().isEmpty()));
   }
 
   private boolean scansSameFiles(PlanNode root, SnapshotCatalog newer) {
@@ -111,12 +111,15 @@ final class ReadPrediction {
             destination.exchanges().stream()
                 .filter(exchange -> neededExchangeIds.contains(exchange.id()))
                 .toList();
-        if (!exchanges.isEmpty() || !destination.keySources().isEmpty()) {
+        if (!exchanges.isEmpty() || !destination.dynamicFilterSources().isEmpty()) {
           List<Variable> keys =
-              destination.keySources().stream().flatMap(source -> source.keys().stream()).toList();
+              destination.dynamicFilterSources().stream()
+                  .flatMap(source -> source.keys().stream())
+                  .toList();
           PlanNode root =
               exchanges.isEmpty() ? pruneColumns(fragment.root(), keys) : fragment.root();
-          selected.add(replaceOutput(fragment, root, exchanges, destination.keySources()));
+          selected.add(
+              replaceOutput(fragment, root, exchanges, destination.dynamicFilterSources()));
           PlanNodes.collect(root, PlanNode.ExchangeInput.class)
               .forEach(input -> neededExchangeIds.add(input.exchangeId()));
         }
@@ -147,7 +150,7 @@ final class ReadPrediction {
       Fragment fragment,
       PlanNode root,
       List<Exchange> exchanges,
-      List<Fragment.KeySource> sources) {
+      List<Fragment.DynamicFilterSource> sources) {
     return new Fragment(
         fragment.id(), root, fragment.distribution(), new Fragment.ToExchanges(exchanges, sources));
   }

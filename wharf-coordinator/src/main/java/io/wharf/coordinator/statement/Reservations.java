@@ -4,7 +4,7 @@ import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.DistributedPlan;
-import io.wharf.type.Domain;
+import io.wharf.statistics.Domain;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -28,7 +28,7 @@ final class Reservations {
     boolean joinsByKey = false;
     for (DistributedPlan.TableRead read : plan.reads()) {
       Map<Integer, Domain> domains = DomainExtractor.extract(read.scan());
-      if (!read.scan().keyFilters().isEmpty()) {
+      if (!read.scan().dynamicFilters().isEmpty()) {
         joinsByKey = true;
       } else if (!isLookup(catalog.getTable(read.scan()).getDefinition(), domains)) {
         rowCount += catalog.estimateRowCount(read.scan(), domains);

@@ -8,9 +8,9 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
@@ -46,7 +46,7 @@ final class StatementBinder {
    * the proof holds for it too (P1). Drivers send Parse and Execute together. Null once a statement
    * has executed, because the next one reads the newest snapshot however long that one took.
    */
-  private @Nullable BooleanSupplier isMessageProven;
+  private @Nullable BooleanSupplier isMessagePastReadBarrier;
 
   StatementBinder(SessionContext session, CatalogSources catalogSources) {
     this.session = session;
@@ -55,8 +55,8 @@ final class StatementBinder {
   }
 
   /** Makes the next statement request its own proof of freshness. */
-  void discardFreshnessProof() {
-    isMessageProven = null;
+  void resetReadBarrier() {
+    isMessagePastReadBarrier = null;
   }
 
   /**
@@ -98,12 +98,13 @@ final class StatementBinder {
   }
 
   private Snapshot beginFreshStatement() {
-    if (isMessageProven != null && isMessageProven.getAsBoolean()) {
+    if (isMessagePastReadBarrier != null && isMessagePastReadBarrier.getAsBoolean()) {
       return transactions.beginStatement(false);
     }
     BooleanSupplier precedesProof = session.channel().markReceivedMessages();
     Snapshot snapshot = transactions.beginStatement(true);
-    isMessageProven = transactions.getSettings().readsFreshSnapshots() ? precedesProof : null;
+    isMessagePastReadBarrier =
+        transactions.getSettings().readsFreshSnapshots() ? precedesProof : null;
     return snapshot;
   }
 

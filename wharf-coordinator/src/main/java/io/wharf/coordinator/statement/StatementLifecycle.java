@@ -13,9 +13,9 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.time.Duration;
@@ -61,7 +61,7 @@ public final class StatementLifecycle {
 
   /** Starts a command that needs no snapshot, and returns its cancellation. */
   public Cancellation beginSessionCommand() {
-    binder.discardFreshnessProof();
+    binder.resetReadBarrier();
     cancellation = new Cancellation(session.getSettings().statementTimeout);
     return cancellation;
   }
@@ -89,7 +89,7 @@ public final class StatementLifecycle {
                 cancellation = own;
               });
     } finally {
-      binder.discardFreshnessProof();
+      binder.resetReadBarrier();
     }
   }
 

@@ -8,7 +8,7 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
-import io.wharf.table.Change;
+import io.wharf.table.model.Change;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.sql.distribution.Planner;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
-import io.wharf.table.Change;
+import io.wharf.table.model.Change;
 import io.wharf.type.Value;
 import java.util.List;
 

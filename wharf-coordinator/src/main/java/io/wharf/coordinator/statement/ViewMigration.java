@@ -3,7 +3,7 @@ package io.wharf.coordinator.statement;
 import io.wharf.error.WharfException;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.StoredDefinitions;
-import io.wharf.table.Change;
+import io.wharf.table.model.Change;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -9,7 +9,7 @@ import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Expression;
 import io.wharf.text.TextCodec;
 import java.time.ZoneOffset;
 import java.util.List;

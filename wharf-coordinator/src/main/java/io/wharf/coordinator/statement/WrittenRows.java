@@ -4,9 +4,9 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.ShardAllocator;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.worker.protocol.TaskOutput;
+import io.wharf.protocol.task.TaskOutput;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,18 +15,18 @@ import java.util.Map;
 /**
  * What the accepted writer attempts of one statement produced.
  *
- * @param markers by file id, the positions that were updated or deleted
+ * @param positionDeletes by file id, the positions that were updated or deleted
  * @param unchangedPositions by file id, the positions that a MERGE matched and left unchanged
  * @param rowCount the rows that were inserted, updated or deleted
  */
 record WrittenRows(
     List<DataFile> files,
-    Map<Long, DeletedSet> markers,
-    Map<Long, DeletedSet> unchangedPositions,
+    Map<Long, DeletionVector> positionDeletes,
+    Map<Long, DeletionVector> unchangedPositions,
     long rowCount) {
   /**
-   * Collects the outputs, and checks that the files and markers account for exactly the rows that
-   * reached the writers.
+   * Collects the outputs, and checks that the files and position deletes account for exactly the
+   * rows that reached the writers.
    */
   static WrittenRows collect(Execution execution) {
     return collect(
@@ -35,38 +35,40 @@ record WrittenRows(
   }
 
   static WrittenRows collect(
-      List<TaskOutput.Written> fileOutputs, List<TaskOutput.Marked> markerOutputs) {
+      List<TaskOutput.Written> fileOutputs, List<TaskOutput.Marked> positionDeleteOutputs) {
     List<DataFile> files = new ArrayList<>();
     long newRowCount = 0;
     for (TaskOutput.Written written : fileOutputs) {
       files.addAll(written.files());
       newRowCount += written.rowCount();
     }
-    Map<Long, DeletedSet> markers = new HashMap<>();
-    Map<Long, DeletedSet> unchangedPositions = new HashMap<>();
+    Map<Long, DeletionVector> positionDeletes = new HashMap<>();
+    Map<Long, DeletionVector> unchangedPositions = new HashMap<>();
     long updatedRowCount = 0;
     long deletedRowCount = 0;
-    for (TaskOutput.Marked marked : markerOutputs) {
-      markers.putAll(marked.markers().markers());
-      unchangedPositions.putAll(marked.markers().unchangedPositions());
-      updatedRowCount += marked.markers().updatedRowCount();
-      deletedRowCount += marked.markers().deletedRowCount();
+    for (TaskOutput.Marked marked : positionDeleteOutputs) {
+      positionDeletes.putAll(marked.positionDeletes().positionDeletes());
+      unchangedPositions.putAll(marked.positionDeletes().unchangedPositions());
+      updatedRowCount += marked.positionDeletes().updatedRowCount();
+      deletedRowCount += marked.positionDeletes().deletedRowCount();
     }
     long storedRowCount = files.stream().mapToLong(DataFile::rowCount).sum();
-    long markerCount = markers.values().stream().mapToLong(DeletedSet::cardinality).sum();
+    long positionDeleteCount =
+        positionDeletes.values().stream().mapToLong(DeletionVector::cardinality).sum();
     if (storedRowCount != newRowCount
         || newRowCount < updatedRowCount
-        || markerCount != updatedRowCount + deletedRowCount) {
+        || positionDeleteCount != updatedRowCount + deletedRowCount) {
       throw WharfException.format(
           SqlState.INTERNAL_ERROR,
           "row counts disagree: %d rows stored of %d new ones, %d markers for %d updated and %d deleted rows",
           storedRowCount,
           newRowCount,
-          markerCount,
+          positionDeleteCount,
           updatedRowCount,
           deletedRowCount);
     }
     var _ = ShardAllocator.allocateIds(files);
-    return new WrittenRows(files, markers, unchangedPositions, newRowCount + deletedRowCount);
+    return new WrittenRows(
+        files, positionDeletes, unchangedPositions, newRowCount + deletedRowCount);
   }
 }

@@ -14,7 +14,7 @@ import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
-import io.wharf.table.access.Securable;
+import io.wharf.table.model.Securable;
 import io.wharf.type.PostgresType;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;

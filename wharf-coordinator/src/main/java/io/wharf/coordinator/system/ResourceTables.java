@@ -5,7 +5,7 @@ import io.wharf.coordinator.monitoring.NodeStatus;
 import io.wharf.coordinator.monitoring.TableMonitor;
 import io.wharf.coordinator.monitoring.TableStatus;
 import io.wharf.coordinator.system.SystemTable.Column;
-import io.wharf.worker.protocol.NodeReport;
+import io.wharf.protocol.admin.NodeReport;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.wharf.coordinator.transaction;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.IdempotencyKey;
-import io.wharf.table.IdempotencyKeys;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.IdempotencyKeys;
 import org.jspecify.annotations.Nullable;
 
 /**

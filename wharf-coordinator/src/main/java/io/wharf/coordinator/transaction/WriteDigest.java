@@ -1,6 +1,6 @@
 package io.wharf.coordinator.transaction;
 
-import io.wharf.table.IdempotencyKey;
+import io.wharf.table.model.IdempotencyKey;
 
 /**
  * Identifies the writes of a transaction so far.

@@ -7,20 +7,20 @@ import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.MergedKeySet;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.exec.scan.KeySet;
+import io.wharf.protocol.task.StatementContext;
 import io.wharf.rpc.MessageCodec;
 import io.wharf.rpc.MessageSchema;
 import io.wharf.schema.TableDefinition;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.FileVersion;
+import io.wharf.sql.plan.Variable;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.ScanRead;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.commit.PredicateEvaluator;
-import io.wharf.worker.protocol.StatementContext;
+import io.wharf.table.model.ScanRead;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,12 +69,13 @@ public final class ReadPredicates implements PredicateEvaluator {
       StatementContext context,
       @Nullable Execution execution) {
     PlanNode.Scan scan = read.scan();
-    List<PlanNode.KeyFilter> keyFilters = execution == null ? List.of() : scan.keyFilters();
+    List<PlanNode.DynamicFilter> dynamicFilters =
+        execution == null ? List.of() : scan.dynamicFilters();
     Map<Integer, KeySet> keySets = new HashMap<>();
     Map<Integer, byte[]> inlineKeySets = new HashMap<>();
     Map<Integer, String> objectNames = new HashMap<>();
     List<String> allObjectNames = new ArrayList<>();
-    for (PlanNode.KeyFilter filter : keyFilters) {
+    for (PlanNode.DynamicFilter filter : dynamicFilters) {
       MergedKeySet keySet = requireNonNull(execution).getKeySet(filter.filterId());
       keySets.put(filter.filterId(), keySet.keys());
       keySet
@@ -84,15 +85,16 @@ public final class ReadPredicates implements PredicateEvaluator {
     }
     allObjectNames.addAll(objectNames.values());
     byte[] predicate =
-        keyFilters.isEmpty() && scan.filter().equals(Expression.TRUE)
+        dynamicFilters.isEmpty() && scan.filter().equals(Expression.TRUE)
             ? new byte[0]
             : encodePredicate(
                 new ReadPredicate(
-                    reduceToPredicate(scan, keyFilters),
+                    reduceToPredicate(scan, dynamicFilters),
                     context.evaluation(),
                     inlineKeySets,
                     objectNames));
-    boolean covered = read.coveredByMarkers() && keyFilters.size() == scan.keyFilters().size();
+    boolean covered =
+        read.coveredByDeletes() && dynamicFilters.size() == scan.dynamicFilters().size();
     return new ScanRead(
         table.id(),
         table.schemaVersion(),
@@ -128,9 +130,9 @@ public final class ReadPredicates implements PredicateEvaluator {
   }
 
   private static PlanNode.Scan reduceToPredicate(
-      PlanNode.Scan scan, List<PlanNode.KeyFilter> keyFilters) {
+      PlanNode.Scan scan, List<PlanNode.DynamicFilter> dynamicFilters) {
     Set<Variable> used = new HashSet<>(Expressions.collectVariables(scan.filter()));
-    keyFilters.forEach(filter -> used.addAll(filter.keys()));
+    dynamicFilters.forEach(filter -> used.addAll(filter.keys()));
     List<PlanNode.ScanColumn> columns =
         scan.columns().stream().filter(column -> used.contains(column.variable())).toList();
     return new PlanNode.Scan(
@@ -140,7 +142,7 @@ public final class ReadPredicates implements PredicateEvaluator {
         scan.version(),
         columns,
         scan.filter(),
-        keyFilters,
+        dynamicFilters,
         false,
         List.of());
   }

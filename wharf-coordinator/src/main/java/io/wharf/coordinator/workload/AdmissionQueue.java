@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

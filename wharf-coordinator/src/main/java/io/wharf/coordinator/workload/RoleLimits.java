@@ -2,8 +2,8 @@ package io.wharf.coordinator.workload;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.access.Role;
-import io.wharf.worker.protocol.MemoryQuota;
+import io.wharf.protocol.task.MemoryQuota;
+import io.wharf.table.model.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;

@@ -3,7 +3,7 @@ package io.wharf.coordinator.workload;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -7,7 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;

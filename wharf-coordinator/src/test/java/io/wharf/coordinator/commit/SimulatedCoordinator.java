@@ -7,19 +7,20 @@ import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedProcess;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Environment;
-import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
-import io.wharf.type.ColumnStatistics;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -102,9 +103,10 @@ final class SimulatedCoordinator {
     Snapshot snapshot = transaction.beginStatement(oracle.readFreshSnapshot(service));
     Set<Long> replacedRows =
         replacesRows ? CommitOracle.selectRows(CommitOracle.listRows(snapshot), key) : null;
-    Map<Long, DeletedSet> markers = new HashMap<>();
+    Map<Long, DeletionVector> positionDeletes = new HashMap<>();
     if (replacesRows) {
-      replacedRows.forEach(fileId -> markers.put(fileId, DeletedSet.of(RoaringBitmap.bitmapOf(0))));
+      replacedRows.forEach(
+          fileId -> positionDeletes.put(fileId, DeletionVector.of(RoaringBitmap.bitmapOf(0))));
     }
     long row = oracle.beginWrite(key, replacedRows);
     ColumnStatistics statistics = new ColumnStatistics(1, Value.of(key), Value.of(key), 0, 0);
@@ -112,7 +114,7 @@ final class SimulatedCoordinator {
         new DataFile(row, row + ".parquet", 1, 1, List.of(), List.of(statistics), List.of(), null);
     transaction.record(
         replacesRows ? List.of(TestCluster.createRead(key)) : List.of(),
-        List.of(new Change.WriteRows(TestCluster.TABLE_ID, 1, List.of(file), markers)));
+        List.of(new Change.WriteRows(TestCluster.TABLE_ID, 1, List.of(file), positionDeletes)));
     try {
       oracle.recordCommit(
           row, service.commit(transaction.toRequest("TEST", 1, null), lockTimeout).sequence());
@@ -161,6 +163,6 @@ final class SimulatedCoordinator {
   private static CommitMessages.SubmitCommit replaceRequest(
       CommitMessages.SubmitCommit submit, CommitRequest request, boolean resubmitted) {
     return new CommitMessages.SubmitCommit(
-        request, submit.leaseSequence(), resubmitted, submit.takesLease(), submit.withdrawal());
+        request, submit.leaseSequence(), resubmitted, submit.takesLease(), submit.abortRequest());
   }
 }

@@ -4,18 +4,18 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
-import io.wharf.table.ScanRead;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -233,17 +233,17 @@ final class TestCluster implements AutoCloseable {
   CommitRequest prepare(Node node, Transaction transaction, long deletedKey, long... addedKeys) {
     Snapshot snapshot = transaction.beginStatement(node.service.getFreshSnapshot());
     List<ScanRead> reads = deletedKey < 0 ? List.of() : List.of(createRead(deletedKey));
-    Map<Long, DeletedSet> markers = new HashMap<>();
+    Map<Long, DeletionVector> positionDeletes = new HashMap<>();
     for (ScanRead read : reads) {
       for (FileVersion file : snapshot.findTable(TABLE_ID).prune(read.domains())) {
         RoaringBitmap positions = findPositions(file, deletedKey);
         if (!positions.isEmpty()) {
-          markers.put(file.file().id(), DeletedSet.of(positions));
+          positionDeletes.put(file.file().id(), DeletionVector.of(positions));
         }
       }
     }
     List<DataFile> files = addedKeys.length == 0 ? List.of() : List.of(createFile(addedKeys));
-    transaction.record(reads, List.of(new Change.WriteRows(TABLE_ID, 1, files, markers)));
+    transaction.record(reads, List.of(new Change.WriteRows(TABLE_ID, 1, files, positionDeletes)));
     return transaction.toRequest("TEST", 1, null);
   }
 

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.index.SpanningIndex;
-import io.wharf.table.Change;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.TableState;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.StatementSummary;
 import io.wharf.type.Type;
 import java.time.Duration;
 import java.util.Arrays;
@@ -136,7 +136,7 @@ class IndexingPolicyTest {
     runJobs();
     commit(
         new Change.WriteRows(
-            TABLE_ID, 0, List.of(), Map.of(1L, DeletedSet.of(RoaringBitmap.bitmapOf(0)))));
+            TABLE_ID, 0, List.of(), Map.of(1L, DeletionVector.of(RoaringBitmap.bitmapOf(0)))));
 
     assertThat(chooseJobs(Duration.ofHours(23).toMillis())).isEmpty();
     assertThat(chooseJobs(Duration.ofHours(24).toMillis())).hasSize(1);

@@ -2,7 +2,7 @@ package io.wharf.coordinator.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.table.Change;
+import io.wharf.table.model.Change;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

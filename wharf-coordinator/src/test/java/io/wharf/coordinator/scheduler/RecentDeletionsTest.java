@@ -2,10 +2,10 @@ package io.wharf.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
-import io.wharf.worker.protocol.FileList;
+import io.wharf.protocol.task.FileList;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,17 +21,17 @@ class RecentDeletionsTest {
     SplittableRandom random = new SplittableRandom(1);
     RecentDeletions deletions = new RecentDeletions();
     RoaringBitmap positions = RoaringBitmap.bitmapOfRange(0, 20);
-    List<DeletedSet> history = new ArrayList<>();
-    DeletedSet latest = DeletedSet.of(positions.clone());
+    List<DeletionVector> history = new ArrayList<>();
+    DeletionVector latest = DeletionVector.of(positions.clone());
     int deltaCount = 0;
     for (int round = 0; round < 500; round++) {
       int position = random.nextInt(FILE.rowCount());
       if (positions.checkedAdd(position)) {
-        latest = latest.addMarkers(DeletedSet.of(RoaringBitmap.bitmapOf(position)));
+        latest = latest.addMarkers(DeletionVector.of(RoaringBitmap.bitmapOf(position)));
       }
-      history.add(round % 7 == 0 ? DeletedSet.of(positions.clone()) : latest);
-      DeletedSet current = history.get(Math.max(0, round - random.nextInt(4)));
-      DeletedSet known = history.get(Math.max(0, round - random.nextInt(50)));
+      history.add(round % 7 == 0 ? DeletionVector.of(positions.clone()) : latest);
+      DeletionVector current = history.get(Math.max(0, round - random.nextInt(4)));
+      DeletionVector known = history.get(Math.max(0, round - random.nextInt(50)));
       RoaringBitmap added = new RoaringBitmap();
 
       if (deletions.visitAddedPositions(

@@ -1,7 +1,7 @@
 package io.wharf.coordinator.simulation;
 
-import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;

@@ -11,7 +11,7 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Roster;
 import io.wharf.rpc.ShardAssignment;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -1,13 +1,13 @@
 package io.wharf.coordinator.simulation;
 
 import io.wharf.exec.cache.CachedFile;
+import io.wharf.protocol.task.ExchangeOutput;
+import io.wharf.protocol.task.RunTask;
 import io.wharf.sql.plan.Exchange;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.vector.Hashing;
-import io.wharf.worker.protocol.ExchangeOutput;
-import io.wharf.worker.protocol.RunTask;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +36,7 @@ record SimulatedQuery(
     DataFile file =
         new DataFile(
             fileId, "f", segmentCount * SEGMENT_ROWS - 1, 1, List.of(), List.of(), List.of(), null);
-    return new FileVersion(file, 0, 1, DeletedSet.EMPTY, true);
+    return new FileVersion(file, 0, 1, DeletionVector.EMPTY, true);
   }
 
   int countSegments(long fileId) {

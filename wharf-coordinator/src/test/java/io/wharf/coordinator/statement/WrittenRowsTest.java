@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
-import io.wharf.exec.write.MarkerResult;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.worker.protocol.TaskOutput;
+import io.wharf.exec.write.PositionDeleteResult;
+import io.wharf.protocol.task.TaskOutput;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -24,21 +24,23 @@ class WrittenRowsTest {
   @ParameterizedTest
   @CsvSource({"4, 5, 3, 2, 1", "6, 5, 3, 2, 1", "1, 1, 3, 2, 1", "5, 5, 2, 2, 1", "5, 5, 4, 2, 1"})
   void refusesCountsThatDisagree(
-      int storedCount, int newCount, int markerCount, int updatedCount, int deletedCount) {
+      int storedCount, int newCount, int positionDeleteCount, int updatedCount, int deletedCount) {
     assertThatThrownBy(
-            () -> collectRows(storedCount, newCount, markerCount, updatedCount, deletedCount))
+            () ->
+                collectRows(storedCount, newCount, positionDeleteCount, updatedCount, deletedCount))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.INTERNAL_ERROR);
   }
 
   private static WrittenRows collectRows(
-      int storedCount, int newCount, int markerCount, int updatedCount, int deletedCount) {
+      int storedCount, int newCount, int positionDeleteCount, int updatedCount, int deletedCount) {
     DataFile file = new DataFile(1, "f", storedCount, 1, List.of(), List.of(), List.of(), null);
-    Map<Long, DeletedSet> markers =
-        Map.of(2L, DeletedSet.of(RoaringBitmap.bitmapOfRange(0, markerCount)));
+    Map<Long, DeletionVector> positionDeletes =
+        Map.of(2L, DeletionVector.of(RoaringBitmap.bitmapOfRange(0, positionDeleteCount)));
     return WrittenRows.collect(
         List.of(new TaskOutput.Written(List.of(file), newCount)),
         List.of(
             new TaskOutput.Marked(
-                new MarkerResult(markers, Map.of(), updatedCount, deletedCount), markerCount)));
+                new PositionDeleteResult(positionDeletes, Map.of(), updatedCount, deletedCount),
+                positionDeleteCount)));
   }
 }

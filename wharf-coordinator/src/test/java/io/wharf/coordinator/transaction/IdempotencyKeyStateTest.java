@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.IdempotencyKeys;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.IdempotencyKeys;
 import org.junit.jupiter.api.Test;
 
 class IdempotencyKeyStateTest {

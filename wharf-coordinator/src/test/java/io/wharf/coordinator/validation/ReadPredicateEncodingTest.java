@@ -2,7 +2,7 @@ package io.wharf.coordinator.validation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.text.DateOrder;
 import java.time.ZoneOffset;
 import java.util.Arrays;

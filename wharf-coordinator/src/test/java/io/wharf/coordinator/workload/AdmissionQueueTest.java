@@ -7,7 +7,7 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.workload.AdmissionQueue.Ticket;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.wharf.exec.adopt;
 
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ChunkVerifier;
 import io.wharf.storage.parquet.ParquetColumn;

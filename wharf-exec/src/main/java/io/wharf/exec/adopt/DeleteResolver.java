@@ -6,10 +6,10 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
@@ -134,7 +134,7 @@ final class DeleteResolver {
   private RoaringBitmap readVector(SourceFile.VectorDeletes vector) throws IOException {
     byte[] blob = new byte[vector.length()];
     externalFiles.open(vector.file()).read(vector.offset(), blob.length, blob);
-    return DeletionVectors.decode(
+    return PuffinFiles.decode(
         blob,
         new DeletionVectorReference(
             vector.file().location(), vector.offset(), vector.length(), vector.cardinality()));

@@ -1,16 +1,16 @@
 package io.wharf.exec.adopt;
 
 import io.wharf.error.WharfException;
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.parquet.ParquetFooter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,36 +58,35 @@ public final class FileAdopter {
             .toList();
     return AdoptionResult.of(
         adopted.stream().map(AdoptedFile::file).toList(),
-        storeMarkers(adopted, store, startSequence),
+        storePositionDeletes(adopted, store, startSequence),
         matcher.getAddedNames());
   }
 
-  private Map<Long, DeletedSet> storeMarkers(
+  private Map<Long, DeletionVector> storePositionDeletes(
       List<AdoptedFile> adopted, ObjectStore store, long startSequence) {
     List<AdoptedFile> marked =
         adopted.stream().filter(file -> !file.deletedPositions().isEmpty()).toList();
-    Map<Long, DeletedSet> markers = new HashMap<>();
+    Map<Long, DeletionVector> positionDeletes = new HashMap<>();
     if (marked.isEmpty()) {
-      return markers;
+      return positionDeletes;
     }
     try {
       List<DeletionVectorReference> vectors =
-          DeletionVectors.write(
+          PuffinFiles.write(
               store,
               ObjectNames.create(table.id(), startSequence, ObjectNames.Kind.PUFFIN),
               marked.stream()
                   .map(
                       file ->
-                          new DeletionVectors.Entry(
-                              file.file().objectName(), file.deletedPositions()))
+                          new PuffinFiles.Entry(file.file().objectName(), file.deletedPositions()))
                   .toList());
       for (int i = 0; i < marked.size(); i++) {
-        markers.put(marked.get(i).file().id(), DeletedSet.of(vectors.get(i)));
+        positionDeletes.put(marked.get(i).file().id(), DeletionVector.of(vectors.get(i)));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return markers;
+    return positionDeletes;
   }
 
   private Optional<AdoptedFile> adoptFile(SourceFile source) {

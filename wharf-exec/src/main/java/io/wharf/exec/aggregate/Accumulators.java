@@ -1,11 +1,11 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.exec.sort.SortColumn;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;

@@ -2,8 +2,8 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Variable;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;

@@ -1,13 +1,13 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.Partitioning;
 import io.wharf.exec.spill.SpilledPartitions;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;

@@ -1,12 +1,12 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Int128Column;
+import io.wharf.vector.Ordering;
 import java.util.Arrays;
 
 /**

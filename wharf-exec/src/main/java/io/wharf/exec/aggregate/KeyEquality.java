@@ -1,6 +1,5 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
@@ -8,6 +7,7 @@ import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
+import io.wharf.vector.Ordering;
 import java.util.List;
 
 /** Compares keys as GROUP BY does: NULL equals NULL, NaN equals NaN and the zeros are equal. */

@@ -5,7 +5,6 @@ import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.text.TextBuffer;
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
@@ -14,6 +13,7 @@ import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Ordering;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.spill.Partitioning;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;

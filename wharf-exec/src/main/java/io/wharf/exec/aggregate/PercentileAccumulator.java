@@ -2,9 +2,9 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;

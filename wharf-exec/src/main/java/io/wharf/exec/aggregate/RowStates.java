@@ -2,10 +2,10 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;

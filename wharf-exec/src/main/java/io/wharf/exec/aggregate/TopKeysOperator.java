@@ -3,11 +3,11 @@ package io.wharf.exec.aggregate;
 import static io.wharf.sql.collection.Lists.concatenate;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;

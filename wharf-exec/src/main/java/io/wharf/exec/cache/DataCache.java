@@ -5,12 +5,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.parquet.ParquetFooter;
 import java.time.Duration;
@@ -408,7 +408,7 @@ public final class DataCache {
    * Returns disjoint bitmaps whose union is {@code deleted}; the caller must not modify them. Scans
    * apply each one, so a new version of a file needs no merged copy.
    */
-  public List<RoaringBitmap> getDeletedPositions(DeletedSet deleted, LongAdder storeBytes) {
+  public List<RoaringBitmap> getDeletedPositions(DeletionVector deleted, LongAdder storeBytes) {
     if (deleted.cardinality() == 0) {
       return List.of();
     }
@@ -431,12 +431,12 @@ public final class DataCache {
   }
 
   /**
-   * Returns the positions of {@code later} that are not in {@code earlier}, a committed deleted set
-   * of the same file. Returns null if that needs a replaced vector that is no longer cached, since
-   * the store may have collected it.
+   * Returns the positions of {@code later} that are not in {@code earlier}, a committed deletion
+   * vector of the same file. Returns null if that needs a replaced vector that is no longer cached,
+   * since the store may have collected it.
    */
   public @Nullable RoaringBitmap findAddedPositions(
-      DeletedSet earlier, DeletedSet later, LongAdder storeBytes) {
+      DeletionVector earlier, DeletionVector later, LongAdder storeBytes) {
     RoaringBitmap added = later.inlinePositions().clone();
     for (DeletionVectorReference vector : later.storedVectors()) {
       if (!earlier.storedVectors().contains(vector)) {
@@ -460,7 +460,7 @@ public final class DataCache {
     return cache.get(
         new VectorKey(vector.objectName(), vector.offset()),
         () ->
-            DeletionVectors.decode(
+            PuffinFiles.decode(
                 store.read(
                     new ObjectVersion(vector.objectName(), 0, vector.offset() + vector.length()),
                     vector.offset(),

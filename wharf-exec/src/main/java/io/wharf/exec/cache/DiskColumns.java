@@ -2,7 +2,7 @@ package io.wharf.exec.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.wharf.storage.DataFile;
+import io.wharf.storage.file.DataFile;
 import org.jspecify.annotations.Nullable;
 
 /**

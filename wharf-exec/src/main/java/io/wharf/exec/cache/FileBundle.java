@@ -3,16 +3,16 @@ package io.wharf.exec.cache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.DictionaryMerger;
 import io.wharf.storage.parquet.StatisticsUnion;
 import io.wharf.table.format.PackedStatistics;
-import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.BytesColumn;
@@ -37,8 +37,8 @@ import org.roaringbitmap.RoaringBitmap;
  * Small files of one partition whose columns are concatenated, cached and scanned as one segment.
  * It exists only in one node's memory. Thread-safe.
  *
- * <p>Invariant: its files never change and their deleted sets only grow. So, as for a file, its id
- * and deleted cardinality identify its rows, provided that a scan lists all of its files.
+ * <p>Invariant: its files never change and their deletion vectors only grow. So, as for a file, its
+ * id and deleted cardinality identify its rows, provided that a scan lists all of its files.
  */
 public final class FileBundle {
   /**
@@ -57,8 +57,8 @@ public final class FileBundle {
 
   private final Set<Integer> largeFieldIds = ConcurrentHashMap.newKeySet();
 
-  /** The union of the deleted sets of all files, in some committed snapshot. */
-  private volatile DeletedSet lastDeleted = DeletedSet.EMPTY;
+  /** The union of the deletion vectors of all files, in some committed snapshot. */
+  private volatile DeletionVector lastDeleted = DeletionVector.EMPTY;
 
   private final long id = -DataFile.createId();
   private final List<DataFile> files;
@@ -154,16 +154,16 @@ public final class FileBundle {
   FileVersion describe(
       List<Field> fields,
       @Nullable FileVersion[] versions,
-      Function<DeletedSet, List<RoaringBitmap>> positionReader) {
+      Function<DeletionVector, List<RoaringBitmap>> positionReader) {
     int deletedCount = 0;
     boolean isComplete = true;
     for (FileVersion version : versions) {
       isComplete &= version != null;
       deletedCount += version == null ? 0 : version.deleted().cardinality();
     }
-    DeletedSet deleted = lastDeleted;
+    DeletionVector deleted = lastDeleted;
     if (!isComplete || deletedCount != deleted.cardinality()) {
-      deleted = uniteDeletedSets(versions, positionReader);
+      deleted = uniteDeletionVectors(versions, positionReader);
       if (isComplete && deletedCount > lastDeleted.cardinality()) {
         lastDeleted = deleted;
       }
@@ -232,8 +232,9 @@ public final class FileBundle {
     return columns.stream().map(column -> packer.pack(column.build(), getRowCount())).toList();
   }
 
-  private DeletedSet uniteDeletedSets(
-      @Nullable FileVersion[] versions, Function<DeletedSet, List<RoaringBitmap>> positionReader) {
+  private DeletionVector uniteDeletionVectors(
+      @Nullable FileVersion[] versions,
+      Function<DeletionVector, List<RoaringBitmap>> positionReader) {
     BitSet positions = new BitSet(getRowCount());
     for (int i = 0; i < versions.length; i++) {
       FileVersion version = versions[i];
@@ -246,7 +247,7 @@ public final class FileBundle {
         }
       }
     }
-    return DeletedSet.of(BitSetUtil.bitmapOf(positions));
+    return DeletionVector.of(BitSetUtil.bitmapOf(positions));
   }
 
   /** Returns nothing if one file has no statistics for {@code field}. */

@@ -1,7 +1,7 @@
 package io.wharf.exec.cache;
 
-import io.wharf.storage.DataFile;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.index.KeyIndex;
 
 /**

@@ -1,8 +1,8 @@
 package io.wharf.exec.cache;
 
-import io.wharf.type.Domain;
-import io.wharf.type.Ordering;
+import io.wharf.statistics.Domain;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.util.Arrays;
 
 /**

@@ -1,6 +1,6 @@
 package io.wharf.exec.cache;
 
-import io.wharf.type.ColumnStatistics;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.type.Value;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;

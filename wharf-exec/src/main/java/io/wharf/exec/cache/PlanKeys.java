@@ -1,7 +1,7 @@
 package io.wharf.exec.cache;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.type.Type;
@@ -52,7 +52,7 @@ public final class PlanKeys {
         return true;
       }
     }
-    return node instanceof PlanNode.Scan scan && !scan.keyFilters().isEmpty();
+    return node instanceof PlanNode.Scan scan && !scan.dynamicFilters().isEmpty();
   }
 
   private static boolean dependsOnStatement(Expression expression) {

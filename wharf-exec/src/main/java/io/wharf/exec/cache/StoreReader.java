@@ -2,7 +2,7 @@ package io.wharf.exec.cache;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;

@@ -2,8 +2,8 @@ package io.wharf.exec.cache;
 
 import io.wharf.schema.Field;
 import io.wharf.schema.NameMapping;
-import io.wharf.storage.DataFile;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.ParquetColumn;

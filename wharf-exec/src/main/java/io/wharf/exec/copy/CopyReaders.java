@@ -1,8 +1,8 @@
 package io.wharf.exec.copy;
 
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.scan.ParquetImportSource;
-import io.wharf.exec.task.TaskContext;
 import io.wharf.schema.Field;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;

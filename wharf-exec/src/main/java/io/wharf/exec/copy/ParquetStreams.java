@@ -2,8 +2,8 @@ package io.wharf.exec.copy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.spill.SpillFile;
-import io.wharf.exec.task.TaskContext;
 import io.wharf.storage.RangeReader;
 import java.io.IOException;
 import java.io.InputStream;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.text.DateOrder;
 import io.wharf.text.TextCodec;
 import io.wharf.vector.Batch;

@@ -2,8 +2,8 @@ package io.wharf.exec.copy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.Field;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;

@@ -1,8 +1,8 @@
 package io.wharf.exec.expression;
 
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;

@@ -1,7 +1,7 @@
 package io.wharf.exec.expression;
 
 import io.wharf.exec.function.RowKernel;
-import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;

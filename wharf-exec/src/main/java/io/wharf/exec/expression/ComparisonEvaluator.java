@@ -1,7 +1,6 @@
 package io.wharf.exec.expression;
 
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.type.Ordering;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
@@ -9,6 +8,7 @@ import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
+import io.wharf.vector.Ordering;
 import java.util.Arrays;
 
 /**

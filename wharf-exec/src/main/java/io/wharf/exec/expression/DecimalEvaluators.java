@@ -3,10 +3,10 @@ package io.wharf.exec.expression;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.function.RowKernel;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Cast;
-import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.type.Decimals;
 import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;

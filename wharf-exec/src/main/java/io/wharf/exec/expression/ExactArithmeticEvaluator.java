@@ -3,8 +3,8 @@ package io.wharf.exec.expression;
 import static io.wharf.exec.expression.ExactVectors.multiplyBound;
 
 import io.wharf.exec.function.RowKernel;
-import io.wharf.sql.expression.Expression.Call;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.Expression.Call;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;

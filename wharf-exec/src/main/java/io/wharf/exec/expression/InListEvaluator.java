@@ -1,12 +1,12 @@
 package io.wharf.exec.expression;
 
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
+import io.wharf.vector.Ordering;
 import java.util.List;
 
 /** Looks values up in an open-addressing hash table of constants. */

@@ -2,9 +2,9 @@ package io.wharf.exec.expression;
 
 import io.wharf.exec.function.BatchTooLargeException;
 import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSplitter;

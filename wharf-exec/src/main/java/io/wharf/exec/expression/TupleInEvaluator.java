@@ -1,15 +1,15 @@
 package io.wharf.exec.expression;
 
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.type.Ordering;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
+import io.wharf.vector.Ordering;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.wharf.exec.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.plan.Expression.Call;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Int128;
 import io.wharf.type.IntervalArithmetic;

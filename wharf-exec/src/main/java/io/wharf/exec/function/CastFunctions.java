@@ -2,8 +2,8 @@ package io.wharf.exec.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Cast;
-import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;

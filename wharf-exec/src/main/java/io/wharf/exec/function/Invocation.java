@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.sql.plan.Expression;
 import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;

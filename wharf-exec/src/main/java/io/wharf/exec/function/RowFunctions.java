@@ -2,14 +2,14 @@ package io.wharf.exec.function;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.sql.expression.Expression.Call;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.sql.plan.Expression.Call;
 import io.wharf.type.DateTimes;
 import io.wharf.type.IntervalArithmetic;
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Ordering;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Duration;

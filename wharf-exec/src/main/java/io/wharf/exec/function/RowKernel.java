@@ -1,9 +1,9 @@
 package io.wharf.exec.function;
 
 import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Cast;
+import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.wharf.exec.pipeline.LazySink;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpilledPartitions;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;

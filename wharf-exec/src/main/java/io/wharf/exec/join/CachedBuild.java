@@ -2,14 +2,14 @@ package io.wharf.exec.join;
 
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.PlanKeys;
-import io.wharf.exec.pipeline.RowOperators;
+import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.scan.TableScan;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.storage.FileVersion;
+import io.wharf.sql.plan.Variable;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.BatchSplitter;

@@ -1,6 +1,6 @@
 package io.wharf.exec.join;
 
-import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.pipeline.TaskRuntime;

@@ -2,10 +2,10 @@ package io.wharf.exec.join;
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import java.util.ArrayList;

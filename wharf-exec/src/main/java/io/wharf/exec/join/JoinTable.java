@@ -2,7 +2,7 @@ package io.wharf.exec.join;
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Variable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;

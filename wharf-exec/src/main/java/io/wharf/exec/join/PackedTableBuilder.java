@@ -2,7 +2,7 @@ package io.wharf.exec.join;
 
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Batches;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;

@@ -1,7 +1,7 @@
 package io.wharf.exec.join;
 
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Variable;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;

@@ -1,9 +1,9 @@
 package io.wharf.exec.join;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Variable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

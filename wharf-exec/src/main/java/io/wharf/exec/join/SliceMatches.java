@@ -1,7 +1,7 @@
 package io.wharf.exec.join;
 
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.LongColumn;

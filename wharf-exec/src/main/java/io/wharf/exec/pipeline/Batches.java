@@ -3,7 +3,7 @@ package io.wharf.exec.pipeline;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.memory.HeapGuard;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Variable;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSplitter;
 import io.wharf.vector.ByteRanges;

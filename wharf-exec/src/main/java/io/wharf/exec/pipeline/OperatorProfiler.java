@@ -2,6 +2,7 @@ package io.wharf.exec.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.vector.Batch;
@@ -41,17 +42,17 @@ public final class OperatorProfiler {
   }
 
   /** Returns the figures of the plan's nodes in pre-order, and then those of its destination. */
-  public List<OperatorFigures> getFigures() {
+  public List<OperatorStatistics> getStatistics() {
     return Stream.concat(nodes.stream().map(this::getCounters), Stream.of(destination))
         .map(
             counters ->
-                new OperatorFigures(
+                new OperatorStatistics(
                     counters.rowCount.sum(), counters.byteCount.sum(), counters.nanos.sum()))
         .toList();
   }
 
   /** Counts the output of {@code node}, and charges its processing to the node's consumer. */
-  Producer measureOutput(PlanNode node, Producer producer) {
+  public Producer measureOutput(PlanNode node, Producer producer) {
     Counters counters = getCounters(node);
     Counters consumer = counters.consumer;
     return sinks ->
@@ -80,7 +81,7 @@ public final class OperatorProfiler {
   }
 
   /** Charges the reading of {@code source} to {@code node}. */
-  BatchSource measureSource(PlanNode node, BatchSource source) {
+  public BatchSource measureSource(PlanNode node, BatchSource source) {
     Counters counters = getCounters(node);
     return new MorselSource(
         source.getMorselCount(),

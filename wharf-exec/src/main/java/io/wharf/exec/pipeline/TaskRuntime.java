@@ -1,8 +1,10 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.exec.morsel.CpuAccount;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
-import io.wharf.exec.task.TaskContext;
 import io.wharf.memory.HeapGuard;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.BatchSink;
@@ -33,7 +35,7 @@ public final class TaskRuntime {
 
   private final Map<Integer, BatchSource> scansById;
 
-  TaskRuntime(MorselScheduler scheduler, CpuAccount account, TaskContext context) {
+  public TaskRuntime(MorselScheduler scheduler, CpuAccount account, TaskContext context) {
     this.scheduler = scheduler;
     this.account = account;
     this.context = context;
@@ -43,7 +45,7 @@ public final class TaskRuntime {
   }
 
   /** Creates a view of {@code runtime} whose pipelines read their sources through a decorator. */
-  TaskRuntime(TaskRuntime runtime, UnaryOperator<BatchSource> sourceDecorator) {
+  public TaskRuntime(TaskRuntime runtime, UnaryOperator<BatchSource> sourceDecorator) {
     this.scheduler = runtime.scheduler;
     this.account = runtime.account;
     this.context = runtime.context;
@@ -133,7 +135,7 @@ public final class TaskRuntime {
     return scheduler.isSaturated(account);
   }
 
-  void schedule(Runnable action) {
+  public void schedule(Runnable action) {
     scheduler.schedule(account, action);
   }
 
@@ -141,7 +143,7 @@ public final class TaskRuntime {
     return scheduler.shouldReschedule(startNanos, nowNanos);
   }
 
-  void releaseResources() {
+  public void releaseResources() {
     Runnable action = releaseActions.poll();
     while (action != null) {
       action.run();

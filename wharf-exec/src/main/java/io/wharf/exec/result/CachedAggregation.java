@@ -4,17 +4,17 @@ import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.aggregate.PartialAggregation;
 import io.wharf.exec.cache.PlanKeys;
 import io.wharf.exec.join.CachedBuild;
-import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.morsel.MorselSource;
+import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.pipeline.Producer;
-import io.wharf.exec.pipeline.RowOperators;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.scan.TableScan;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ public final class CachedAggregation implements Producer {
   private record Candidate(FileVersion version, CachedPipeline pipeline) {}
 
   /** The states of a file without the rows of {@code deleted}, a subset of its deleted rows. */
-  private record Hit(Candidate candidate, DeletedSet deleted, GroupStates states) {
+  private record Hit(Candidate candidate, DeletionVector deleted, GroupStates states) {
     int getNewlyDeletedCount() {
       return candidate.version().deleted().cardinality() - deleted.cardinality();
     }

@@ -2,12 +2,12 @@ package io.wharf.exec.result;
 
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.PlanKeys;
-import io.wharf.sql.expression.EvaluationContext;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ final class CachedPipeline {
    *
    * @param states null if they were too large, so that they are not built again
    */
-  record Entry(DeletedSet deleted, @Nullable GroupStates states) {}
+  record Entry(DeletionVector deleted, @Nullable GroupStates states) {}
 
   private record EntryKey(CachedPipeline pipeline, long fileId)
       implements ByteBoundedCache.Key<Entry> {

@@ -4,8 +4,8 @@ import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.scan.MorselReader;
 import io.wharf.exec.scan.TableScan;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.vector.BatchSink;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,7 @@ final class FileAggregator {
    * recomputed.
    */
   @Nullable GroupStates subtractDeletedRows(
-      GroupStates states, DeletedSet earlier, FileVersion version) {
+      GroupStates states, DeletionVector earlier, FileVersion version) {
     int deletedCount = version.deleted().cardinality() - earlier.cardinality();
     if (deletedCount > version.getLiveRowCount() / MIN_LIVE_ROWS_PER_DELETED_ROW) {
       return null;

@@ -1,7 +1,7 @@
 package io.wharf.exec.result;
 
 import io.wharf.exec.aggregate.GroupedAggregator;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the states of one file's morsels, and caches them after the last. Thread-safe. */

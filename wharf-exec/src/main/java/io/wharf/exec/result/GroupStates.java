@@ -2,10 +2,10 @@ package io.wharf.exec.result;
 
 import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.pipeline.Batches;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;

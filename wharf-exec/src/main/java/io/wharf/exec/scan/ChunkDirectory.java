@@ -2,7 +2,7 @@ package io.wharf.exec.scan;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import io.wharf.type.Domain;
+import io.wharf.statistics.Domain;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.util.ArrayList;

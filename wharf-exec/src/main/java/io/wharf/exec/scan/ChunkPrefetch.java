@@ -1,6 +1,6 @@
 package io.wharf.exec.scan;
 
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ByteRange;
 import io.wharf.storage.parquet.ColumnChunk;

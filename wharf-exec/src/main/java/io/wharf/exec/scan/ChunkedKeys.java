@@ -2,9 +2,9 @@ package io.wharf.exec.scan;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.scan.ChunkDirectory.Chunk;
-import io.wharf.type.Domain;
+import io.wharf.statistics.Domain;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

@@ -5,7 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.scan.ChunkDirectory.Chunk;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;

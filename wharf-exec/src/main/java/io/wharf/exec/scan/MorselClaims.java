@@ -1,7 +1,7 @@
 package io.wharf.exec.scan;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

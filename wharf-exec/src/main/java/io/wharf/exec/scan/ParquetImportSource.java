@@ -1,7 +1,7 @@
 package io.wharf.exec.scan;
 
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ParquetFooter;

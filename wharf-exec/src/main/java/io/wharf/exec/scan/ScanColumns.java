@@ -2,7 +2,7 @@ package io.wharf.exec.scan;
 
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.RowSelection;
-import io.wharf.type.Domain;
+import io.wharf.statistics.Domain;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 

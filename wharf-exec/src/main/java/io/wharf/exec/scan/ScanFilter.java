@@ -5,20 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.exec.cache.OrderedKeys;
 import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.schema.Field;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.DataFile;
+import io.wharf.sql.plan.Variable;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.table.format.PackedStatistics;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
-import io.wharf.type.Ordering;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -117,7 +117,7 @@ public final class ScanFilter {
     }
     domainPredicates.forEach(this::addDomainConjunct);
     DomainExtractor.extract(scan.filter()).forEach(this::addDomainRestriction);
-    for (PlanNode.KeyFilter filter : scan.keyFilters()) {
+    for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
       KeySet keys = keySets.get(filter.filterId());
       if (keys != null) {
         addKeyConjunct(getColumnIndexes(filter.keys()), keys, scan.outputs().isEmpty());

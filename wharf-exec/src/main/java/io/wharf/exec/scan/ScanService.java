@@ -7,16 +7,16 @@ import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.cache.TinyFile;
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.Field;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.sql.plan.Variable;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
@@ -108,7 +108,7 @@ public final class ScanService {
   }
 
   /** Returns a new bitmap of the positions of {@code deleted}. */
-  public RoaringBitmap readDeletedPositions(DeletedSet deleted) {
+  public RoaringBitmap readDeletedPositions(DeletionVector deleted) {
     RoaringBitmap positions = new RoaringBitmap();
     cache.getDeletedPositions(deleted, new LongAdder()).forEach(positions::or);
     return positions;

@@ -1,11 +1,11 @@
 package io.wharf.exec.scan;
 
-import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.sql.plan.SortKey;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.FileVersion;
-import io.wharf.type.PrefixKeys;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.vector.BatchSource;
+import io.wharf.vector.PrefixKeys;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;

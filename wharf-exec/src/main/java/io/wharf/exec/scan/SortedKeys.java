@@ -1,6 +1,6 @@
 package io.wharf.exec.scan;
 
-import io.wharf.type.Domain;
+import io.wharf.statistics.Domain;
 import java.util.List;
 
 /** The distinct 64-bit keys of a {@link KeySet}, in ascending signed order. Thread-safe. */

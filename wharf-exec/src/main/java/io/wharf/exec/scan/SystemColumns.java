@@ -1,7 +1,7 @@
 package io.wharf.exec.scan;
 
 import io.wharf.schema.Field;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.FileVersion;
 
 /**
  * The system fields of {@link Field}. A row that stores no value for one has the value {@code base

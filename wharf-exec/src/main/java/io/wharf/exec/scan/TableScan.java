@@ -4,14 +4,14 @@ import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.cache.FileBundler;
-import io.wharf.exec.pipeline.MorselSource;
-import io.wharf.exec.task.TaskContext;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.exec.morsel.MorselSource;
+import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.type.Type;
 import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
@@ -197,7 +197,7 @@ public final class TableScan implements BatchSource {
    * Returns the rows of {@code version} that were deleted since {@code earlier}, or null if they
    * are unknown.
    */
-  public @Nullable Morsel planDeletedRows(FileVersion version, DeletedSet earlier) {
+  public @Nullable Morsel planDeletedRows(FileVersion version, DeletionVector earlier) {
     RoaringBitmap positions = cache.findAddedPositions(earlier, version.deleted(), storeBytes);
     return positions == null ? null : new Morsel(List.of(version), 0, Long.MAX_VALUE, positions);
   }

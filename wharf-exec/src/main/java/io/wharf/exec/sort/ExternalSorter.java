@@ -1,8 +1,8 @@
 package io.wharf.exec.sort;
 
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
-import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;

@@ -1,13 +1,13 @@
 package io.wharf.exec.sort;
 
 import io.wharf.type.Intervals;
-import io.wharf.type.Ordering;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
+import io.wharf.vector.Ordering;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

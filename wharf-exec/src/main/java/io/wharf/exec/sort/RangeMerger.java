@@ -1,7 +1,7 @@
 package io.wharf.exec.sort;
 
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.pipeline.MorselSource;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;

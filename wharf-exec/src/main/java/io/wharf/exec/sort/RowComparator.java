@@ -1,11 +1,11 @@
 package io.wharf.exec.sort;
 
-import io.wharf.type.Ordering;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
+import io.wharf.vector.Ordering;
 import java.util.List;
 
 /** Compares rows of two batches in the order of {@link RowSorter}. Immutable. */

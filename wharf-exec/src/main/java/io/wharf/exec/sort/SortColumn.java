@@ -1,7 +1,7 @@
 package io.wharf.exec.sort;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;

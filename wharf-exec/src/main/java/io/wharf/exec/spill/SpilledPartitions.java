@@ -1,6 +1,6 @@
 package io.wharf.exec.spill;
 
-import io.wharf.exec.pipeline.MorselSource;
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSource;

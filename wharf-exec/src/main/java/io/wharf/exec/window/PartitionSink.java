@@ -5,7 +5,7 @@ import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Type;

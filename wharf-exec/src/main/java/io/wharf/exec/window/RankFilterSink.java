@@ -6,7 +6,7 @@ import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.sql.expression.Expressions;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;

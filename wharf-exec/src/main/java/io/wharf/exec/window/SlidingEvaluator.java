@@ -2,8 +2,8 @@ package io.wharf.exec.window;
 
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.vector.Batch;

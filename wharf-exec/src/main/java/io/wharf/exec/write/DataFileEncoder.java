@@ -1,13 +1,13 @@
 package io.wharf.exec.write;
 
 import io.wharf.error.Completions;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.index.KeyIndexWriter;
 import io.wharf.storage.parquet.ParquetWriter;
 import io.wharf.type.Value;

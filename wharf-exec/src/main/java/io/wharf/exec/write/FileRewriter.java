@@ -2,18 +2,18 @@ package io.wharf.exec.write;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.table.PositionMap;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts data files and folds deleted sets. A rewrite yields its CPU slot after every batch.
+ * Compacts data files and folds deletion vectors. A rewrite yields its CPU slot after every batch.
  *
  * <p>Invariant: the outputs of a rewrite hold exactly the live rows of its inputs, with their row
  * ids and sequences, at the positions that the stored {@link PositionMap} gives.
@@ -61,16 +61,17 @@ public final class FileRewriter {
   }
 
   /**
-   * Writes one Puffin object with the whole deleted set of each file, and returns them by file id.
+   * Writes one Puffin object with the whole deletion vector of each file, and returns them by file
+   * id.
    */
-  public Map<Long, DeletionVectorReference> foldDeletedSets(List<FileVersion> files) {
+  public Map<Long, DeletionVectorReference> compactDeletionVectors(List<FileVersion> files) {
     List<DeletionVectorReference> references =
         context.putVectors(
             table,
             files.stream()
                 .map(
                     version ->
-                        new DeletionVectors.Entry(
+                        new PuffinFiles.Entry(
                             version.file().objectName(),
                             scanService.readDeletedPositions(version.deleted())))
                 .toList());

@@ -3,7 +3,7 @@ package io.wharf.exec.write;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;

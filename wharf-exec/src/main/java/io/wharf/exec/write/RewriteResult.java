@@ -1,6 +1,6 @@
 package io.wharf.exec.write;
 
-import io.wharf.storage.DataFile;
+import io.wharf.storage.file.DataFile;
 import java.util.List;
 
 /**

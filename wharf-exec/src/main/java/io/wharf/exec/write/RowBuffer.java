@@ -1,6 +1,6 @@
 package io.wharf.exec.write;
 
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.schema.Field;

@@ -1,12 +1,12 @@
 package io.wharf.exec.write;
 
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.storage.index.SpanningIndexReader;
 import io.wharf.storage.index.SpanningIndexWriter;

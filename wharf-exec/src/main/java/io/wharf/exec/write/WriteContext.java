@@ -1,12 +1,12 @@
 package io.wharf.exec.write;
 
-import io.wharf.exec.pipeline.MorselScheduler;
-import io.wharf.exec.task.TaskContext;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.PuffinFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -39,13 +39,11 @@ public record WriteContext(
   }
 
   /** Stores {@code entries} as one Puffin object, and returns their locations in the same order. */
-  List<DeletionVectorReference> putVectors(
-      TableDefinition table, List<DeletionVectors.Entry> entries) {
+  List<DeletionVectorReference> putVectors(TableDefinition table, List<PuffinFiles.Entry> entries) {
     return entries.isEmpty()
         ? List.of()
         : callStore(
-            () ->
-                DeletionVectors.write(store, createName(table, ObjectNames.Kind.PUFFIN), entries));
+            () -> PuffinFiles.write(store, createName(table, ObjectNames.Kind.PUFFIN), entries));
   }
 
   <T> T callStore(StoreCall<T> action) {

@@ -1,7 +1,7 @@
 package io.wharf.exec.write;
 
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.MorselScheduler;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import java.util.concurrent.atomic.AtomicLong;

@@ -2,10 +2,10 @@ package io.wharf.exec.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.PuffinFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -20,18 +20,19 @@ class AddedPositionsTest {
   @Test
   void findsPositionsThatWereAddedInlineOrAsVectors() throws IOException {
     DeletionVectorReference base = writeVector("base", 1, 2);
-    DeletedSet earlier = new DeletedSet(3, List.of(base), RoaringBitmap.bitmapOf(3));
-    DeletedSet later =
-        new DeletedSet(6, List.of(base, writeVector("delta", 4, 5)), RoaringBitmap.bitmapOf(3, 6));
+    DeletionVector earlier = new DeletionVector(3, List.of(base), RoaringBitmap.bitmapOf(3));
+    DeletionVector later =
+        new DeletionVector(
+            6, List.of(base, writeVector("delta", 4, 5)), RoaringBitmap.bitmapOf(3, 6));
 
     assertThat(cache.findAddedPositions(earlier, later, storeBytes)).containsExactly(4, 5, 6);
   }
 
   @Test
   void neverReadsAReplacedVectorFromTheStore() throws IOException {
-    DeletedSet earlier =
-        new DeletedSet(3, List.of(writeVector("base", 1, 2)), RoaringBitmap.bitmapOf(3));
-    DeletedSet folded = DeletedSet.of(writeVector("folded", 1, 2, 3, 4));
+    DeletionVector earlier =
+        new DeletionVector(3, List.of(writeVector("base", 1, 2)), RoaringBitmap.bitmapOf(3));
+    DeletionVector folded = DeletionVector.of(writeVector("folded", 1, 2, 3, 4));
     assertThat(cache.findAddedPositions(earlier, folded, storeBytes)).isNull();
 
     List<RoaringBitmap> _ = cache.getDeletedPositions(earlier, storeBytes);
@@ -42,10 +43,10 @@ class AddedPositionsTest {
 
   private DeletionVectorReference writeVector(String objectName, int... positions)
       throws IOException {
-    return DeletionVectors.write(
+    return PuffinFiles.write(
             store,
             objectName,
-            List.of(new DeletionVectors.Entry("file", RoaringBitmap.bitmapOf(positions))))
+            List.of(new PuffinFiles.Entry("file", RoaringBitmap.bitmapOf(positions))))
         .getFirst();
   }
 }

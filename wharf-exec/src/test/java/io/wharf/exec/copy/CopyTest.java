@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.task.SingleTaskContext;
+import io.wharf.exec.pipeline.SingleTaskContext;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;

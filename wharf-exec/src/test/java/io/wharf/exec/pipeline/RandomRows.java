@@ -1,7 +1,6 @@
 package io.wharf.exec.pipeline;
 
 import io.wharf.exec.sort.SortColumn;
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -12,6 +11,7 @@ import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.Hashing;
 import io.wharf.vector.LongColumn;
+import io.wharf.vector.Ordering;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
+import io.wharf.statistics.Domain;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
-import io.wharf.type.Domain;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;

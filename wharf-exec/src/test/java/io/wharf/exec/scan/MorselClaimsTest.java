@@ -2,9 +2,9 @@ package io.wharf.exec.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +19,7 @@ class MorselClaimsTest {
           new DataFile(FILE_ID, "f", 1000, 1, List.of(), List.of(), List.of(), null),
           0,
           0,
-          DeletedSet.EMPTY,
+          DeletionVector.EMPTY,
           true);
 
   private final AtomicLong nanos = new AtomicLong();

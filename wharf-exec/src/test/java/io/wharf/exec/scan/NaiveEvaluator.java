@@ -1,10 +1,10 @@
 package io.wharf.exec.scan;
 
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
-import io.wharf.type.Ordering;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.util.List;
 import java.util.function.Function;
 

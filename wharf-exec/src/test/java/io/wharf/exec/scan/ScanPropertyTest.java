@@ -7,18 +7,18 @@ import io.wharf.exec.cache.DiskCache;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.pipeline.RandomRows;
 import io.wharf.schema.Field;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Comparison;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.storage.FileVersion;
+import io.wharf.sql.plan.Variable;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -159,16 +159,16 @@ final class ScanPropertyTest {
       }
     }
     List<DeletionVectorReference> vectors =
-        DeletionVectors.write(
+        PuffinFiles.write(
             warehouse.store,
             file.objectName() + ".puffin",
-            List.of(new DeletionVectors.Entry(file.objectName(), stored)));
+            List.of(new PuffinFiles.Entry(file.objectName(), stored)));
     files.add(
         new FileVersion(
             file,
             0,
             1,
-            new DeletedSet(inline.getCardinality() + stored.getCardinality(), vectors, inline),
+            new DeletionVector(inline.getCardinality() + stored.getCardinality(), vectors, inline),
             true));
   }
 
@@ -260,7 +260,7 @@ final class ScanPropertyTest {
           TestWarehouse.createScan(
               columns,
               filter,
-              List.of(new PlanNode.KeyFilter(0, keyVariables)),
+              List.of(new PlanNode.DynamicFilter(0, keyVariables)),
               selectElements(columns, outputIndexes));
       Map<Integer, KeySet> keySets =
           keyIndexes.length == 0

@@ -3,7 +3,7 @@ package io.wharf.exec.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.StoreReader;
-import io.wharf.exec.task.SingleTaskContext;
+import io.wharf.exec.pipeline.SingleTaskContext;
 import io.wharf.exec.write.DataFileWriter;
 import io.wharf.exec.write.WriteContext;
 import io.wharf.memory.MemoryPool;
@@ -11,16 +11,16 @@ import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
+import io.wharf.sql.plan.Variable;
 import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -84,7 +84,7 @@ public final class TestWarehouse extends SingleTaskContext {
   public static PlanNode.Scan createScan(
       List<Field> columns,
       Expression filter,
-      List<PlanNode.KeyFilter> keyFilters,
+      List<PlanNode.DynamicFilter> dynamicFilters,
       List<Field> outputs) {
     return new PlanNode.Scan(
         0,
@@ -93,7 +93,7 @@ public final class TestWarehouse extends SingleTaskContext {
         PlanNode.Scan.CURRENT_VERSION,
         columns.stream().map(field -> new PlanNode.ScanColumn(toVariable(field), field)).toList(),
         filter,
-        keyFilters,
+        dynamicFilters,
         false,
         outputs.stream().map(TestWarehouse::toVariable).toList());
   }
@@ -141,7 +141,7 @@ public final class TestWarehouse extends SingleTaskContext {
   }
 
   public static FileVersion commitFile(DataFile file, long firstRowId, RoaringBitmap deleted) {
-    return new FileVersion(file, firstRowId, START_SEQUENCE + 1, DeletedSet.of(deleted), true);
+    return new FileVersion(file, firstRowId, START_SEQUENCE + 1, DeletionVector.of(deleted), true);
   }
 
   public WriteContext getWriteContext() {

@@ -4,20 +4,20 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.StoreReader;
+import io.wharf.exec.pipeline.SingleTaskContext;
+import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.TestWarehouse;
-import io.wharf.exec.task.SingleTaskContext;
-import io.wharf.exec.task.TaskContext;
 import io.wharf.memory.MemoryPool;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.table.PositionMap;
-import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -120,7 +120,7 @@ final class FileRewriterTest {
         outputRows.put(
             output.id(),
             warehouse.readFile(
-                new FileVersion(output, 1_000_000, 99, DeletedSet.EMPTY, true), READ_FIELDS));
+                new FileVersion(output, 1_000_000, 99, DeletionVector.EMPTY, true), READ_FIELDS));
         assertThat(output.statistics()).extracting(ColumnStatistics::fieldId).doesNotContain(3);
       }
       PositionMap map =
@@ -196,16 +196,17 @@ final class FileRewriterTest {
   void foldsStoredAndInlinePositions() throws IOException {
     FileVersion file = writeInput(1000, 100, 0);
     DeletionVectorReference stored =
-        requireNonNull(rewriter.foldDeletedSets(List.of(file)).get(file.file().id()));
+        requireNonNull(rewriter.compactDeletionVectors(List.of(file)).get(file.file().id()));
     int position = (int) file.deleted().inlinePositions().nextAbsentValue(0);
-    DeletedSet deleted =
-        new DeletedSet(stored.cardinality() + 1, List.of(stored), RoaringBitmap.bitmapOf(position));
+    DeletionVector deleted =
+        new DeletionVector(
+            stored.cardinality() + 1, List.of(stored), RoaringBitmap.bitmapOf(position));
 
     Map<Long, DeletionVectorReference> folded =
-        rewriter.foldDeletedSets(List.of(new FileVersion(file.file(), 0, 1, deleted, true)));
+        rewriter.compactDeletionVectors(List.of(new FileVersion(file.file(), 0, 1, deleted, true)));
 
     assertThat(
-            DeletionVectors.read(warehouse.store, requireNonNull(folded.get(file.file().id())))
+            PuffinFiles.read(warehouse.store, requireNonNull(folded.get(file.file().id())))
                 .toArray())
         .isEqualTo(
             RoaringBitmap.or(file.deleted().inlinePositions(), RoaringBitmap.bitmapOf(position))

@@ -93,7 +93,7 @@ abstract class StoreCommand implements Callable<Integer> {
       description =
           "Reads every object of a warehouse or a backup, and lists the damaged ones. The exit code is 3 if there are any.")
   static final class VerifyCommand extends StoreCommand {
-    private static final int DAMAGE_EXIT_CODE = 3;
+    private static final int CORRUPTION_EXIT_CODE = 3;
 
     @Option(names = "--skip-history", description = "Skips the files that only past versions need.")
     boolean skipsHistory;
@@ -104,11 +104,11 @@ abstract class StoreCommand implements Callable<Integer> {
           ObjectStore store = openWarehouse(externalFiles)) {
         Verifier.Report report = Verifier.verify(store, !skipsHistory);
         PrintWriter output = specification.commandLine().getOut();
-        report.damages().forEach(output::println);
+        report.corruptions().forEach(output::println);
         output.printf(
             "checked %d objects, %d bytes: %d damaged%n",
-            report.objectCount(), report.byteCount(), report.damages().size());
-        return report.damages().isEmpty() ? 0 : DAMAGE_EXIT_CODE;
+            report.objectCount(), report.byteCount(), report.corruptions().size());
+        return report.corruptions().isEmpty() ? 0 : CORRUPTION_EXIT_CODE;
       }
     }
   }

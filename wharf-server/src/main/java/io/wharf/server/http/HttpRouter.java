@@ -9,7 +9,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.wharf.error.WharfException;
 import io.wharf.server.protocol.Authenticator;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;

@@ -18,7 +18,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.wharf.server.protocol.Authenticator;
 import io.wharf.server.protocol.ServerOptions;
 import io.wharf.server.protocol.SocketListener;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;

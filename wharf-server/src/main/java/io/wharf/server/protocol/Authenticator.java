@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.wharf.coordinator.access.ScramVerifier;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;

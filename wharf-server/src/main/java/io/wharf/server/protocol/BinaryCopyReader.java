@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.text.DateOrder;
 import io.wharf.text.TextCodec;
 import io.wharf.type.PhysicalType;

@@ -5,7 +5,7 @@ import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.SessionService;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

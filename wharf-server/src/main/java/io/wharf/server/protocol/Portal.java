@@ -4,7 +4,7 @@ import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.ClientSession.Prepared;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.plan.Expression.Constant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ final class Portal implements AutoCloseable {
   private final Formats resultFormats;
   private boolean started;
   private boolean completed;
-  private @Nullable ResultCursor cursor; // Null unless rows may remain.
+  private @Nullable PortalCursor cursor; // Null unless rows may remain.
 
   Portal(ParsedStatement statement, List<Constant> parameters, Formats resultFormats) {
     this.statement = statement;
@@ -40,7 +40,7 @@ final class Portal implements AutoCloseable {
     }
     if (!started) {
       started = true;
-      cursor = new ResultCursor(session.execute(prepared, parameters), resultFormats);
+      cursor = new PortalCursor(session.execute(prepared, parameters), resultFormats);
     } else if (session.getTransactionStatus() == ClientSession.TransactionStatus.FAILED) {
       throw new WharfException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
@@ -68,7 +68,7 @@ final class Portal implements AutoCloseable {
 
   @Override
   public void close() {
-    ResultCursor openCursor = cursor;
+    PortalCursor openCursor = cursor;
     cursor = null;
     if (openCursor != null) {
       openCursor.close();

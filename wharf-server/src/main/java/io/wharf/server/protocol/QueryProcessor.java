@@ -11,9 +11,9 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
-import io.wharf.sql.expression.Expression.Constant;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.time.Duration;
@@ -159,7 +159,7 @@ final class QueryProcessor implements AutoCloseable {
 
   private String runStatement(SourceStatement statement, String text) {
     StatementResult result = session.execute(statement, text);
-    try (ResultCursor cursor = new ResultCursor(result, Formats.TEXT)) {
+    try (PortalCursor cursor = new PortalCursor(result, Formats.TEXT)) {
       List<ResultColumn> columns = result.getColumns();
       if (columns != null) {
         describeRows(columns, Formats.TEXT);

@@ -3,7 +3,7 @@ package io.wharf.server.protocol;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.ResultColumn;
-import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.text.ArrayText;
 import io.wharf.text.DateOrder;
 import io.wharf.text.TextBuffer;

@@ -8,7 +8,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.SessionService;
-import io.wharf.table.access.Role;
+import io.wharf.table.model.Role;
 import io.wharf.text.TextBuffer;
 import io.wharf.type.Intervals;
 import io.wharf.type.Type;

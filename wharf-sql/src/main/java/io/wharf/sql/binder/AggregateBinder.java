@@ -4,11 +4,11 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ResolvedSignature;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Variable;
 import java.util.List;
 
 /**
@@ -89,8 +89,8 @@ final class AggregateBinder {
   private static Expression guardInput(Expression input, Expression filter) {
     return input instanceof Variable || Expressions.collectVariables(input).isEmpty()
         ? input
-        : Plans.createCase(
-            List.of(new Expression.When(filter, input)), Plans.createNull(input.type()));
+        : PlanBuilders.createCase(
+            List.of(new Expression.When(filter, input)), PlanBuilders.createNull(input.type()));
   }
 
   private static void checkSyntax(AggregateFunction function, Expr.FunctionCall call) {

@@ -3,14 +3,14 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Subquery;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +41,7 @@ final class Aggregation {
 
   /** Returns the plan of the groups that satisfy {@code having}. */
   PlanNode filterGroups(Expression having) {
-    return Plans.createFilter(plan, rewriteNested(having), state);
+    return PlanBuilders.createFilter(plan, rewriteNested(having), state);
   }
 
   private PlanNode planSingleSet(PlanNode input, SelectCalls calls) {
@@ -54,9 +54,9 @@ final class Aggregation {
     calls
         .getAggregates()
         .forEach((call, output) -> aggregates.add(call.createCall(output, projection::define)));
-    defineGroupingValues(calls, Plans.createInteger(0));
+    defineGroupingValues(calls, PlanBuilders.createInteger(0));
     if (keys.isEmpty() && aggregates.isEmpty()) {
-      return Plans.ONE_ROW;
+      return PlanBuilders.ONE_ROW;
     }
     return new PlanNode.Aggregate(projection.build(), keyColumns, aggregates, PlanNode.Step.SINGLE);
   }
@@ -77,19 +77,21 @@ final class Aggregation {
         guarded.stream().flatMap(call -> call.getInputs().stream()).distinct().toList();
 
     Projection projection = new Projection(input, state);
-    List<Variable> keySources = projection.defineAll(keys);
+    List<Variable> dynamicFilterSources = projection.defineAll(keys);
     List<Variable> inputSources = projection.defineAll(inputs);
-    List<Variable> columns = state.copyVariables(Lists.concatenate(keySources, inputSources));
+    List<Variable> columns =
+        state.copyVariables(Lists.concatenate(dynamicFilterSources, inputSources));
     columns.add(state.allocateVariable("grouping_set", Type.INTEGER));
     List<List<Expression>> projections = new ArrayList<>();
     List<List<Expression>> nullRows = new ArrayList<>();
     for (List<Expression> set : groupingSets) {
-      List<Expression> row = Lists.mapAll(columns, column -> Plans.createNull(column.type()));
-      row.set(row.size() - 1, Plans.createInteger(projections.size()));
+      List<Expression> row =
+          Lists.mapAll(columns, column -> PlanBuilders.createNull(column.type()));
+      row.set(row.size() - 1, PlanBuilders.createInteger(projections.size()));
       if (set.isEmpty()) {
         nullRows.add(List.copyOf(row));
       }
-      set.forEach(key -> row.set(keys.indexOf(key), keySources.get(keys.indexOf(key))));
+      set.forEach(key -> row.set(keys.indexOf(key), dynamicFilterSources.get(keys.indexOf(key))));
       for (int index = 0; index < inputSources.size(); index++) {
         row.set(keys.size() + index, inputSources.get(index));
       }
@@ -135,11 +137,12 @@ final class Aggregation {
                 if (mask != 0) {
                   branches.add(
                       new Expression.When(
-                          Plans.compareWith(setIndex, ComparisonOperator.EQUAL, index),
-                          Plans.createInteger(mask)));
+                          PlanBuilders.compareWith(setIndex, ComparisonOperator.EQUAL, index),
+                          PlanBuilders.createInteger(mask)));
                 }
               }
-              groupingValues.put(variable, Plans.createCase(branches, Plans.createInteger(0)));
+              groupingValues.put(
+                  variable, PlanBuilders.createCase(branches, PlanBuilders.createInteger(0)));
             });
   }
 

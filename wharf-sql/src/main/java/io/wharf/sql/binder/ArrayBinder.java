@@ -5,16 +5,16 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.sql.function.ArrayCalls;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.ArrayCalls;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import java.util.List;
 import java.util.Set;
@@ -59,8 +59,8 @@ final class ArrayBinder {
     if (hasDimension) {
       Expression inRange =
           new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, subscript, length);
-      return Plans.createCase(
-          List.of(new Expression.When(inRange, subscript)), Plans.createNull(Type.INTEGER));
+      return PlanBuilders.createCase(
+          List.of(new Expression.When(inRange, subscript)), PlanBuilders.createNull(Type.INTEGER));
     }
     Expression element = ArrayCalls.getElement(array, subscript);
     return call.name().equals("unnest")
@@ -78,7 +78,7 @@ final class ArrayBinder {
     if (index < 0 || !pair.type().isArray()) {
       throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "field selection is not supported");
     }
-    return ArrayCalls.getElement(pair, Plans.createInteger(index + 1));
+    return ArrayCalls.getElement(pair, PlanBuilders.createInteger(index + 1));
   }
 
   /** Binds {@code ARRAY(query)}, which keeps the order of the query's ORDER BY. */
@@ -109,7 +109,8 @@ final class ArrayBinder {
                 new PlanNode.Aggregate(
                     inputs.build(), List.of(), List.of(call), PlanNode.Step.SINGLE)));
     return encloseElements(
-        new Expression.Coalesce(List.of(text, Plans.createText("")), Type.TEXT), element.type());
+        new Expression.Coalesce(List.of(text, PlanBuilders.createText("")), Type.TEXT),
+        element.type());
   }
 
   /** The first element of an ordered {@code array_agg} is found without building the array. */
@@ -122,7 +123,7 @@ final class ArrayBinder {
     Expression index = scope.bind(subscript.subscript());
     if (elements.distinct()
         || elements.ordering().isEmpty()
-        || !index.equals(Plans.createInteger(1))) {
+        || !index.equals(PlanBuilders.createInteger(1))) {
       return ArrayCalls.getElement(addArrayAggregate(elements, scope), index);
     }
     Type type = elements.arguments().getFirst().type();
@@ -171,7 +172,7 @@ final class ArrayBinder {
         new Expression.Call(ScalarFunction.FORMAT_ARRAY_ELEMENT, List.of(element), Type.TEXT);
     return new BoundAggregate(
         AggregateFunction.STRING_AGG,
-        List.of(text, Plans.createText(",")),
+        List.of(text, PlanBuilders.createText(",")),
         distinct,
         filter,
         ordering,
@@ -180,9 +181,9 @@ final class ArrayBinder {
 
   private static Expression encloseElements(Expression joined, Type elementType) {
     Expression opened =
-        FunctionCatalog.resolveOperator("||", List.of(Plans.createText("{"), joined));
+        FunctionCatalog.resolveOperator("||", List.of(PlanBuilders.createText("{"), joined));
     return new Expression.Cast(
-        FunctionCatalog.resolveOperator("||", List.of(opened, Plans.createText("}"))),
+        FunctionCatalog.resolveOperator("||", List.of(opened, PlanBuilders.createText("}"))),
         elementType.getArrayType(),
         true);
   }

@@ -3,8 +3,8 @@ package io.wharf.sql.binder;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.text.ArrayText;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -24,7 +24,7 @@ final class ArrayOperands {
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.STRING ->
           splitLiteral(literal, scope.state());
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.NULL ->
-          List.of(Plans.createNull(Type.UNKNOWN));
+          List.of(PlanBuilders.createNull(Type.UNKNOWN));
       case Expr.Cast(Expr operand, TypeName type, _) when type.array() -> {
         TypeName elementType = new TypeName(type.name(), type.modifiers(), false, type.position());
         scope.state().addDepth(1);

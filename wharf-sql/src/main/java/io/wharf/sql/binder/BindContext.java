@@ -1,6 +1,6 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.expression.ConstantEvaluator;
+import io.wharf.sql.plan.ConstantEvaluator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

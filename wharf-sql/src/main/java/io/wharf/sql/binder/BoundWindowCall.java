@@ -3,11 +3,11 @@ package io.wharf.sql.binder;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.sql.plan.WindowCall.BoundKind;
 import java.util.ArrayList;

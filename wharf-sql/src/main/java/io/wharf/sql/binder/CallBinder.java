@@ -4,14 +4,14 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
@@ -115,7 +115,7 @@ final class CallBinder {
       return Coercions.coerce(arguments.getFirst(), Type.DATE, CastContext.EXPLICIT);
     }
     if (name.equals("pg_typeof") && argumentCount == 1) {
-      return Plans.createText(arguments.getFirst().type().kind().getSqlName());
+      return PlanBuilders.createText(arguments.getFirst().type().kind().getSqlName());
     }
     if (name.equals("json_build_object")) {
       // Clients call it on the rows of catalog tables that are always empty.
@@ -148,8 +148,8 @@ final class CallBinder {
     }
     Expression equal =
         new Expression.Comparison(ComparisonOperator.EQUAL, promoted, operands.getLast());
-    return Plans.createCase(
-        List.of(new Expression.When(equal, Plans.createNull(result.type()))), result);
+    return PlanBuilders.createCase(
+        List.of(new Expression.When(equal, PlanBuilders.createNull(result.type()))), result);
   }
 
   private static Expression bindSeries(Expr.FunctionCall call, Scope scope) {

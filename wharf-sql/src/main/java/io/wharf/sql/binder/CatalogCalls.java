@@ -4,8 +4,8 @@ import io.wharf.error.SqlState;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.TypeName;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.function.CastContext;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.CastContext;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -90,9 +90,10 @@ final class CatalogCalls {
                 + " does not exist",
             Type.BIGINT);
     Expression failure =
-        Plans.createCase(
+        PlanBuilders.createCase(
             List.of(
-                new Expression.When(new Expression.IsNull(name), Plans.createNull(Type.BIGINT))),
+                new Expression.When(
+                    new Expression.IsNull(name), PlanBuilders.createNull(Type.BIGINT))),
             missing);
     return new Expression.Coalesce(
         List.of(call("to_" + typeName, name, state), failure), Type.BIGINT);

@@ -10,13 +10,13 @@ import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.binder.BoundStatement.ModifyKind;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.HashSet;
 import java.util.List;
@@ -102,10 +102,10 @@ final class DataChangeBinder {
     Expression condition = outer.createChild(names, Clause.WHERE).bindCondition(where, "WHERE");
     List<Expression> row =
         columns.bindAssignments(assignments, target.row(), outer.createChild(names, Clause.UPDATE));
-    PlanNode matches = Plans.createFilter(source.plan(), condition, state);
+    PlanNode matches = PlanBuilders.createFilter(source.plan(), condition, state);
     PlanNode plan;
     if (from.isEmpty()) {
-      plan = Plans.createFilter(target.scan(), condition, state);
+      plan = PlanBuilders.createFilter(target.scan(), condition, state);
     } else if (statement.returning().isEmpty()
         && !mayUseSource(row, source.namespace())
         && !containsVolatileCall(matches)) {
@@ -118,10 +118,10 @@ final class DataChangeBinder {
               new Expression.Subquery(Expression.SubqueryKind.EXISTS, matches, null, Type.BOOLEAN));
     } else {
       PlanNode product =
-          Plans.createJoin(JoinKind.INNER, target.scan(), source.plan(), Expression.TRUE);
+          PlanBuilders.createJoin(JoinKind.INNER, target.scan(), source.plan(), Expression.TRUE);
       plan =
-          Plans.keepFirstRows(
-              Plans.createFilter(product, condition, state),
+          PlanBuilders.keepFirstRows(
+              PlanBuilders.createFilter(product, condition, state),
               List.of(target.fileId(), target.position()),
               List.of(),
               state);

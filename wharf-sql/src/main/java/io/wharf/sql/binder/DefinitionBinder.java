@@ -11,7 +11,7 @@ import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
 import java.util.HashSet;

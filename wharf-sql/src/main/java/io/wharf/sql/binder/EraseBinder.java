@@ -9,10 +9,10 @@ import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.List;
@@ -61,7 +61,7 @@ final class EraseBinder {
         projection.append(
             field.name(), convertKey(source.columns().getFirst().value(), field, state));
     PlanNode keys =
-        Plans.removeDuplicates(
+        PlanBuilders.removeDuplicates(
             new PlanNode.Filter(
                 projection.build(), new Expression.Not(new Expression.IsNull(key))));
     return new BoundStatement.Erase(

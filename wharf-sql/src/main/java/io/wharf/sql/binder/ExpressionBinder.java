@@ -5,17 +5,17 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.SubqueryKind;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.ArrayCalls;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expression.SubqueryKind;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.ArrayCalls;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
@@ -149,7 +149,7 @@ final class ExpressionBinder {
 
   private static Expression bindLiteral(Expr.Literal literal) {
     return switch (literal.kind()) {
-      case NULL -> Plans.createNull(Type.UNKNOWN);
+      case NULL -> PlanBuilders.createNull(Type.UNKNOWN);
       case BOOLEAN -> literal.text().equals("true") ? Expression.TRUE : Expression.FALSE;
       case STRING -> new Constant(Type.UNKNOWN, Value.of(literal.text()));
       case NUMBER -> bindNumber(literal.text());
@@ -216,6 +216,6 @@ final class ExpressionBinder {
     for (int index = 0; index < conditions.size(); index++) {
       branches.add(new Expression.When(conditions.get(index), results.get(index + 1)));
     }
-    return Plans.createCase(branches, results.getFirst());
+    return PlanBuilders.createCase(branches, results.getFirst());
   }
 }

@@ -5,15 +5,15 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ final class FromBinder {
   /** Returns the cross product of {@code items}, which is one row if there are none. */
   Source bindAll(List<FromItem> items) {
     if (items.isEmpty()) {
-      return new Source(Plans.ONE_ROW, Namespace.EMPTY);
+      return new Source(PlanBuilders.ONE_ROW, Namespace.EMPTY);
     }
     state.addDepth(items.size());
     Source product = bindItem(items.getFirst(), Namespace.EMPTY);
@@ -43,7 +43,7 @@ final class FromBinder {
       Source next = bindItem(item, product.namespace);
       product =
           new Source(
-              Plans.createJoin(JoinKind.INNER, product.plan, next.plan, Expression.TRUE),
+              PlanBuilders.createJoin(JoinKind.INNER, product.plan, next.plan, Expression.TRUE),
               product.namespace.combineWith(next.namespace));
     }
     state.addDepth(-items.size());
@@ -96,18 +96,19 @@ final class FromBinder {
     if (call.name().equals(SeriesCall.FUNCTION_NAME)) {
       SeriesCall series = SeriesCall.bind(call, scope);
       value = state.allocateVariable(name, series.start().type());
-      plan = series.createPlan(Plans.ONE_ROW, value, state);
+      plan = series.createPlan(PlanBuilders.ONE_ROW, value, state);
     } else if (ArrayBinder.returnsSet(call)) {
       SelectCalls calls = new SelectCalls(state, Map.of(), /* matchesExpressions= */ false);
       Expression element = ArrayBinder.bindSetReturning(call, scope, calls::addArraySubscripts);
       Map.Entry<SeriesCall, Variable> subscripts = calls.getSeries().entrySet().iterator().next();
       Projection projection =
           new Projection(
-              subscripts.getKey().createPlan(Plans.ONE_ROW, subscripts.getValue(), state), state);
+              subscripts.getKey().createPlan(PlanBuilders.ONE_ROW, subscripts.getValue(), state),
+              state);
       value = projection.append(name, element);
       plan = projection.build();
     } else {
-      Projection projection = new Projection(Plans.ONE_ROW, state);
+      Projection projection = new Projection(PlanBuilders.ONE_ROW, state);
       value = projection.append(name, scope.bind(call));
       plan = projection.build();
     }
@@ -118,7 +119,8 @@ final class FromBinder {
   private Source listKeywords(FromItem.FunctionTable function) {
     Variable word = state.allocateVariable("word", Type.TEXT);
     List<List<Expression>> rows =
-        Lists.mapAll(Keywords.listReservedWords(), keyword -> List.of(Plans.createText(keyword)));
+        Lists.mapAll(
+            Keywords.listReservedWords(), keyword -> List.of(PlanBuilders.createText(keyword)));
     return new Source(
         new PlanNode.Values(rows, List.of(word)),
         Namespace.of(
@@ -153,7 +155,7 @@ final class FromBinder {
         .filter(column -> !usingNames.contains(column.name()))
         .forEach(columns::add);
     return new Source(
-        Plans.createJoin(
+        PlanBuilders.createJoin(
             join.kind(), left.plan, right.plan, Expressions.combineConjuncts(conjuncts), state),
         join.alias() == null
             ? new Namespace(names.tables(), columns)

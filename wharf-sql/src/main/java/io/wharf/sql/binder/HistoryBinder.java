@@ -13,12 +13,12 @@ import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.binder.VersionComparison.Side;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.List;
 
@@ -73,7 +73,7 @@ final class HistoryBinder {
 
   /**
    * Lowers RESTORE to a modification that deletes the rows added since, and writes the rows removed
-   * since to new files. So no file's deleted set shrinks, and the table's keys are enforced.
+   * since to new files. So no file's deletion vector shrinks, and the table's keys are enforced.
    */
   static BoundStatement bindRestore(Command.Restore restore, BindState state) {
     TableDefinition table = state.getRelations().resolveTable(restore.table());
@@ -128,9 +128,9 @@ final class HistoryBinder {
         .forEach(column -> projection.append(column.name(), column));
     projection.append(
         "_change_type",
-        Plans.createCase(
-            List.of(new Expression.When(side.isUnpaired(), Plans.createText(unpairedType))),
-            Plans.createText(pairedType)));
+        PlanBuilders.createCase(
+            List.of(new Expression.When(side.isUnpaired(), PlanBuilders.createText(unpairedType))),
+            PlanBuilders.createText(pairedType)));
     projection.append(Field.ROW_ID.name(), KeyLookups.getColumn(side.scan(), Field.ROW_ID));
     return projection.build();
   }
@@ -138,7 +138,7 @@ final class HistoryBinder {
   private static PlanNode tagRows(Side side, RowOperation operation, BindState state) {
     Projection projection = new Projection(side.rows(), state);
     side.columns().forEach(column -> projection.append(column.name(), column));
-    projection.append("operation", Plans.createInteger(operation.getCode()));
+    projection.append("operation", PlanBuilders.createInteger(operation.getCode()));
     return projection.build();
   }
 }

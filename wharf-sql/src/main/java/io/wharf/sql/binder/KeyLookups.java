@@ -7,19 +7,19 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LogicalStatement.KeyLookup;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
@@ -98,7 +98,8 @@ public final class KeyLookups {
                     List.of())),
             PlanNode.Step.SINGLE);
     return createLookup(
-        new PlanNode.Filter(groups, Plans.compareWith(rowCount, ComparisonOperator.GREATER, 1)),
+        new PlanNode.Filter(
+            groups, PlanBuilders.compareWith(rowCount, ComparisonOperator.GREATER, 1)),
         all,
         state);
   }
@@ -120,7 +121,7 @@ public final class KeyLookups {
   /** Returns the tombstone of {@code key}, which is a keyed hash of its text. */
   static Expression hashKey(TableDefinition table, Expression key) {
     Expression secret =
-        Plans.createText(requireNonNull(table.properties().get(TableKeys.ERASE_SECRET)));
+        PlanBuilders.createText(requireNonNull(table.properties().get(TableKeys.ERASE_SECRET)));
     return new Expression.Call(
         ScalarFunction.KEYED_HASH,
         List.of(secret, Coercions.coerce(key, Type.TEXT, CastContext.EXPLICIT)),
@@ -156,7 +157,9 @@ public final class KeyLookups {
   private static KeyLookup createLookup(PlanNode rows, PlanNode.Scan target, BindState state) {
     return new KeyLookup(
         new PlanNode.Limit(
-            rows, new Expression.Constant(Type.BIGINT, Value.of(1)), Plans.createNull(Type.BIGINT)),
+            rows,
+            new Expression.Constant(Type.BIGINT, Value.of(1)),
+            PlanBuilders.createNull(Type.BIGINT)),
         target.scanId(),
         state.getNextVariableId());
   }

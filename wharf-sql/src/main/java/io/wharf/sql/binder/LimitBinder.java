@@ -4,15 +4,15 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ final class LimitBinder {
     Expression isInRange =
         new Expression.And(
             List.of(
-                Plans.compareWith(keptCount, ComparisonOperator.GREATER, 0),
+                PlanBuilders.compareWith(keptCount, ComparisonOperator.GREATER, 0),
                 new Expression.Comparison(ComparisonOperator.GREATER, rowNumber, skippedCount),
                 new Expression.Comparison(
                     ComparisonOperator.LESS_OR_EQUAL,
@@ -68,7 +68,7 @@ final class LimitBinder {
             /* tieBreakers= */ List.of(),
             calls,
             /* rankLimit= */ 0);
-    PlanNode kept = Plans.createFilter(ranked, isInRange, state);
+    PlanNode kept = PlanBuilders.createFilter(ranked, isInRange, state);
     return keys.isEmpty() ? kept : new PlanNode.Sort(kept, keys);
   }
 
@@ -95,10 +95,10 @@ final class LimitBinder {
       SqlState negativeState,
       BindState state) {
     Expression count = state.getSharedOperands().share(unchecked, 4);
-    return Plans.createCase(
+    return PlanBuilders.createCase(
         List.of(
             new Expression.When(
-                Plans.compareWith(count, ComparisonOperator.LESS, 0),
+                PlanBuilders.compareWith(count, ComparisonOperator.LESS, 0),
                 new Expression.Fail(
                     negativeState, construct + " must not be negative", Type.BIGINT))),
         new Expression.Coalesce(
@@ -108,7 +108,7 @@ final class LimitBinder {
 
   private static Expression bindRowCount(@Nullable Expr count, String construct, Scope scope) {
     if (count == null) {
-      return Plans.createNull(Type.BIGINT);
+      return PlanBuilders.createNull(Type.BIGINT);
     }
     Expression bound = scope.withClause(Clause.LIMIT).bindArgument(count, Type.BIGINT, construct);
     Set<Variable> columns = new HashSet<>();

@@ -1,7 +1,7 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Constant;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;

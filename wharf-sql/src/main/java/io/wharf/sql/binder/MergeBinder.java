@@ -9,16 +9,16 @@ import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.DataChange.MatchKind;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.When;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.When;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -31,8 +31,9 @@ import java.util.stream.Stream;
  * Lowers MERGE to a join of the target (left) with the source (right), a projection that selects
  * each row's WHEN clause, and one CASE for each column.
  *
- * <p>Invariant: every matched row reaches the markers, with the operation NONE if no clause acts on
- * it, so that a target row with several source rows is detected whichever clauses apply.
+ * <p>Invariant: every matched row reaches the position deletes, with the operation NONE if no
+ * clause acts on it, so that a target row with several source rows is detected whichever clauses
+ * apply.
  */
 final class MergeBinder {
   private static final int NO_CLAUSE = -1;
@@ -92,7 +93,7 @@ final class MergeBinder {
     Expression targetAbsent =
         keepsSource ? new Expression.IsNull(target.fileId()) : Expression.FALSE;
     PlanNode join =
-        Plans.createJoin(
+        PlanBuilders.createJoin(
             getJoinKind(keepsTarget, keepsSource),
             target.scan(),
             sourceColumns.build(),
@@ -111,14 +112,15 @@ final class MergeBinder {
     Projection selection = Projection.extend(join, state);
     Variable clauseIndex =
         selection.append(
-            "clause", Plans.createCase(unmatchedCases, selectClause(clauses, MatchKind.MATCHED)));
+            "clause",
+            PlanBuilders.createCase(unmatchedCases, selectClause(clauses, MatchKind.MATCHED)));
     PlanNode plan = selection.build();
     if (!unmatchedCases.isEmpty()) {
       Expression matched =
           Expressions.combineConjuncts(
               Lists.mapAll(unmatchedCases, absent -> new Expression.Not(absent.condition())));
       Expression hasClause =
-          Plans.compareWith(clauseIndex, ComparisonOperator.NOT_EQUAL, NO_CLAUSE);
+          PlanBuilders.compareWith(clauseIndex, ComparisonOperator.NOT_EQUAL, NO_CLAUSE);
       plan = new PlanNode.Filter(plan, new Expression.Or(List.of(matched, hasClause)));
     }
     return applyClauses(plan, clauseIndex, clauses);
@@ -177,14 +179,14 @@ final class MergeBinder {
       BoundClause clause = clauses.get(index);
       if (clause.kind == kind) {
         Expression result =
-            Plans.createInteger(clause.operation == RowOperation.NONE ? NO_CLAUSE : index);
+            PlanBuilders.createInteger(clause.operation == RowOperation.NONE ? NO_CLAUSE : index);
         if (clause.condition.equals(Expression.TRUE)) {
-          return Plans.createCase(branches, result);
+          return PlanBuilders.createCase(branches, result);
         }
         branches.add(new When(clause.condition, result));
       }
     }
-    return Plans.createCase(branches, Plans.createInteger(NO_CLAUSE));
+    return PlanBuilders.createCase(branches, PlanBuilders.createInteger(NO_CLAUSE));
   }
 
   /** Returns the value that {@code valueOf} gives for a row's clause, or else {@code otherwise}. */
@@ -198,10 +200,11 @@ final class MergeBinder {
       Expression value = valueOf.apply(clauses.get(index));
       if (!value.equals(otherwise)) {
         branches.add(
-            new When(Plans.compareWith(clauseIndex, ComparisonOperator.EQUAL, index), value));
+            new When(
+                PlanBuilders.compareWith(clauseIndex, ComparisonOperator.EQUAL, index), value));
       }
     }
-    return Plans.createCase(branches, otherwise);
+    return PlanBuilders.createCase(branches, otherwise);
   }
 
   /** Without RETURNING, the scan need not read a column that every written row replaces. */
@@ -211,7 +214,7 @@ final class MergeBinder {
         !merge.returning().isEmpty()
             || clauses.stream()
                 .anyMatch(clause -> clause.writesRow() && clause.row.get(index).equals(oldValue));
-    Expression otherwise = usesOldValue ? oldValue : Plans.createNull(oldValue.type());
+    Expression otherwise = usesOldValue ? oldValue : PlanBuilders.createNull(oldValue.type());
     return switchOnClause(
         clauseIndex,
         clauses,
@@ -260,8 +263,8 @@ final class MergeBinder {
         switchOnClause(
             clauseIndex,
             clauses,
-            clause -> Plans.createInteger(clause.operation.getCode()),
-            Plans.createInteger(RowOperation.NONE.getCode()));
+            clause -> PlanBuilders.createInteger(clause.operation.getCode()),
+            PlanBuilders.createInteger(RowOperation.NONE.getCode()));
     List<Expression> row =
         IntStream.range(0, target.row().size())
             .mapToObj(index -> selectColumnValue(clauseIndex, clauses, index))
@@ -274,14 +277,15 @@ final class MergeBinder {
         .forEach(clause -> builder.declareUpdate(target.row(), clause.row));
     declareEraseKeys(builder, clauses);
     Expression actionName =
-        Plans.createCase(
+        PlanBuilders.createCase(
             Stream.of(RowOperation.INSERT, RowOperation.UPDATE)
                 .map(
                     operation ->
                         new When(
-                            builder.testOperation(operation), Plans.createText(operation.name())))
+                            builder.testOperation(operation),
+                            PlanBuilders.createText(operation.name())))
                 .toList(),
-            Plans.createText(RowOperation.DELETE.name()));
+            PlanBuilders.createText(RowOperation.DELETE.name()));
     Namespace names = source.namespace().combineWith(builder.createResultNamespace(merge.target()));
     Scope scope = outer.createChild(names, Clause.RETURNING).withMergeAction(actionName);
     return builder.build(target, SelectBinder.bindItems(merge.returning(), scope));

@@ -6,16 +6,16 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
-import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
 import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.LogicalStatement.PositionDeleteColumns;
 import io.wharf.sql.plan.LogicalStatement.RowColumns;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -73,7 +73,7 @@ final class ModificationBuilder {
       RowOperation only,
       List<Expression> values,
       BindState state) {
-    this(table, input, Set.of(only), Plans.createInteger(only.getCode()), values, state);
+    this(table, input, Set.of(only), PlanBuilders.createInteger(only.getCode()), values, state);
   }
 
   /** Returns the namespace in which the target table of a statement has the values {@code row}. */
@@ -107,7 +107,7 @@ final class ModificationBuilder {
 
   /** Returns the predicate that a row's operation is {@code expected}. */
   Expression testOperation(RowOperation expected) {
-    return Plans.compareWith(operation, ComparisonOperator.EQUAL, expected.getCode());
+    return PlanBuilders.compareWith(operation, ComparisonOperator.EQUAL, expected.getCode());
   }
 
   /**
@@ -118,10 +118,10 @@ final class ModificationBuilder {
   Modification build(@Nullable TargetScan target, List<NamedValue> returning) {
     Projection projection = new Projection(plan, state);
     Variable operationColumn = projection.define(operation);
-    MarkerColumns markers =
+    PositionDeleteColumns positionDeletes =
         target == null
             ? null
-            : new MarkerColumns(
+            : new PositionDeleteColumns(
                 target.scan().scanId(),
                 projection.define(target.fileId()),
                 projection.define(target.position()));
@@ -164,7 +164,7 @@ final class ModificationBuilder {
         projection.build(),
         table,
         operationColumn,
-        markers,
+        positionDeletes,
         newRows,
         returned,
         NamedValue.getNames(returning),
@@ -192,8 +192,8 @@ final class ModificationBuilder {
                           row.get(index),
                           target.row().get(index)))));
     }
-    return Plans.createCase(
-        List.of(new Expression.When(setsKey, hash)), Plans.createNull(hash.type()));
+    return PlanBuilders.createCase(
+        List.of(new Expression.When(setsKey, hash)), PlanBuilders.createNull(hash.type()));
   }
 
   /** A RETURNING expression must not fail on a row that is not returned. */
@@ -202,10 +202,10 @@ final class ModificationBuilder {
       return value;
     }
     Expression resolved = state.resolveUnknown(value);
-    return Plans.createCase(
+    return PlanBuilders.createCase(
         List.of(
             new Expression.When(
-                testOperation(RowOperation.NONE), Plans.createNull(resolved.type()))),
+                testOperation(RowOperation.NONE), PlanBuilders.createNull(resolved.type()))),
         resolved);
   }
 

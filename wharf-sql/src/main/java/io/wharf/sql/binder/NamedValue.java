@@ -3,7 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Expression;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Expression;
 import java.util.List;
 
 /**

@@ -1,10 +1,10 @@
 package io.wharf.sql.binder;
 
 import io.wharf.schema.PartitionField;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.List;
@@ -21,10 +21,13 @@ public final class PartitionTransforms {
       return value;
     }
     if (value.type().kind() == TypeKind.TIMESTAMPTZ) {
-      value = FunctionCatalog.resolveFunction("timezone", List.of(Plans.createText("UTC"), value));
+      value =
+          FunctionCatalog.resolveFunction(
+              "timezone", List.of(PlanBuilders.createText("UTC"), value));
     }
     if (partition.transform() != PartitionField.Transform.DAY) {
-      Expression unit = Plans.createText(partition.transform().name().toLowerCase(Locale.ROOT));
+      Expression unit =
+          PlanBuilders.createText(partition.transform().name().toLowerCase(Locale.ROOT));
       value =
           FunctionCatalog.resolveFunction(
               "date_trunc",

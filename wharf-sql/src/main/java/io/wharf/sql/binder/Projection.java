@@ -1,11 +1,11 @@
 package io.wharf.sql.binder;
 
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

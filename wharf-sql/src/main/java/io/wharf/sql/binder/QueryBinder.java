@@ -4,12 +4,12 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -111,7 +111,10 @@ final class QueryBinder {
     return new PlanNode.UnionAll(
         Lists.mapAll(
             rows,
-            row -> new BoundQuery(Plans.ONE_ROW, NamedValue.zip(names, row)).project(state).plan()),
+            row ->
+                new BoundQuery(PlanBuilders.ONE_ROW, NamedValue.zip(names, row))
+                    .project(state)
+                    .plan()),
         outputs);
   }
 

@@ -6,11 +6,11 @@ import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.SelectItem;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -102,7 +102,7 @@ final class SelectBinder {
             key -> OutputReferences.bindSortKey(key, outputs, scope, "DISTINCT ON"));
     checkDistinctOrdering(NamedValue.getValues(outputs), distinctOn, ordering);
 
-    PlanNode plan = Plans.createFilter(source, where, state);
+    PlanNode plan = PlanBuilders.createFilter(source, where, state);
     UnaryOperator<Expression> rewriter = UnaryOperator.identity();
     if (select.groupBy() != null
         || select.having() != null
@@ -155,7 +155,7 @@ final class SelectBinder {
           index,
           new NamedValue(
               outputs.get(index).name(),
-              Plans.createVariant(key, Collections.frequency(keys, key))));
+              PlanBuilders.createVariant(key, Collections.frequency(keys, key))));
       keys.add(key);
     }
   }
@@ -217,11 +217,11 @@ final class SelectBinder {
     List<SortKey> sortKeys = projection.defineOrdering(ordering);
     PlanNode plan = projection.build();
     if (select.distinct()) {
-      plan = Plans.removeDuplicates(plan);
+      plan = PlanBuilders.removeDuplicates(plan);
     } else if (!distinctKeys.isEmpty()) {
       List<SortKey> tieBreakers =
           sortKeys.stream().filter(key -> !distinctKeys.contains(key.variable())).toList();
-      plan = Plans.keepFirstRows(plan, distinctKeys, tieBreakers, state);
+      plan = PlanBuilders.keepFirstRows(plan, distinctKeys, tieBreakers, state);
     }
     return new BoundQuery(sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys), columns);
   }

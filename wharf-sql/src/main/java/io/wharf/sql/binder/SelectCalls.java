@@ -4,13 +4,13 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.optimizer.PlanCopier;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,7 +96,7 @@ final class SelectCalls {
         arguments,
         argument ->
             ExpressionAnalysis.isVolatile(argument)
-                ? Plans.createVariant(argument, variant)
+                ? PlanBuilders.createVariant(argument, variant)
                 : argument);
   }
 

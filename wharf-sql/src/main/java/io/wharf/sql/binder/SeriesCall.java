@@ -4,11 +4,11 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -34,7 +34,7 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
     }
     BindState state = scope.state();
     Type stepType = type.isInteger() || type.kind() == TypeKind.DECIMAL ? type : Type.INTERVAL;
-    Expression step = arguments.size() == 3 ? arguments.getLast() : Plans.createInteger(1);
+    Expression step = arguments.size() == 3 ? arguments.getLast() : PlanBuilders.createInteger(1);
     return new SeriesCall(
         state.coerce(arguments.get(0), type, CastContext.IMPLICIT),
         state.coerce(arguments.get(1), type, CastContext.IMPLICIT),
@@ -42,7 +42,7 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
   }
 
   static SeriesCall countTo(Expression stop) {
-    return new SeriesCall(Plans.createInteger(1), stop, Plans.createInteger(1));
+    return new SeriesCall(PlanBuilders.createInteger(1), stop, PlanBuilders.createInteger(1));
   }
 
   /** Returns null if no overload accepts {@code arguments}. */

@@ -3,11 +3,11 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.function.ArrayCalls;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.resolution.ArrayCalls;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
@@ -47,27 +47,28 @@ final class SessionFunctions {
     } else if (!arguments.equals(List.of(Expression.FALSE))) {
       throw createNonConstantError("current_schemas");
     }
-    return Lists.mapAll(schemas, Plans::createText);
+    return Lists.mapAll(schemas, PlanBuilders::createText);
   }
 
   private static @Nullable Expression findSessionProperty(String name, BindState state) {
     BindContext context = state.getContext();
     return switch (name) {
-      case "current_user", "current_role", "user" -> Plans.createText(context.getUserName());
-      case "session_user" -> Plans.createText(context.getSessionUserName());
-      case "current_database", "current_catalog" -> Plans.createText(context.getDatabaseName());
-      case "version" -> Plans.createText(context.getVersionText());
-      case "pg_backend_pid" -> Plans.createInteger(context.getBackendProcessId());
+      case "current_user", "current_role", "user" -> PlanBuilders.createText(context.getUserName());
+      case "session_user" -> PlanBuilders.createText(context.getSessionUserName());
+      case "current_database", "current_catalog" ->
+          PlanBuilders.createText(context.getDatabaseName());
+      case "version" -> PlanBuilders.createText(context.getVersionText());
+      case "pg_backend_pid" -> PlanBuilders.createInteger(context.getBackendProcessId());
       case "statement_timestamp" ->
           new Constant(Type.TIMESTAMPTZ, Value.of(context.getStatementMicroseconds()));
       // A session cannot take an advisory lock, so none is left to release.
-      case "pg_advisory_unlock_all" -> Plans.createText("");
+      case "pg_advisory_unlock_all" -> PlanBuilders.createText("");
       case "pg_is_in_recovery" -> Expression.FALSE;
       case "current_schema" -> {
         List<String> schemas = state.getRelations().getExistingSchemas();
         yield schemas.isEmpty()
-            ? Plans.createNull(Type.TEXT)
-            : Plans.createText(schemas.getFirst());
+            ? PlanBuilders.createNull(Type.TEXT)
+            : PlanBuilders.createText(schemas.getFirst());
       }
       default -> null;
     };
@@ -80,11 +81,11 @@ final class SessionFunctions {
     }
     String value = context.findSetting(name.toString().toLowerCase(Locale.ROOT));
     if (value != null) {
-      return Plans.createText(value);
+      return PlanBuilders.createText(value);
     }
     if (arguments.size() == 2
         && Coercions.coerce(last, Type.BOOLEAN, CastContext.IMPLICIT).equals(Expression.TRUE)) {
-      return Plans.createNull(Type.TEXT);
+      return PlanBuilders.createNull(Type.TEXT);
     }
     throw WharfException.format(
         SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name);

@@ -5,13 +5,13 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.Query.SetOperator;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ final class SetOperationBinder {
     if (operation.operator() != SetOperator.UNION) {
       plan = keepByCounts(operation, plan, columns, tags, state);
     } else if (!operation.all()) {
-      plan = Plans.removeDuplicates(plan);
+      plan = PlanBuilders.removeDuplicates(plan);
     }
     return new BoundQuery(plan, NamedValue.zip(names, columns));
   }
@@ -120,7 +120,7 @@ final class SetOperationBinder {
     return new PlanNode.Filter(
         plan,
         intersect
-            ? Plans.compareWith(repetitions, ComparisonOperator.GREATER, 0)
-            : Plans.compareWith(counts.getLast(), ComparisonOperator.EQUAL, 0));
+            ? PlanBuilders.compareWith(repetitions, ComparisonOperator.GREATER, 0)
+            : PlanBuilders.compareWith(counts.getLast(), ComparisonOperator.EQUAL, 0));
   }
 }

@@ -3,16 +3,16 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.sql.expression.Expression.SubqueryKind;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.expression.VariableAllocator;
 import io.wharf.sql.optimizer.PlanVariables;
 import io.wharf.sql.optimizer.TieBreaker;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Subquery;
+import io.wharf.sql.plan.Expression.SubqueryKind;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.VariableAllocator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +120,7 @@ final class SharedOperands {
         continue;
       }
       if (definition instanceof Subquery row && row.plan().outputs().contains(variable)) {
-        plan = Plans.createJoin(PlanNode.JoinKind.SINGLE, plan, row.plan(), Expression.TRUE);
+        plan = PlanBuilders.createJoin(PlanNode.JoinKind.SINGLE, plan, row.plan(), Expression.TRUE);
       } else {
         plan = defineUsed(plan, definition);
         List<Assignment> assignments =

@@ -4,8 +4,8 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.ViewDefinition;
-import io.wharf.sql.expression.Expression;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
 import java.util.List;
 
 /** Fixes the meaning of views and defaults when they are created. Both are stored as SQL text. */

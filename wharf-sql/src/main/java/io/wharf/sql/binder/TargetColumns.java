@@ -7,11 +7,11 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -162,7 +162,7 @@ final class TargetColumns {
 
   private Expression bindDefault(Field field) {
     if (field.defaultExpression() == null) {
-      return Plans.createNull(field.type());
+      return PlanBuilders.createNull(field.type());
     }
     Expr expression = Parser.parseExpressions(field.defaultExpression()).getFirst();
     return convertValue(ExpressionBinder.bindConstant(expression, state), field, state);

@@ -2,9 +2,9 @@ package io.wharf.sql.binder;
 
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import java.util.List;
 
 /**

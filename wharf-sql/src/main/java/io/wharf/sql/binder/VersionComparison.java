@@ -3,14 +3,14 @@ package io.wharf.sql.binder;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -79,7 +79,7 @@ final class VersionComparison {
     Input other = scanRows(otherVersion, ownVersion);
     Variable otherRowId = KeyLookups.getColumn(other.scan(), Field.ROW_ID);
     PlanNode pairs =
-        Plans.createJoin(
+        PlanBuilders.createJoin(
             JoinKind.LEFT,
             own.rows(),
             other.rows(),

@@ -9,18 +9,18 @@ import io.wharf.sql.ast.WindowSpecification.FrameBound;
 import io.wharf.sql.ast.WindowSpecification.FrameClause;
 import io.wharf.sql.binder.BoundWindowCall.Edge;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.sql.function.CastContext;
-import io.wharf.sql.function.Coercions;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.WindowCall.BoundKind;
 import io.wharf.sql.plan.WindowCall.Exclusion;
 import io.wharf.sql.plan.WindowCall.Unit;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -204,7 +204,7 @@ final class WindowBinder {
     Expression offset = state.getSharedOperands().share(unchecked, 3);
     Type type = offset.type();
     Expression zero = new Expression.Constant(Type.UNKNOWN, Value.of("0"));
-    return Plans.createCase(
+    return PlanBuilders.createCase(
         List.of(
             new Expression.When(
                 new Expression.IsNull(offset),

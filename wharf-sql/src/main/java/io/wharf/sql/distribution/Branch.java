@@ -2,13 +2,13 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.Fragment.Distribution;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

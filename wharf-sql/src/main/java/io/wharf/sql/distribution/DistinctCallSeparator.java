@@ -3,16 +3,16 @@ package io.wharf.sql.distribution;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,7 +35,7 @@ final class DistinctCallSeparator {
 
   /** Returns a plan with the outputs of {@code aggregate}, or null if it is best left as it is. */
   static @Nullable PlanNode trySeparate(
-      Aggregate aggregate, OptimizerContext context, KeyFilterPlanner keyFilters) {
+      Aggregate aggregate, OptimizerContext context, DynamicFilterPlanner dynamicFilters) {
     if (aggregate.calls().stream().noneMatch(DistinctCallSeparator::needsGrouping)
         || context.getEstimator().estimateRowCount(aggregate.input()) < MIN_ROW_COUNT
         || !DistinctSplitter.hasFewGroups(aggregate, context.getEstimator())) {
@@ -47,7 +47,7 @@ final class DistinctCallSeparator {
     }
     // A copy of a scan would get no key filter, and widen the read set.
     PlanNode input =
-        keyFilters.filtersAnyScan(aggregate.input())
+        dynamicFilters.filtersAnyScan(aggregate.input())
             ? context.share(aggregate.input())
             : context.makeRepeatable(aggregate.input());
     List<PlanNode> branches = new ArrayList<>();

@@ -2,20 +2,20 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.concatenate;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;

@@ -3,16 +3,16 @@ package io.wharf.sql.distribution;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement.EraseGuard;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * with the number of tombstones, and the scan's read set covers exactly the new keys.
  */
 final class EraseGuardPlanner {
-  /** {@link KeyFilterPlanner} counts from 0. */
+  /** {@link DynamicFilterPlanner} counts from 0. */
   private static final int FILTER_ID = Integer.MAX_VALUE;
 
   private final Modification statement;
@@ -43,8 +43,8 @@ final class EraseGuardPlanner {
       return;
     }
     PlanNode.Scan scan = guard.tombstones();
-    changes.addKeySource(
-        new Fragment.KeySource(FILTER_ID, List.of(guard.keyHash()), scan.tableId()));
+    changes.addDynamicFilterSource(
+        new Fragment.DynamicFilterSource(FILTER_ID, List.of(guard.keyHash()), scan.tableId()));
     matches =
         graph.addProducer(
             new Branch(
@@ -55,7 +55,7 @@ final class EraseGuardPlanner {
                     scan.version(),
                     scan.columns(),
                     scan.filter(),
-                    List.of(new PlanNode.KeyFilter(FILTER_ID, scan.outputs())),
+                    List.of(new PlanNode.DynamicFilter(FILTER_ID, scan.outputs())),
                     false,
                     scan.outputs()),
                 Fragment.Distribution.SOURCE));

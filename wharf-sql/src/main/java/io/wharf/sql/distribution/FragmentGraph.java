@@ -3,19 +3,19 @@ package io.wharf.sql.distribution;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.Destination;
 import io.wharf.sql.plan.Fragment.Distribution;
-import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.Fragment.DynamicFilterSource;
 import io.wharf.sql.plan.Fragment.ToExchanges;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +34,7 @@ final class FragmentGraph {
   final class Producer {
     private final Branch branch;
     private final List<Exchange> exchanges = new ArrayList<>();
-    private final List<KeySource> keySources = new ArrayList<>();
+    private final List<DynamicFilterSource> dynamicFilterSources = new ArrayList<>();
     private boolean emitted;
 
     private Producer(Branch branch) {
@@ -58,9 +58,9 @@ final class FragmentGraph {
       return addExchange(kind, Expression.TRUE, branch.root().outputs(), keys);
     }
 
-    void addKeySource(KeySource source) {
+    void addDynamicFilterSource(DynamicFilterSource source) {
       producersByFilterId.put(source.filterId(), this);
-      keySources.add(source);
+      dynamicFilterSources.add(source);
     }
   }
 
@@ -105,7 +105,7 @@ final class FragmentGraph {
           if (node instanceof ExchangeInput input) {
             emitProducer(requireNonNull(producersByExchangeId.get(input.exchangeId())));
           } else if (node instanceof Scan scan) {
-            scan.keyFilters()
+            scan.dynamicFilters()
                 .forEach(
                     filter ->
                         emitProducer(requireNonNull(producersByFilterId.get(filter.filterId()))));
@@ -124,7 +124,8 @@ final class FragmentGraph {
       producer.emitted = true;
       emit(
           producer.branch,
-          new ToExchanges(List.copyOf(producer.exchanges), List.copyOf(producer.keySources)));
+          new ToExchanges(
+              List.copyOf(producer.exchanges), List.copyOf(producer.dynamicFilterSources)));
     }
   }
 }

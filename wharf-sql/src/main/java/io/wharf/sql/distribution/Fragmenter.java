@@ -2,8 +2,6 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
@@ -11,6 +9,7 @@ import io.wharf.sql.optimizer.ProjectionMerger;
 import io.wharf.sql.optimizer.RowLimit;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment.Distribution;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
@@ -33,6 +32,7 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +57,7 @@ final class Fragmenter {
 
   private final OptimizerContext context;
   private final FragmentGraph graph;
-  private final KeyFilterPlanner keyFilters;
+  private final DynamicFilterPlanner dynamicFilters;
   private final JoinDistributor joins;
   private final int workerCount;
   private final boolean hasTarget;
@@ -69,8 +69,9 @@ final class Fragmenter {
     this.graph = graph;
     this.workerCount = workerCount;
     this.hasTarget = targetScanId.isPresent();
-    this.keyFilters = new KeyFilterPlanner(context.getEstimator(), targetScanId);
-    this.joins = new JoinDistributor(this, graph, keyFilters, context.getEstimator(), workerCount);
+    this.dynamicFilters = new DynamicFilterPlanner(context.getEstimator(), targetScanId);
+    this.joins =
+        new JoinDistributor(this, graph, dynamicFilters, context.getEstimator(), workerCount);
   }
 
   /**
@@ -81,7 +82,7 @@ final class Fragmenter {
     context.checkCancellation();
     return switch (node) {
       case Scan scan ->
-          List.of(new Branch(keyFilters.finishScan(scan, false), Distribution.SOURCE));
+          List.of(new Branch(dynamicFilters.finishScan(scan, false), Distribution.SOURCE));
       case ExternalInput input ->
           List.of(
               new Branch(input, input.distributed() ? Distribution.SOURCE : Distribution.SINGLE));
@@ -102,7 +103,7 @@ final class Fragmenter {
       case Series _, Project _, Expand _ ->
           appendToAll(distribute(PlanNodes.getChildren(node).getFirst()), node);
       case Aggregate aggregate -> {
-        PlanNode separated = DistinctCallSeparator.trySeparate(aggregate, context, keyFilters);
+        PlanNode separated = DistinctCallSeparator.trySeparate(aggregate, context, dynamicFilters);
         yield separated != null
             ? distribute(separated)
             : List.of(distributeAggregate(aggregate, distribute(aggregate.input())));

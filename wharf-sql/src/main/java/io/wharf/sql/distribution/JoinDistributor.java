@@ -2,13 +2,12 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
-import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.Fragment.DynamicFilterSource;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -17,6 +16,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import io.wharf.vector.Batch;
 import java.util.HashSet;
 import java.util.List;
@@ -40,36 +40,39 @@ final class JoinDistributor {
 
   private final Fragmenter fragmenter;
   private final FragmentGraph graph;
-  private final KeyFilterPlanner keyFilters;
+  private final DynamicFilterPlanner dynamicFilters;
   private final CardinalityEstimator estimator;
   private final int workerCount;
 
   JoinDistributor(
       Fragmenter fragmenter,
       FragmentGraph graph,
-      KeyFilterPlanner keyFilters,
+      DynamicFilterPlanner dynamicFilters,
       CardinalityEstimator estimator,
       int workerCount) {
     this.fragmenter = fragmenter;
     this.graph = graph;
-    this.keyFilters = keyFilters;
+    this.dynamicFilters = dynamicFilters;
     this.estimator = estimator;
     this.workerCount = workerCount;
   }
 
   Branch distribute(Join join) {
-    List<KeySource> keySources = keyFilters.planKeySources(join);
+    List<DynamicFilterSource> dynamicFilterSources = dynamicFilters.planDynamicFilterSources(join);
     List<Branch> probes = fragmenter.distribute(join.left());
     boolean singleProbe = probes.size() == 1 && probes.getFirst().isSingle();
     // Whether a build row has a match is known only to a task that sees all candidate probe rows.
     boolean allowsCopies = singleProbe || !join.kind().tracksBuildMatches();
     if (allowsCopies
-        && keySources.isEmpty()
+        && dynamicFilterSources.isEmpty()
         && isReplicable(join.right(), computeMaxReplicatedRowCount(join, probes))) {
       return attachBuild(join, graph.merge(probes), replicate(join.right()), List.of());
     }
     List<Branch> builds = fragmenter.distribute(join.right());
-    if (singleProbe && keySources.isEmpty() && builds.size() == 1 && builds.getFirst().isSingle()) {
+    if (singleProbe
+        && dynamicFilterSources.isEmpty()
+        && builds.size() == 1
+        && builds.getFirst().isSingle()) {
       return attachBuild(join, probes.getFirst(), builds.getFirst().root(), List.of());
     }
     if (join.keys().isEmpty() || (allowsCopies && prefersBroadcast(join, probes, singleProbe))) {
@@ -77,10 +80,10 @@ final class JoinDistributor {
       return attachBuild(
           join,
           probe,
-          exchangeBuild(builds, Exchange.Kind.BROADCAST, List.of(), keySources),
+          exchangeBuild(builds, Exchange.Kind.BROADCAST, List.of(), dynamicFilterSources),
           List.of());
     }
-    return partitionInputs(join, probes, builds, keySources);
+    return partitionInputs(join, probes, builds, dynamicFilterSources);
   }
 
   private boolean prefersBroadcast(Join join, List<Branch> probes, boolean singleProbe) {
@@ -95,10 +98,13 @@ final class JoinDistributor {
   }
 
   private Branch partitionInputs(
-      Join join, List<Branch> probes, List<Branch> builds, List<KeySource> keySources) {
+      Join join,
+      List<Branch> probes,
+      List<Branch> builds,
+      List<DynamicFilterSource> dynamicFilterSources) {
     List<Integer> probeIndexes = findReusableKeys(probes, mapAll(join.keys(), JoinKey::left));
     List<Integer> buildIndexes =
-        keySources.isEmpty()
+        dynamicFilterSources.isEmpty()
             ? findReusableKeys(builds, mapAll(join.keys(), JoinKey::right))
             : List.of();
     List<Integer> indexes = probeIndexes.isEmpty() ? buildIndexes : probeIndexes;
@@ -110,7 +116,8 @@ final class JoinDistributor {
     PlanNode build =
         !indexes.isEmpty() && indexes.equals(buildIndexes)
             ? builds.getFirst().root()
-            : exchangeBuild(builds, Exchange.Kind.HASH, mapAll(keys, JoinKey::right), keySources);
+            : exchangeBuild(
+                builds, Exchange.Kind.HASH, mapAll(keys, JoinKey::right), dynamicFilterSources);
     return attachBuild(join, probe, build, mapAll(keys, key -> Set.of(key.right())));
   }
 
@@ -120,12 +127,15 @@ final class JoinDistributor {
 
   /** The key sets and the exchange come from one evaluation of the build side, so they agree. */
   private PlanNode exchangeBuild(
-      List<Branch> builds, Exchange.Kind kind, List<Variable> keys, List<KeySource> keySources) {
-    if (keySources.isEmpty()) {
+      List<Branch> builds,
+      Exchange.Kind kind,
+      List<Variable> keys,
+      List<DynamicFilterSource> dynamicFilterSources) {
+    if (dynamicFilterSources.isEmpty()) {
       return graph.exchange(builds, kind, keys);
     }
     FragmentGraph.Producer producer = graph.addProducer(graph.merge(builds));
-    keySources.forEach(producer::addKeySource);
+    dynamicFilterSources.forEach(producer::addDynamicFilterSource);
     return producer.addExchange(kind, keys);
   }
 
@@ -202,7 +212,7 @@ final class JoinDistributor {
 
   private PlanNode replicate(PlanNode node) {
     return node instanceof Scan scan
-        ? keyFilters.finishScan(scan, true)
+        ? dynamicFilters.finishScan(scan, true)
         : PlanNodes.mapChildren(node, this::replicate);
   }
 }

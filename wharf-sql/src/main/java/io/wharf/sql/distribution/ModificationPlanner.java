@@ -5,21 +5,20 @@ import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.InList;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expression.InList;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.Destination;
 import io.wharf.sql.plan.Fragment.Distribution;
 import io.wharf.sql.plan.Fragment.ToClient;
 import io.wharf.sql.plan.Fragment.ToDataFiles;
-import io.wharf.sql.plan.Fragment.ToMarkers;
-import io.wharf.sql.plan.LogicalStatement.MarkerColumns;
+import io.wharf.sql.plan.Fragment.ToPositionDeletes;
 import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.LogicalStatement.PositionDeleteColumns;
 import io.wharf.sql.plan.LogicalStatement.RowColumns;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
@@ -28,6 +27,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Adds the fragments that write the markers and new rows of a modification, and return its rows.
+ * Adds the fragments that write the position deletes and new rows of a modification, and return its
+ * rows.
  */
 final class ModificationPlanner {
   private static final double MAX_COORDINATOR_WRITTEN_ROW_COUNT = 100_000;
@@ -59,8 +60,9 @@ final class ModificationPlanner {
   /** Returns the columns that the destinations of {@code statement} read, each once. */
   static List<Variable> collectColumns(Modification statement) {
     Set<Variable> columns = new LinkedHashSet<>(List.of(statement.operation()));
-    if (statement.markers() != null) {
-      columns.addAll(List.of(statement.markers().fileId(), statement.markers().position()));
+    if (statement.positionDeletes() != null) {
+      columns.addAll(
+          List.of(statement.positionDeletes().fileId(), statement.positionDeletes().position()));
     }
     if (statement.newRows() != null) {
       columns.addAll(collectColumns(statement.newRows()));
@@ -74,10 +76,10 @@ final class ModificationPlanner {
 
   /** {@code changes} computes the rows of the statement's root. */
   void emitFragments(Branch changes) {
-    MarkerColumns markers = statement.markers();
+    PositionDeleteColumns positionDeletes = statement.positionDeletes();
     RowColumns newRows = statement.newRows();
     Expression writesRow = selectOperations(RowOperation.INSERT, RowOperation.UPDATE);
-    if (markers == null
+    if (positionDeletes == null
         && newRows != null
         && statement.returning().isEmpty()
         && statement.eraseGuard() == null
@@ -95,18 +97,21 @@ final class ModificationPlanner {
           Map.entry(
               guard.selectSkippedRows(statement.eraseGuard()), Fragment.ToExchanges.ROW_COUNT));
     }
-    if (markers != null) {
+    if (positionDeletes != null) {
       PlanNode input =
           producer.addExchange(
               Exchange.Kind.HASH,
               selectOperations(RowOperation.NONE, RowOperation.UPDATE, RowOperation.DELETE),
-              List.of(statement.operation(), markers.fileId(), markers.position()),
-              List.of(markers.fileId()));
+              List.of(statement.operation(), positionDeletes.fileId(), positionDeletes.position()),
+              List.of(positionDeletes.fileId()));
       consumers.add(
           Map.entry(
               input,
-              new ToMarkers(
-                  statement.table(), statement.operation(), markers.fileId(), markers.position())));
+              new ToPositionDeletes(
+                  statement.table(),
+                  statement.operation(),
+                  positionDeletes.fileId(),
+                  positionDeletes.position())));
     }
     if (newRows != null) {
       Exchange.Kind kind =

@@ -1,9 +1,8 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.sql.expression.ConstantEvaluator;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.Optimizer;
 import io.wharf.sql.optimizer.OptimizerContext;
+import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.ToClient;
@@ -11,6 +10,7 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Statistics;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Value;
 import java.util.List;
 import java.util.OptionalInt;

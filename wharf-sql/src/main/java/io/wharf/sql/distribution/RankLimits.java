@@ -1,12 +1,12 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode.Window;
+import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
-import io.wharf.type.Domain;
+import io.wharf.statistics.Domain;
 import io.wharf.type.Value;
 import java.util.Map;
 import java.util.OptionalInt;

@@ -3,14 +3,13 @@ package io.wharf.sql.distribution;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.And;
-import io.wharf.sql.expression.Expression.IsNull;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.ExpressionSimplifier;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.DistributedPlan.TableRead;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.And;
+import io.wharf.sql.plan.Expression.IsNull;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Filter;
@@ -20,6 +19,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -75,8 +75,8 @@ final class ReadSets {
             switch (join.kind()) {
               case FULL -> true;
               case LEFT, SINGLE, MARK -> onLeft;
-              case RIGHT -> !onLeft || isMatchedByKeyFilter(join, target);
-              case INNER, SEMI -> onLeft && isMatchedByKeyFilter(join, target);
+              case RIGHT -> !onLeft || isMatchedByDynamicFilter(join, target);
+              case INNER, SEMI -> onLeft && isMatchedByDynamicFilter(join, target);
               case ANTI, RIGHT_SEMI, RIGHT_ANTI -> false;
             };
         yield keepsSide
@@ -90,13 +90,13 @@ final class ReadSets {
    * Returns whether the scan's only key filter is the whole of the join's condition. It is this
    * join's own filter, because the nearest join above a target always gives it one.
    */
-  private static boolean isMatchedByKeyFilter(Join join, Scan target) {
+  private static boolean isMatchedByDynamicFilter(Join join, Scan target) {
     return join.condition().equals(Expression.TRUE)
         && !PlanNodes.containsMatch(join.left(), Join.class::isInstance)
         && !join.keys().isEmpty()
         && join.keys().stream().noneMatch(JoinKey::nullsEqual)
-        && target.keyFilters().size() == 1
-        && target.keyFilters().getFirst().keys().equals(mapAll(join.keys(), JoinKey::left));
+        && target.dynamicFilters().size() == 1
+        && target.dynamicFilters().getFirst().keys().equals(mapAll(join.keys(), JoinKey::left));
   }
 
   private static Expression assumeNotNull(Expression expression, Scan scan) {

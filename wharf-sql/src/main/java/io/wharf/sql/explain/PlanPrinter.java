@@ -3,12 +3,12 @@ package io.wharf.sql.explain;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.explain.ExpressionPrinter.toLowerCase;
 
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
@@ -50,23 +50,23 @@ public final class PlanPrinter {
    * @param headerLines printed under the fragment's header
    * @param operatorSuffixes appended to the lines of its operators, in pre-order; may be empty
    */
-  public record RuntimeFigures(List<String> headerLines, List<String> operatorSuffixes) {
-    public static final RuntimeFigures NONE = new RuntimeFigures(List.of(), List.of());
+  public record RuntimeStatistics(List<String> headerLines, List<String> operatorSuffixes) {
+    public static final RuntimeStatistics NONE = new RuntimeStatistics(List.of(), List.of());
   }
 
   private PlanPrinter() {}
 
   public static List<String> print(DistributedPlan plan) {
-    return print(plan, _ -> RuntimeFigures.NONE);
+    return print(plan, _ -> RuntimeStatistics.NONE);
   }
 
   public static List<String> print(
-      DistributedPlan plan, Function<Fragment, RuntimeFigures> runtimeFigures) {
+      DistributedPlan plan, Function<Fragment, RuntimeStatistics> runtimeStatistics) {
     PlanPrinter printer = new PlanPrinter();
     for (Fragment fragment : plan.fragments()) {
       printer.lines.add(
           "Fragment " + fragment.id() + " [" + toLowerCase(fragment.distribution()) + "]");
-      RuntimeFigures figures = runtimeFigures.apply(fragment);
+      RuntimeStatistics figures = runtimeStatistics.apply(fragment);
       figures.headerLines().forEach(line -> printer.lines.add(INDENT + line));
       printer.describeDestination(fragment).forEach(line -> printer.lines.add(INDENT + line));
       printer.appendTree(fragment.root(), 2, figures.operatorSuffixes().iterator());
@@ -79,14 +79,14 @@ public final class PlanPrinter {
       case Fragment.ToClient _ ->
           List.of("To client: " + expressions.printAll(fragment.root().outputs()));
       case Fragment.ToDataFiles files -> List.of("To data files of " + files.table().name());
-      case Fragment.ToMarkers markers ->
-          List.of("To deletion vectors of " + markers.table().name());
-      case Fragment.ToExchanges(var exchanges, var keySources) -> {
+      case Fragment.ToPositionDeletes positionDeletes ->
+          List.of("To deletion vectors of " + positionDeletes.table().name());
+      case Fragment.ToExchanges(var exchanges, var dynamicFilterSources) -> {
         List<String> destinations = mapAll(exchanges, this::describeExchange);
-        if (exchanges.isEmpty() && keySources.isEmpty()) {
+        if (exchanges.isEmpty() && dynamicFilterSources.isEmpty()) {
           destinations.add("To row count");
         }
-        keySources.forEach(
+        dynamicFilterSources.forEach(
             source ->
                 destinations.add(
                     "To key set "
@@ -196,7 +196,7 @@ public final class PlanPrinter {
         + formatClause(
             " with ",
             join(
-                scan.keyFilters(),
+                scan.dynamicFilters(),
                 filter ->
                     "("
                         + expressions.printAll(filter.keys())

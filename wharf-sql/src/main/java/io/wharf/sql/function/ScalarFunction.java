@@ -8,7 +8,7 @@ import java.util.List;
  * <p>Signatures are separated by semicolons, and name types as {@code pg_type} does. A signature
  * with {@code I} stands for one for each integer type, and one with {@code N} for one for each
  * numeric type. {@code any...} accepts the remaining arguments unconverted. The precision and scale
- * of a {@code numeric} result come from {@link NumericResultTypes}.
+ * of a {@code numeric} result come from {@code NumericResultTypes}.
  */
 public enum ScalarFunction {
   ADD(

@@ -1,4 +1,4 @@
-/** The signatures of functions and operators, and the rules that convert between types. */
+/** The signatures of functions and operators. */
 @NullMarked
 package io.wharf.sql.function;
 

@@ -1,7 +1,7 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;

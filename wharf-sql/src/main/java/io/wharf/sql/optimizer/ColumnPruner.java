@@ -3,9 +3,8 @@ package io.wharf.sql.optimizer;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -26,6 +25,7 @@ import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,7 +75,7 @@ final class ColumnPruner {
             scan.version(),
             columns,
             scan.filter(),
-            scan.keyFilters(),
+            scan.dynamicFilters(),
             scan.replicated(),
             retain(scan.outputs(), required));
       }

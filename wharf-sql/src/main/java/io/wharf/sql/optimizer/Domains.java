@@ -1,10 +1,10 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.type.Domain;
-import io.wharf.type.Domain.Range;
-import io.wharf.type.Ordering;
+import io.wharf.statistics.Domain;
+import io.wharf.statistics.Domain.Range;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;

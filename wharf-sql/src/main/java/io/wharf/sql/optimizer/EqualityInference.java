@@ -1,15 +1,14 @@
 package io.wharf.sql.optimizer;
 
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
+import static io.wharf.sql.plan.Expressions.splitConjuncts;
 
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.InList;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Comparison;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expression.InList;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -21,6 +20,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

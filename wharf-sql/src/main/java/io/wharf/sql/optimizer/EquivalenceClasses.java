@@ -1,9 +1,9 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Comparison;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;

@@ -1,15 +1,14 @@
 package io.wharf.sql.optimizer;
 
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesAny;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
 import static io.wharf.sql.optimizer.Plans.addFilter;
+import static io.wharf.sql.plan.Expressions.splitConjuncts;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -22,6 +21,7 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

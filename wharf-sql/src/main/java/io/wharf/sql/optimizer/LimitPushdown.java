@@ -2,7 +2,6 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -17,6 +16,7 @@ import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import java.util.List;
 
 /**

@@ -2,17 +2,17 @@ package io.wharf.sql.optimizer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Cast;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Intervals;
 import io.wharf.type.PhysicalType;
-import io.wharf.type.PrefixKeys;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import io.wharf.vector.PrefixKeys;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -2,18 +2,17 @@ package io.wharf.sql.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.And;
-import io.wharf.sql.expression.Expression.Cast;
-import io.wharf.sql.expression.Expression.Coalesce;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.IsNull;
-import io.wharf.sql.expression.Expression.Not;
-import io.wharf.sql.expression.Expression.Or;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.And;
+import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.sql.plan.Expression.Coalesce;
+import io.wharf.sql.plan.Expression.Comparison;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expression.IsNull;
+import io.wharf.sql.plan.Expression.Not;
+import io.wharf.sql.plan.Expression.Or;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -26,6 +25,7 @@ import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.Set;
 
 /** Proves from NOT NULL constraints and filters, never from the data, that a value is not NULL. */

@@ -1,9 +1,9 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
@@ -33,8 +33,8 @@ public final class Optimizer {
     if (statement instanceof LogicalStatement.KeyLookup lookup) {
       return OptionalInt.of(lookup.targetScanId());
     }
-    return statement instanceof Modification modification && modification.markers() != null
-        ? OptionalInt.of(modification.markers().targetScanId())
+    return statement instanceof Modification modification && modification.positionDeletes() != null
+        ? OptionalInt.of(modification.positionDeletes().targetScanId())
         : OptionalInt.empty();
   }
 

@@ -1,14 +1,13 @@
 package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
-import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.optimizer.Plans.appendColumns;
 import static io.wharf.sql.optimizer.Plans.createJoin;
+import static io.wharf.sql.plan.Expressions.collectVariables;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Cast;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -17,6 +16,7 @@ import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,24 +2,22 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.expression.VariableAllocator;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Subquery;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;
+import io.wharf.sql.plan.PlanNode.DynamicFilter;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.ExternalInput;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKey;
-import io.wharf.sql.plan.PlanNode.KeyFilter;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
@@ -32,6 +30,8 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.VariableAllocator;
 import io.wharf.sql.plan.WindowCall;
 import java.util.HashMap;
 import java.util.List;
@@ -114,8 +114,8 @@ public final class PlanCopier {
                   column -> new ScanColumn(rename(column.variable()), column.field())),
               scan.filter(),
               mapAll(
-                  scan.keyFilters(),
-                  filter -> new KeyFilter(filter.filterId(), renameAll(filter.keys()))),
+                  scan.dynamicFilters(),
+                  filter -> new DynamicFilter(filter.filterId(), renameAll(filter.keys()))),
               scan.replicated(),
               renameAll(scan.outputs()));
       case ExternalInput input ->

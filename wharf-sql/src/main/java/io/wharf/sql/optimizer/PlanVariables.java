@@ -1,14 +1,13 @@
 package io.wharf.sql.optimizer;
 
-import static io.wharf.sql.expression.Expressions.collectVariables;
+import static io.wharf.sql.plan.Expressions.collectVariables;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.IsNull;
-import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expression.IsNull;
+import io.wharf.sql.plan.Expression.Subquery;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -22,6 +21,7 @@ import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -58,7 +58,7 @@ public final class PlanVariables {
         window.getRowOrder().forEach(key -> used.add(key.variable()));
         window.calls().forEach(call -> addUsed(call, used));
       }
-      case Scan scan -> scan.keyFilters().forEach(filter -> used.addAll(filter.keys()));
+      case Scan scan -> scan.dynamicFilters().forEach(filter -> used.addAll(filter.keys()));
       default -> {}
     }
     return used;

@@ -2,15 +2,14 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
+import static io.wharf.sql.plan.Expressions.combineConjuncts;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -27,6 +26,7 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;

@@ -2,9 +2,9 @@ package io.wharf.sql.optimizer;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Constant;
-import io.wharf.sql.expression.Expression.Fail;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expression.Fail;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Sort;

@@ -1,15 +1,15 @@
 package io.wharf.sql.optimizer;
 
-import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.Plans.createJoin;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
+import static io.wharf.sql.plan.Expressions.collectVariables;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.Set;
 
 /** Moves a semi-join below the joins of its left input if its right input is the smaller one. */

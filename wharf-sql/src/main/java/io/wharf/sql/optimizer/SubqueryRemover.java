@@ -1,26 +1,26 @@
 package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
-import static io.wharf.sql.expression.Expressions.combineConjuncts;
-import static io.wharf.sql.expression.Expressions.splitConjuncts;
 import static io.wharf.sql.optimizer.Plans.addFilter;
 import static io.wharf.sql.optimizer.Plans.createJoin;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
+import static io.wharf.sql.plan.Expressions.combineConjuncts;
+import static io.wharf.sql.plan.Expressions.splitConjuncts;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Subquery;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

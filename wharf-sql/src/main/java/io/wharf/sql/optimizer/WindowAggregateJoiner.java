@@ -1,11 +1,10 @@
 package io.wharf.sql.optimizer;
 
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Comparison;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.JoinKind;
@@ -14,6 +13,7 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

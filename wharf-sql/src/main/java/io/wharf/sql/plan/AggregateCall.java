@@ -1,6 +1,5 @@
 package io.wharf.sql.plan;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.type.Type;
 import java.util.List;

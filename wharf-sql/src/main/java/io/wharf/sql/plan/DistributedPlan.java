@@ -13,8 +13,8 @@ public record DistributedPlan(List<Fragment> fragments, List<TableRead> reads) {
    * The read set of one scan: adding or removing a row that fails the scan's filter or one of its
    * key filters cannot change the statement's effect. The filter is deterministic.
    *
-   * @param coveredByMarkers whether every row of the read set reaches the statement's ToMarkers
-   *     fragment
+   * @param coveredByDeletes whether every row of the read set reaches the statement's
+   *     ToPositionDeletes fragment
    */
-  public record TableRead(PlanNode.Scan scan, boolean coveredByMarkers) {}
+  public record TableRead(PlanNode.Scan scan, boolean coveredByDeletes) {}
 }

@@ -1,7 +1,5 @@
 package io.wharf.sql.plan;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import java.util.List;
 
 /**

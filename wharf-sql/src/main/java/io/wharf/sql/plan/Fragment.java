@@ -1,7 +1,6 @@
 package io.wharf.sql.plan;
 
 import io.wharf.schema.TableDefinition;
-import io.wharf.sql.expression.Variable;
 import java.util.List;
 
 /**
@@ -10,7 +9,7 @@ import java.util.List;
  */
 public record Fragment(int id, PlanNode root, Distribution distribution, Destination destination) {
   public boolean writesTable() {
-    return destination instanceof ToDataFiles || destination instanceof ToMarkers;
+    return destination instanceof ToDataFiles || destination instanceof ToPositionDeletes;
   }
 
   /** How a fragment is divided into tasks. */
@@ -36,7 +35,7 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
    * @param tableId the table among whose objects many keys are stored; {@link #NO_TABLE} to keep
    *     them in memory, as a query must
    */
-  public record KeySource(int filterId, List<Variable> keys, long tableId) {
+  public record DynamicFilterSource(int filterId, List<Variable> keys, long tableId) {
     public static final long NO_TABLE = -1;
 
     public boolean isStorable() {
@@ -48,7 +47,8 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
   public sealed interface Destination {}
 
   /** To other fragments. */
-  public record ToExchanges(List<Exchange> exchanges, List<KeySource> keySources)
+  public record ToExchanges(
+      List<Exchange> exchanges, List<DynamicFilterSource> dynamicFilterSources)
       implements Destination {
     /** Discards the rows: the fragment's result is their number. */
     public static final ToExchanges ROW_COUNT = new ToExchanges(List.of(), List.of());
@@ -62,10 +62,10 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
       implements Destination {}
 
   /**
-   * To deletion vectors. All markers of one file reach one task, which raises 21000 for a repeated
-   * position.
+   * To deletion vectors. All position deletes of one file reach one task, which raises 21000 for a
+   * repeated position.
    */
-  public record ToMarkers(
+  public record ToPositionDeletes(
       TableDefinition table, Variable operation, Variable fileId, Variable position)
       implements Destination {}
 }

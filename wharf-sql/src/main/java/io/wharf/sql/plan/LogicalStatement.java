@@ -1,7 +1,6 @@
 package io.wharf.sql.plan;
 
 import io.wharf.schema.TableDefinition;
-import io.wharf.sql.expression.Variable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ public sealed interface LogicalStatement {
    * INSERT, COPY FROM, CREATE TABLE AS, UPDATE, DELETE or MERGE. Each row of {@code root} is one
    * {@link RowOperation}.
    *
-   * @param markers null if the statement only inserts
+   * @param positionDeletes null if the statement only inserts
    * @param newRows null if the statement only deletes
    * @param returning the RETURNING columns, for rows whose operation is not NONE
    * @param uniqueCheck null if the statement cannot create a duplicate of a unique key
@@ -30,7 +29,7 @@ public sealed interface LogicalStatement {
       PlanNode root,
       TableDefinition table,
       Variable operation,
-      @Nullable MarkerColumns markers,
+      @Nullable PositionDeleteColumns positionDeletes,
       @Nullable RowColumns newRows,
       List<Variable> returning,
       List<String> returningNames,
@@ -43,7 +42,7 @@ public sealed interface LogicalStatement {
           root,
           table,
           operation,
-          markers,
+          positionDeletes,
           newRows,
           returning,
           returningNames,
@@ -75,7 +74,7 @@ public sealed interface LogicalStatement {
    *
    * @param targetScanId the scan that produces the target rows
    */
-  record MarkerColumns(int targetScanId, Variable fileId, Variable position) {}
+  record PositionDeleteColumns(int targetScanId, Variable fileId, Variable position) {}
 
   /**
    * The row that an INSERT or an UPDATE writes.

@@ -4,8 +4,6 @@ import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.schema.Field;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Variable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +19,14 @@ public sealed interface PlanNode {
   /**
    * Lets a scan drop rows whose {@code keys} are NULL or are not in the key set {@code filterId}.
    */
-  record KeyFilter(int filterId, List<Variable> keys) {}
+  record DynamicFilter(int filterId, List<Variable> keys) {}
 
   /**
    * The live rows of a table that satisfy {@code filter}.
    *
    * @param scanId unique in the statement; tasks receive their files under it
    * @param version which state of the table the scan reads
-   * @param columns the columns that {@code outputs}, {@code filter} and {@code keyFilters} use
+   * @param columns the columns that {@code outputs}, {@code filter} and {@code dynamicFilters} use
    * @param replicated whether every task of the fragment reads all files, instead of its share
    */
   record Scan(
@@ -38,7 +36,7 @@ public sealed interface PlanNode {
       ScanVersion version,
       List<ScanColumn> columns,
       Expression filter,
-      List<KeyFilter> keyFilters,
+      List<DynamicFilter> dynamicFilters,
       boolean replicated,
       List<Variable> outputs)
       implements PlanNode {
@@ -46,12 +44,28 @@ public sealed interface PlanNode {
 
     public Scan withOutputs(List<Variable> newOutputs) {
       return new Scan(
-          scanId, tableId, tableName, version, columns, filter, keyFilters, replicated, newOutputs);
+          scanId,
+          tableId,
+          tableName,
+          version,
+          columns,
+          filter,
+          dynamicFilters,
+          replicated,
+          newOutputs);
     }
 
     public Scan withFilter(Expression newFilter) {
       return new Scan(
-          scanId, tableId, tableName, version, columns, newFilter, keyFilters, replicated, outputs);
+          scanId,
+          tableId,
+          tableName,
+          version,
+          columns,
+          newFilter,
+          dynamicFilters,
+          replicated,
+          outputs);
     }
   }
 

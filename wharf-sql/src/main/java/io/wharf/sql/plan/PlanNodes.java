@@ -2,7 +2,6 @@ package io.wharf.sql.plan;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.sql.expression.Expression;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
 import io.wharf.sql.plan.PlanNode.CteReference;

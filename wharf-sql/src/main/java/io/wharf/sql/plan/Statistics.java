@@ -1,7 +1,7 @@
 package io.wharf.sql.plan;
 
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.wharf.sql.plan;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.function.WindowFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
-import io.wharf.sql.expression.Expression;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
@@ -114,7 +114,7 @@ class BinderTest {
         (BoundStatement.Modify) session.bind("MERGE INTO t USING s ON t.a = s.a" + clauses);
     PlanInvariants.check(merge);
     Modification modification = merge.modification();
-    assertThat(modification.markers()).isNotNull();
+    assertThat(modification.positionDeletes()).isNotNull();
     return PlanNodes.collect(modification.root(), PlanNode.Join.class).getFirst().kind();
   }
 

@@ -4,16 +4,15 @@ import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.Distribution;
-import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.Fragment.DynamicFilterSource;
 import io.wharf.sql.plan.Fragment.ToClient;
 import io.wharf.sql.plan.Fragment.ToDataFiles;
 import io.wharf.sql.plan.Fragment.ToExchanges;
-import io.wharf.sql.plan.Fragment.ToMarkers;
+import io.wharf.sql.plan.Fragment.ToPositionDeletes;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
@@ -21,6 +20,7 @@ import io.wharf.sql.plan.PlanNode.ExchangeInput;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.ScanColumn;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,9 +60,12 @@ final class ClusterSimulator {
     }
     for (Map<Variable, Value> row : rows) {
       Value operation = expressions.evaluate(modification.operation(), row);
-      if (modification.markers() != null && !operation.equals(toValue(RowOperation.INSERT))) {
+      if (modification.positionDeletes() != null
+          && !operation.equals(toValue(RowOperation.INSERT))) {
         addEffect(
-            "marker", List.of(modification.operation(), modification.markers().position()), row);
+            "marker",
+            List.of(modification.operation(), modification.positionDeletes().position()),
+            row);
       }
       if (modification.newRows() != null
           && List.of(toValue(RowOperation.INSERT), toValue(RowOperation.UPDATE))
@@ -96,7 +99,7 @@ final class ClusterSimulator {
     Map<Variable, Value> columns =
         PlanInterpreter.extend(
             Map.of(), mapAll(scan.columns(), ScanColumn::variable), readColumns(scan, row));
-    return scan.keyFilters().stream()
+    return scan.dynamicFilters().stream()
             .allMatch(
                 filter ->
                     keySets
@@ -134,15 +137,15 @@ final class ClusterSimulator {
     switch (fragment.destination()) {
       case ToClient _ -> effects.add(expressions.evaluateAll(fragment.root().outputs(), row));
       case ToDataFiles files -> addEffect("row", files.columns().values(), row);
-      case ToMarkers markers -> {
-        addEffect("marker", List.of(markers.operation(), markers.position()), row);
-        markedPositions.add(expressions.evaluate(markers.position(), row));
+      case ToPositionDeletes positionDeletes -> {
+        addEffect("marker", List.of(positionDeletes.operation(), positionDeletes.position()), row);
+        markedPositions.add(expressions.evaluate(positionDeletes.position(), row));
       }
-      case ToExchanges(var exchanges, var keySources) -> {
+      case ToExchanges(var exchanges, var dynamicFilterSources) -> {
         exchanges.stream()
             .filter(exchange -> expressions.isTrue(exchange.filter(), row))
             .forEach(exchange -> writeExchange(exchange, row));
-        for (KeySource source : keySources) {
+        for (DynamicFilterSource source : dynamicFilterSources) {
           List<Value> key = expressions.evaluateAll(source.keys(), row);
           if (!key.contains(Value.NULL)) {
             keySets.computeIfAbsent(source.filterId(), _ -> new HashSet<>()).add(key);

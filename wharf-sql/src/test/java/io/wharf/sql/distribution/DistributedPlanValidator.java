@@ -2,27 +2,26 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
-import static io.wharf.sql.expression.Expressions.collectVariables;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
+import static io.wharf.sql.plan.Expressions.collectVariables;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Comparison;
-import io.wharf.sql.expression.Expression.Parameter;
-import io.wharf.sql.expression.Expression.Subquery;
-import io.wharf.sql.expression.Expressions;
-import io.wharf.sql.expression.Variable;
 import io.wharf.sql.optimizer.PlanVariables;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Comparison;
+import io.wharf.sql.plan.Expression.Parameter;
+import io.wharf.sql.plan.Expression.Subquery;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.Distribution;
-import io.wharf.sql.plan.Fragment.KeySource;
+import io.wharf.sql.plan.Fragment.DynamicFilterSource;
 import io.wharf.sql.plan.Fragment.ToClient;
 import io.wharf.sql.plan.Fragment.ToDataFiles;
 import io.wharf.sql.plan.Fragment.ToExchanges;
-import io.wharf.sql.plan.Fragment.ToMarkers;
+import io.wharf.sql.plan.Fragment.ToPositionDeletes;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.ExchangeInput;
@@ -35,6 +34,7 @@ import io.wharf.sql.plan.PlanNode.ScanColumn;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.UnionAll;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ import java.util.function.Function;
 /** Checks the structural guarantees that the scheduler and the executor rely on. */
 final class DistributedPlanValidator {
   private final Map<Integer, Exchange> unreadExchanges = new HashMap<>();
-  private final Map<Integer, KeySource> keySources = new HashMap<>();
+  private final Map<Integer, DynamicFilterSource> dynamicFilterSources = new HashMap<>();
   private final Set<Integer> scanIds = new HashSet<>();
 
   private DistributedPlanValidator() {}
@@ -81,8 +81,12 @@ final class DistributedPlanValidator {
     List<Variable> used = new ArrayList<>();
     switch (fragment.destination()) {
       case ToClient _ -> {}
-      case ToMarkers markers ->
-          used.addAll(List.of(markers.operation(), markers.fileId(), markers.position()));
+      case ToPositionDeletes positionDeletes ->
+          used.addAll(
+              List.of(
+                  positionDeletes.operation(),
+                  positionDeletes.fileId(),
+                  positionDeletes.position()));
       case ToDataFiles files ->
           used.addAll(concatenate(files.columns().values(), files.columns().partitionValues()));
       case ToExchanges(var exchanges, var sources) -> {
@@ -94,9 +98,9 @@ final class DistributedPlanValidator {
           assertThat(exchange.keys().isEmpty()).isEqualTo(exchange.kind() != Exchange.Kind.HASH);
           assertThat(unreadExchanges.put(exchange.id(), exchange)).isNull();
         }
-        for (KeySource source : sources) {
+        for (DynamicFilterSource source : sources) {
           used.addAll(source.keys());
-          assertThat(keySources.put(source.filterId(), source)).isNull();
+          assertThat(dynamicFilterSources.put(source.filterId(), source)).isNull();
         }
       }
     }
@@ -121,11 +125,12 @@ final class DistributedPlanValidator {
         assertThat(scan.outputs()).isSubsetOf(available);
         assertThat(scanIds.add(scan.scanId())).isTrue();
         assertThat(isVolatile(scan.filter())).isFalse();
-        scan.keyFilters()
+        scan.dynamicFilters()
             .forEach(
                 filter ->
                     validateRepresentations(
-                        filter.keys(), requireNonNull(keySources.get(filter.filterId())).keys()));
+                        filter.keys(),
+                        requireNonNull(dynamicFilterSources.get(filter.filterId())).keys()));
       }
       case Project project ->
           validateRepresentations(project.outputs(), PlanNodes.getExpressions(project));

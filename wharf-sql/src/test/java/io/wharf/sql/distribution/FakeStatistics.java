@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.Statistics;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Domain;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
 import io.wharf.type.Value;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

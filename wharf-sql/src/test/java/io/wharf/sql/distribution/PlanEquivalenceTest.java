@@ -98,7 +98,7 @@ class PlanEquivalenceTest {
     assertThat(cluster.run(plan)).containsExactlyInAnyOrderElementsOf(expected);
 
     for (TableRead read : plan.reads()) {
-      if (read.coveredByMarkers()) {
+      if (read.coveredByDeletes()) {
         assertThat(cluster.getRows(read.scan()))
             .allMatch(row -> cluster.isMarked(row) || !cluster.isInReadSet(read.scan(), row));
       }

@@ -8,13 +8,13 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.FakeSession;
 import io.wharf.sql.explain.PlanPrinter;
-import io.wharf.sql.expression.Expression;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.optimizer.RowLimit;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.DistributedPlan.TableRead;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Fragment.Distribution;
 import io.wharf.sql.plan.Fragment.ToExchanges;
@@ -236,8 +236,8 @@ class PlannerTest {
   void filtersProbeScanOnlyBySelectiveBuildSide() {
     String join = "SELECT count(*) FROM shipments JOIN customers USING (customer_id)";
 
-    assertThat(findScan(plan(join), "shipments").keyFilters()).isEmpty();
-    assertThat(findScan(plan(join + " WHERE region = 1"), "shipments").keyFilters()).hasSize(1);
+    assertThat(findScan(plan(join), "shipments").dynamicFilters()).isEmpty();
+    assertThat(findScan(plan(join + " WHERE region = 1"), "shipments").dynamicFilters()).hasSize(1);
   }
 
   @Test
@@ -248,8 +248,8 @@ class PlannerTest {
                 + " WHEN NOT MATCHED AND action = 2 THEN INSERT VALUES (s.id, 1, 1, date '2026-01-01', NULL, s.charge)");
 
     assertThat(plan.reads()).hasSize(2);
-    assertThat(plan.reads().getLast().scan().keyFilters()).hasSize(1);
-    assertThat(mapAll(plan.reads(), TableRead::coveredByMarkers)).containsExactly(false, true);
+    assertThat(plan.reads().getLast().scan().dynamicFilters()).hasSize(1);
+    assertThat(mapAll(plan.reads(), TableRead::coveredByDeletes)).containsExactly(false, true);
     assertThat(
             mapAll(plan.fragments(), fragment -> fragment.destination().getClass().getSimpleName()))
         .containsExactly("ToExchanges", "ToExchanges", "ToExchanges", "ToMarkers", "ToDataFiles");
@@ -263,7 +263,7 @@ class PlannerTest {
             "DELETE FROM shipments WHERE id NOT IN (SELECT id FROM corrections)")) {
       Scan target = findScan(plan(sql), "shipments");
 
-      assertThat(target.keyFilters()).isEmpty();
+      assertThat(target.dynamicFilters()).isEmpty();
       assertThat(target.filter()).isEqualTo(Expression.TRUE);
     }
   }
@@ -274,13 +274,13 @@ class PlannerTest {
             plan("UPDATE shipments SET charge = charge + 1 WHERE id = 3")
                 .reads()
                 .getFirst()
-                .coveredByMarkers())
+                .coveredByDeletes())
         .isTrue();
     assertThat(
             plan("DELETE FROM shipments WHERE id = 3 AND random() < 0.5")
                 .reads()
                 .getFirst()
-                .coveredByMarkers())
+                .coveredByDeletes())
         .isFalse();
   }
 
@@ -336,7 +336,7 @@ class PlannerTest {
   }
 
   @Test
-  void keepsKeyFilterOfTargetWhenSubqueryNeedsOuterRows() {
+  void keepsDynamicFilterOfTargetWhenSubqueryNeedsOuterRows() {
     for (String condition : List.of("true", "h.hub_id = t.hub_id")) {
       DistributedPlan plan =
           plan(
@@ -348,7 +348,7 @@ class PlannerTest {
       assertThat(collect(plan, Scan.class))
           .filteredOn(scan -> scan.tableName().endsWith("shipments"))
           .singleElement()
-          .satisfies(scan -> assertThat(scan.keyFilters()).hasSize(1));
+          .satisfies(scan -> assertThat(scan.dynamicFilters()).hasSize(1));
     }
   }
 

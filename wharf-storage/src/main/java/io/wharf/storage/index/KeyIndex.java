@@ -1,7 +1,7 @@
 package io.wharf.storage.index;
 
-import io.wharf.storage.DataFile;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.DataFile;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnBuilder;

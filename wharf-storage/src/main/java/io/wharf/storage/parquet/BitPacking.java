@@ -15,7 +15,7 @@ final class BitPacking {
   /** Returns value {@code index}, for a width of at most 32. */
   static int unpackOne(byte[] data, int start, int width, int index) {
     long bitOffset = (long) index * width;
-    long word = Buffers.getLong(data, start + (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+    long word = ByteArrays.getLong(data, start + (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
     return (int) (word & ((1L << width) - 1));
   }
 
@@ -27,8 +27,8 @@ final class BitPacking {
       int halfOffset = width >>> 1;
       int halfShift = (width & 1) * 4;
       for (int i = offset, position = start; i < end; i += 8, position += width) {
-        long first = Buffers.getLong(data, position);
-        long second = Buffers.getLong(data, position + halfOffset) >>> halfShift;
+        long first = ByteArrays.getLong(data, position);
+        long second = ByteArrays.getLong(data, position + halfOffset) >>> halfShift;
         target[i] = (int) first & mask;
         target[i + 1] = (int) (first >>> width) & mask;
         target[i + 2] = (int) (first >>> (2 * width)) & mask;
@@ -56,12 +56,12 @@ final class BitPacking {
       word |= value << usedBits;
       usedBits += width;
       if (usedBits >= Long.SIZE) {
-        Buffers.putLong(data, position, word);
+        ByteArrays.putLong(data, position, word);
         position += Long.BYTES;
         usedBits -= Long.SIZE;
         word = usedBits == 0 ? 0 : value >>> (width - usedBits);
       }
     }
-    Buffers.putLong(data, position, word);
+    ByteArrays.putLong(data, position, word);
   }
 }

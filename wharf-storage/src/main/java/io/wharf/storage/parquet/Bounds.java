@@ -1,16 +1,16 @@
 package io.wharf.storage.parquet;
 
 import io.wharf.error.WharfException;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.DistinctSketch;
 import io.wharf.text.Utf8;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.DistinctSketch;
-import io.wharf.type.Ordering;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.LongColumn;
+import io.wharf.vector.Ordering;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +34,7 @@ final class Bounds {
     if (format.storedType().isBinary()) {
       stored = new FlatBytesColumn(padded, new int[1], new int[] {bound.length}, null);
     } else {
-      long bits = Buffers.getLong(padded, 0);
+      long bits = ByteArrays.getLong(padded, 0);
       stored = new LongColumn(new long[] {bound.length == Long.BYTES ? bits : (int) bits}, null);
     }
     try {
@@ -71,7 +71,7 @@ final class Bounds {
 
   private static byte[] encodeLittleEndian(long value, int width) {
     byte[] bytes = new byte[Long.BYTES];
-    Buffers.putLong(bytes, 0, value);
+    ByteArrays.putLong(bytes, 0, value);
     return width == Long.BYTES ? bytes : Arrays.copyOf(bytes, width);
   }
 

@@ -63,7 +63,7 @@ final class ByteInput extends InputStream {
   }
 
   int readInt() {
-    return Buffers.getInt(data, consume(Integer.BYTES));
+    return ByteArrays.getInt(data, consume(Integer.BYTES));
   }
 
   long readVarLong() {

@@ -46,19 +46,19 @@ final class ByteOutput extends OutputStream {
   }
 
   private void grow(long required) {
-    if (required > Buffers.MAX_BYTES) {
+    if (required > ByteArrays.MAX_BYTES) {
       throw WharfException.format(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "Parquet page of %d bytes exceeds the limit of %d",
           required,
-          Buffers.MAX_BYTES);
+          ByteArrays.MAX_BYTES);
     }
-    data = Arrays.copyOf(data, Buffers.computeCapacity(data.length, (int) required));
+    data = Arrays.copyOf(data, ByteArrays.computeCapacity(data.length, (int) required));
   }
 
   void writeInt(int value) {
     int start = extend(Integer.BYTES);
-    Buffers.putInt(data, start, value);
+    ByteArrays.putInt(data, start, value);
   }
 
   void writeVarLong(long value) {

@@ -15,7 +15,7 @@ final class Checksums {
   static final int PREAMBLE_BYTES = 16;
 
   private static final int FORMAT_VERSION = 1;
-  private static final long PREAMBLE_MAGIC = Buffers.getLong("WHARFCRC".getBytes(UTF_8), 0);
+  private static final long PREAMBLE_MAGIC = ByteArrays.getLong("WHARFCRC".getBytes(UTF_8), 0);
 
   private Checksums() {}
 
@@ -37,20 +37,21 @@ final class Checksums {
   static void fillPreamble(ByteOutput output, int start) {
     byte[] data = output.getData();
     int versionStart = start + Integer.BYTES;
-    Buffers.putInt(data, versionStart, FORMAT_VERSION);
-    Buffers.putLong(data, versionStart + Integer.BYTES, PREAMBLE_MAGIC);
-    Buffers.putInt(data, start, compute(data, versionStart, output.getSize() - versionStart));
+    ByteArrays.putInt(data, versionStart, FORMAT_VERSION);
+    ByteArrays.putLong(data, versionStart + Integer.BYTES, PREAMBLE_MAGIC);
+    ByteArrays.putInt(data, start, compute(data, versionStart, output.getSize() - versionStart));
   }
 
   /** Verifies the footer in [footerStart, footerEnd), or returns false if it has no preamble. */
   static boolean verifyFooter(String fileName, byte[] data, int footerStart, int footerEnd) {
     int start = footerStart - PREAMBLE_BYTES;
-    if (start < 0 || Buffers.getLong(data, footerStart - Long.BYTES) != PREAMBLE_MAGIC) {
+    if (start < 0 || ByteArrays.getLong(data, footerStart - Long.BYTES) != PREAMBLE_MAGIC) {
       return false;
     }
     int versionStart = start + Integer.BYTES;
-    verify("the footer", data, versionStart, footerEnd - versionStart, Buffers.getInt(data, start));
-    int version = Buffers.getInt(data, versionStart);
+    verify(
+        "the footer", data, versionStart, footerEnd - versionStart, ByteArrays.getInt(data, start));
+    int version = ByteArrays.getInt(data, versionStart);
     if (version != FORMAT_VERSION) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,

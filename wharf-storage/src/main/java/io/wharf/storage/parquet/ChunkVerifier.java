@@ -2,9 +2,8 @@ package io.wharf.storage.parquet;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -13,6 +12,7 @@ import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
+import io.wharf.vector.Ordering;
 import java.util.Arrays;
 import java.util.List;
 

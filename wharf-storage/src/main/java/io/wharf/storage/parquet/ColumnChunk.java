@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
-import io.wharf.type.ColumnStatistics;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
@@ -220,9 +220,9 @@ public final class ColumnChunk {
 
   private ByteInput readIndexBytes(RangeReader input, long offset, int length) {
     int checksumLength = writtenByWharf ? Integer.BYTES : 0;
-    byte[] data = Buffers.readRange(input, offset, length + checksumLength, new byte[0]);
+    byte[] data = ByteArrays.readRange(input, offset, length + checksumLength, new byte[0]);
     if (writtenByWharf) {
-      Checksums.verify("a page index", data, 0, length, Buffers.getInt(data, length));
+      Checksums.verify("a page index", data, 0, length, ByteArrays.getInt(data, length));
     }
     return new ByteInput(data, 0, length);
   }
@@ -279,6 +279,6 @@ public final class ColumnChunk {
 
   /** Returns the largest uncompressed size that a page may declare. */
   long getMaxPageBytes() {
-    return Math.min(Buffers.MAX_BYTES, Math.max(uncompressedBytes, compressedBytes));
+    return Math.min(ByteArrays.MAX_BYTES, Math.max(uncompressedBytes, compressedBytes));
   }
 }

@@ -104,7 +104,7 @@ public final class ColumnReader {
       }
       if (rows instanceof FlatBytesColumn) {
         // Selecting copies the ranges, but not the bytes.
-        pageRows = Buffers.reserve(pageRows, rowCount);
+        pageRows = ByteArrays.reserve(pageRows, rowCount);
         for (int i = 0; i < rowCount; i++) {
           pageRows[i] = start + i;
         }
@@ -134,7 +134,7 @@ public final class ColumnReader {
       loadPage(current, pages, index, lastAdjacentPage);
       int firstRow = pages.firstRows()[index];
       int count = findFirstAtLeast(rows, next, end, pages.firstRows()[index + 1]) - next;
-      pageRows = Buffers.reserve(pageRows, count);
+      pageRows = ByteArrays.reserve(pageRows, count);
       for (int i = 0; i < count; i++) {
         pageRows[i] = rows[next + i] - firstRow;
       }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.parquet.PageEncoder.EncodedPage;
-import io.wharf.type.ColumnStatistics;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
@@ -110,7 +110,7 @@ final class ColumnWriter {
           field.name());
     }
     if (valueCount < count || nullCount > 0) {
-      levels = Buffers.grow(levels, rowCount + count);
+      levels = ByteArrays.grow(levels, rowCount + count);
       Arrays.fill(levels, nullCount == 0 ? 0 : rowCount, rowCount + count, 1);
       for (int i = 0; nulls != null && i < count; i++) {
         levels[rowCount + i] = nulls[start + i] ? 0 : 1;
@@ -122,7 +122,7 @@ final class ColumnWriter {
 
   /** Appends the values of the rows that are not NULL, and returns their count. */
   private int appendNonNull(ColumnVector column, boolean[] nulls, int start, int count) {
-    nonNullRows = Buffers.grow(nonNullRows, count);
+    nonNullRows = ByteArrays.grow(nonNullRows, count);
     int valueCount = 0;
     for (int row = start; row < start + count; row++) {
       nonNullRows[valueCount] = row;

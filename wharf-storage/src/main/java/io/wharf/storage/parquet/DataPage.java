@@ -89,7 +89,7 @@ final class DataPage {
     if (header.getDefinition_level_encoding() == Encoding.BIT_PACKED) {
       // The deprecated encoding packs from the most significant bit.
       int start = encodedValues.consume(BitPacking.computeByteCount(rowCount, 1));
-      valueIndexes = Buffers.reserve(valueIndexes, rowCount);
+      valueIndexes = ByteArrays.reserve(valueIndexes, rowCount);
       for (int row = 0; row < rowCount; row++) {
         valueIndexes[row] = (encodedValues.getData()[start + (row >>> 3)] >>> (~row & 7)) & 1;
       }
@@ -123,7 +123,7 @@ final class DataPage {
 
   private void decodeLevels(ByteInput levels) {
     if (!HybridEncoding.consumeAllOnes(levels, rowCount)) {
-      valueIndexes = Buffers.reserve(valueIndexes, rowCount);
+      valueIndexes = ByteArrays.reserve(valueIndexes, rowCount);
       HybridEncoding.decode(levels, 1, valueIndexes, rowCount);
       convertLevels();
     }
@@ -131,7 +131,7 @@ final class DataPage {
 
   /** Replaces each level by the index of the row's value, or by 0 for a NULL. */
   private void convertLevels() {
-    nulls = Buffers.reserve(nulls, rowCount);
+    nulls = ByteArrays.reserve(nulls, rowCount);
     int[] indexes = valueIndexes;
     boolean[] flags = nulls;
     int count = 0;
@@ -166,7 +166,7 @@ final class DataPage {
       return selector.gather(getRows(chunk), indexes, 0, count);
     }
     ByteInput input = encodedValues.duplicate();
-    codes = Buffers.reserve(codes, count);
+    codes = ByteArrays.reserve(codes, count);
     HybridEncoding.decodeSelected(
         input, input.readUnsignedByte(), valueCount, indexes, count, codes);
     return lookUpCodes(count);
@@ -186,7 +186,7 @@ final class DataPage {
     if (!isDictionaryEncoded()) {
       return content.decodeValues(chunk, encoding, encodedValues, valueCount);
     }
-    codes = Buffers.reserve(codes, valueCount);
+    codes = ByteArrays.reserve(codes, valueCount);
     HybridEncoding.decode(encodedValues, encodedValues.readUnsignedByte(), codes, valueCount);
     return lookUpCodes(valueCount);
   }

@@ -73,7 +73,7 @@ final class DeltaEncoding {
     long mask = (1L << width) - 1;
     long value = target[first - 1];
     for (int i = first, bitOffset = 0; i < end; i += 2, bitOffset += 2 * width) {
-      long word = Buffers.getLong(data, start + (bitOffset >>> 3)) >>> (bitOffset & 7);
+      long word = ByteArrays.getLong(data, start + (bitOffset >>> 3)) >>> (bitOffset & 7);
       value += minimum + (word & mask);
       target[i] = value;
       value += minimum + ((word >>> width) & mask);
@@ -86,7 +86,7 @@ final class DeltaEncoding {
     long mask = (1L << width) - 1;
     long value = target[first - 1];
     for (int i = first, bitOffset = 0; i < end; i++, bitOffset += width) {
-      long word = Buffers.getLong(data, start + (bitOffset >>> 3)) >>> (bitOffset & 7);
+      long word = ByteArrays.getLong(data, start + (bitOffset >>> 3)) >>> (bitOffset & 7);
       value += minimum + (word & mask);
       target[i] = value;
     }
@@ -99,7 +99,7 @@ final class DeltaEncoding {
     for (int i = first, bitOffset = 0; i < end; i++, bitOffset += width) {
       int position = start + (bitOffset >>> 3);
       int shift = bitOffset & 7;
-      long lowBits = Buffers.getLong(data, position) >>> shift;
+      long lowBits = ByteArrays.getLong(data, position) >>> shift;
       long highBits = ((long) data[position + Long.BYTES] << 1) << (63 - shift);
       value += minimum + ((lowBits | highBits) & mask);
       target[i] = value;

@@ -3,10 +3,10 @@ package io.wharf.storage.parquet;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.Intervals;
-import io.wharf.type.Ordering;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Int128Column;
+import io.wharf.vector.Ordering;
 import org.apache.parquet.format.Encoding;
 
 /** Wide decimals, UUIDs and intervals, stored as PLAIN big-endian arrays of a fixed length. */
@@ -22,8 +22,8 @@ final class Int128Values implements PageValues {
 
   @Override
   public void append(ColumnVector column, int start, int count) {
-    highs = Buffers.grow(highs, valueCount + count);
-    lows = Buffers.grow(lows, valueCount + count);
+    highs = ByteArrays.grow(highs, valueCount + count);
+    lows = ByteArrays.grow(lows, valueCount + count);
     System.arraycopy(((Int128Column) column).high(), start, highs, valueCount, count);
     System.arraycopy(((Int128Column) column).low(), start, lows, valueCount, count);
     valueCount += count;
@@ -48,8 +48,8 @@ final class Int128Values implements PageValues {
             "a value is out of range for type %s",
             format.type());
       }
-      Buffers.putLong(data, position, Long.reverseBytes(highBytes));
-      Buffers.putLong(data, position + width - Long.BYTES, Long.reverseBytes(lows[i]));
+      ByteArrays.putLong(data, position, Long.reverseBytes(highBytes));
+      ByteArrays.putLong(data, position + width - Long.BYTES, Long.reverseBytes(lows[i]));
       minimumIndex = compare(i, minimumIndex) < 0 ? i : minimumIndex;
       maximumIndex = compare(i, maximumIndex) > 0 ? i : maximumIndex;
     }

@@ -33,7 +33,7 @@ final class NumberValues implements PageValues {
 
   @Override
   public void append(ColumnVector column, int start, int count) {
-    values = Buffers.grow(values, valueCount + count);
+    values = ByteArrays.grow(values, valueCount + count);
     if (column instanceof DoubleColumn doubles) {
       for (int i = 0; i < count; i++) {
         values[valueCount + i] = Bounds.toBits(doubles.values()[start + i], format.byteWidth());
@@ -147,7 +147,7 @@ final class NumberValues implements PageValues {
   }
 
   private int addEntry(long value, int slot) {
-    entries = Buffers.grow(entries, entryCount + 1);
+    entries = ByteArrays.grow(entries, entryCount + 1);
     entries[entryCount++] = value;
     slots[slot] = entryCount;
     if (4 * entryCount > slots.length) {
@@ -167,7 +167,7 @@ final class NumberValues implements PageValues {
     int width = format.byteWidth();
     int start = output.extend((long) count * width);
     for (int i = 0; i < count; i++) {
-      Buffers.putLong(output.getData(), start + i * width, source[i]);
+      ByteArrays.putLong(output.getData(), start + i * width, source[i]);
     }
   }
 

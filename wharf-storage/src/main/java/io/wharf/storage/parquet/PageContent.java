@@ -31,7 +31,7 @@ final class PageContent {
     if (stored) {
       return input;
     }
-    decompressed = Buffers.reserve(decompressed, length);
+    decompressed = ByteArrays.reserve(decompressed, length);
     Codecs.decompress(codec, input, decompressed, length);
     return new ByteInput(decompressed, 0, length);
   }

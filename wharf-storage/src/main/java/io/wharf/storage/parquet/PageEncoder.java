@@ -33,7 +33,7 @@ final class PageEncoder {
   }
 
   void writeDeltas(long[] values, int count, int valueBits) {
-    deltas = Buffers.grow(deltas, DeltaEncoding.BLOCK_SIZE);
+    deltas = ByteArrays.grow(deltas, DeltaEncoding.BLOCK_SIZE);
     DeltaEncoding.encode(values, count, valueBits, deltas, body);
   }
 

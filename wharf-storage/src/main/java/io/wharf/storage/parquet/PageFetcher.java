@@ -63,15 +63,15 @@ final class PageFetcher {
   }
 
   private void fill(RangeReader input, long start, long end) {
-    if (end - start > Buffers.MAX_BYTES) {
+    if (end - start > ByteArrays.MAX_BYTES) {
       throw WharfException.format(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a column chunk of %d bytes without a page index exceeds the limit of %d",
           end - start,
-          Buffers.MAX_BYTES);
+          ByteArrays.MAX_BYTES);
     }
     windowEnd = 0;
-    window = Buffers.readRange(input, start, (int) (end - start), window);
+    window = ByteArrays.readRange(input, start, (int) (end - start), window);
     windowStart = start;
     windowEnd = end;
   }

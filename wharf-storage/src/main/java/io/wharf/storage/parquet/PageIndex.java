@@ -2,8 +2,8 @@ package io.wharf.storage.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.Ranges;
-import io.wharf.type.ColumnStatistics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -39,8 +39,8 @@ record PageLocations(int[] firstRows, long[] offsets) {
       PageHeader header = input.readThrift("a page header", Util::readPageHeader);
       input.consume(header.getCompressed_page_size());
       if (DataPage.getRowCount(header) > 0) {
-        firstRows = Buffers.grow(firstRows, pageCount + 1);
-        offsets = Buffers.grow(offsets, pageCount + 1);
+        firstRows = ByteArrays.grow(firstRows, pageCount + 1);
+        offsets = ByteArrays.grow(offsets, pageCount + 1);
         firstRows[pageCount] = (int) rowCount;
         offsets[pageCount++] = offset;
         rowCount += DataPage.getRowCount(header);

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Ordering;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.parquet.format.FieldRepetitionType;

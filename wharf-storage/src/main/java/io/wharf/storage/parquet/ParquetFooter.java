@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Interner;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
-import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -26,8 +26,8 @@ public final class ParquetFooter {
   /** An object of at most this size is best fetched whole, and read as a loaded object. */
   public static final int SMALL_FILE_BYTES = 64 * 1024;
 
-  static final int MAGIC = Buffers.getInt("PAR1".getBytes(UTF_8), 0);
-  private static final int ENCRYPTED_MAGIC = Buffers.getInt("PARE".getBytes(UTF_8), 0);
+  static final int MAGIC = ByteArrays.getInt("PAR1".getBytes(UTF_8), 0);
+  private static final int ENCRYPTED_MAGIC = ByteArrays.getInt("PARE".getBytes(UTF_8), 0);
 
   /** The footer's length and the magic. */
   private static final int TRAILER_BYTES = 8;
@@ -154,8 +154,8 @@ public final class ParquetFooter {
   private static <T> T parse(RangeReader input, BiFunction<FileMetaData, Boolean, T> decoder) {
     long size = input.getSize();
     int tailLength = (int) Math.min(size, FIRST_READ_BYTES);
-    byte[] tail = Buffers.readRange(input, size - tailLength, tailLength, new byte[0]);
-    int magic = size < TRAILER_BYTES ? 0 : Buffers.getInt(tail, tailLength - Integer.BYTES);
+    byte[] tail = ByteArrays.readRange(input, size - tailLength, tailLength, new byte[0]);
+    int magic = size < TRAILER_BYTES ? 0 : ByteArrays.getInt(tail, tailLength - Integer.BYTES);
     if (magic == ENCRYPTED_MAGIC) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -166,7 +166,7 @@ public final class ParquetFooter {
       throw new MalformedDataException(
           "it does not end with \"PAR1\", so it is truncated or has another format");
     }
-    int footerLength = Buffers.getInt(tail, tailLength - TRAILER_BYTES);
+    int footerLength = ByteArrays.getInt(tail, tailLength - TRAILER_BYTES);
     if (footerLength <= 0 || footerLength > Math.min(size - TRAILER_BYTES, 1 << 30)) {
       throw new MalformedDataException("its footer declares %d bytes", footerLength);
     }
@@ -174,7 +174,7 @@ public final class ParquetFooter {
         (int) Math.min(size, footerLength + TRAILER_BYTES + Checksums.PREAMBLE_BYTES);
     if (neededLength > tailLength) {
       tailLength = neededLength;
-      tail = Buffers.readRange(input, size - tailLength, tailLength, tail);
+      tail = ByteArrays.readRange(input, size - tailLength, tailLength, tail);
     }
     int end = tailLength - TRAILER_BYTES;
     int start = end - footerLength;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.parquet.ColumnWriter.WrittenChunk;
-import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSplitter;

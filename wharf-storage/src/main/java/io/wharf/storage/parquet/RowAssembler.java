@@ -31,7 +31,7 @@ final class RowAssembler {
     builder = buildersByType.computeIfAbsent(type.getPhysicalType(), _ -> new ColumnBuilder(type));
     builder.reset();
     if (type.getPhysicalType() == PhysicalType.BYTES) {
-      codes = Buffers.reserve(codes, rowCount);
+      codes = ByteArrays.reserve(codes, rowCount);
     }
     dictionary = null;
     hasCodeNulls = false;

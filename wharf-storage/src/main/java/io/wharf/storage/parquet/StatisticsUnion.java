@@ -1,6 +1,6 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.type.ColumnStatistics;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;

@@ -36,8 +36,8 @@ final class StringInterner {
       return intern(Arrays.copyOfRange(data, start, start + KEY_BYTES), 0, length);
     }
     int firstLength = Math.min(length, Long.BYTES);
-    long first = Buffers.getLong(data, start) & BYTE_MASKS[firstLength];
-    long second = Buffers.getLong(data, start + Long.BYTES) & BYTE_MASKS[length - firstLength];
+    long first = ByteArrays.getLong(data, start) & BYTE_MASKS[firstLength];
+    long second = ByteArrays.getLong(data, start + Long.BYTES) & BYTE_MASKS[length - firstLength];
     return intern(data, start, end, first, second);
   }
 
@@ -61,7 +61,7 @@ final class StringInterner {
 
   private int addKey(int slot, long first, long second) {
     int code = entries.getSize() - 1;
-    keys = Buffers.grow(keys, 2 * code + 2);
+    keys = ByteArrays.grow(keys, 2 * code + 2);
     keys[2 * code] = first;
     keys[2 * code + 1] = second;
     slots[slot] = code + 1;

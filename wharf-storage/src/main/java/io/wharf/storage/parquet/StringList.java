@@ -30,14 +30,14 @@ final class StringList {
   }
 
   void add(byte[] source, int start, int end) {
-    offsets = Buffers.grow(offsets, size + 2);
+    offsets = ByteArrays.grow(offsets, size + 2);
     bytes.write(source, start, end - start);
     offsets[++size] = bytes.getSize();
   }
 
   /** Adds rows [start, start + count), with one copy for each run of adjacent values. */
   void addAll(BytesColumn column, int start, int count) {
-    offsets = Buffers.grow(offsets, size + count + 1);
+    offsets = ByteArrays.grow(offsets, size + count + 1);
     int runStart = 0;
     int runEnd = 0;
     for (int row = start; row < start + count; row++) {
@@ -65,7 +65,7 @@ final class StringList {
   /** Returns the first 8 bytes as a signed number that never decreases as strings ascend. */
   long getPrefix(int index) {
     int length = getEnd(index) - getStart(index);
-    long word = Long.reverseBytes(Buffers.getLong(getData(), getStart(index)));
+    long word = Long.reverseBytes(ByteArrays.getLong(getData(), getStart(index)));
     return (length >= Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * length))) ^ Long.MIN_VALUE;
   }
 

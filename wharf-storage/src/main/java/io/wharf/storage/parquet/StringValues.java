@@ -1,6 +1,6 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.type.DistinctSketch;
+import io.wharf.statistics.DistinctSketch;
 import io.wharf.type.Type;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
@@ -49,7 +49,7 @@ final class StringValues implements PageValues {
   public void append(ColumnVector column, int start, int count) {
     BytesColumn strings = (BytesColumn) column;
     byte[] data = strings.data();
-    codes = Buffers.grow(codes, valueCount + count);
+    codes = ByteArrays.grow(codes, valueCount + count);
     if (!dictionaryEnabled) {
       flatValues.addAll(strings, start, count);
     } else if (strings instanceof DictionaryColumn input && rememberDictionary(input, count)) {
@@ -84,7 +84,7 @@ final class StringValues implements PageValues {
     Dictionary dictionary = input.dictionary();
     if (dictionary != inputDictionary && dictionary.getSize() / MAX_ENTRIES_PER_ROW <= rowCount) {
       inputDictionary = dictionary;
-      translatedCodes = Buffers.grow(translatedCodes, dictionary.getSize());
+      translatedCodes = ByteArrays.grow(translatedCodes, dictionary.getSize());
       Arrays.fill(translatedCodes, 0, dictionary.getSize(), 0);
     }
     return dictionary == inputDictionary;

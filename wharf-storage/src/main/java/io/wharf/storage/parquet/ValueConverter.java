@@ -58,21 +58,21 @@ final class ValueConverter {
       }
       case FROM_UNSIGNED_64, SIGN_EXTEND -> {
         long signMask = format.conversion() == ColumnFormat.Conversion.SIGN_EXTEND ? -1 : 0;
-        highs = Buffers.reserve(highs, count);
+        highs = ByteArrays.reserve(highs, count);
         for (int i = 0; i < count; i++) {
           highs[i] = (values[i] >> 63) & signMask;
         }
         return new Int128Column(highs, values, null);
       }
       case FROM_FLOAT_32 -> {
-        doubles = Buffers.reserve(doubles, count);
+        doubles = ByteArrays.reserve(doubles, count);
         for (int i = 0; i < count; i++) {
           doubles[i] = Float.intBitsToFloat((int) values[i]);
         }
         return new DoubleColumn(doubles, null);
       }
       case FROM_FLOAT_64 -> {
-        doubles = Buffers.reserve(doubles, count);
+        doubles = ByteArrays.reserve(doubles, count);
         for (int i = 0; i < count; i++) {
           doubles[i] = Double.longBitsToDouble(values[i]);
         }
@@ -88,30 +88,31 @@ final class ValueConverter {
     int[] starts = stored.starts();
     return switch (format.conversion()) {
       case FROM_FLOAT_16 -> {
-        doubles = Buffers.reserve(doubles, count);
+        doubles = ByteArrays.reserve(doubles, count);
         for (int i = 0; i < count; i++) {
-          doubles[i] = Float.float16ToFloat((short) Buffers.getInt(data, starts[i]));
+          doubles[i] = Float.float16ToFloat((short) ByteArrays.getInt(data, starts[i]));
         }
         yield new DoubleColumn(doubles, null);
       }
       case FROM_INT96 -> {
-        lows = Buffers.reserve(lows, count);
+        lows = ByteArrays.reserve(lows, count);
         for (int i = 0; i < count; i++) {
           // Spark converts with arithmetic that wraps around, so wrapping restores its value.
-          long days = Buffers.getInt(data, starts[i] + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+          long days = ByteArrays.getInt(data, starts[i] + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
           lows[i] =
               days * Intervals.MICROSECONDS_PER_DAY
-                  + Math.floorDiv(Buffers.getLong(data, starts[i]), UNIT_RATIO);
+                  + Math.floorDiv(ByteArrays.getLong(data, starts[i]), UNIT_RATIO);
         }
         yield new LongColumn(lows, null);
       }
       case FROM_LEGACY_INTERVAL -> {
         reserveInt128(count);
         for (int i = 0; i < count; i++) {
-          int months = Math.toIntExact(Integer.toUnsignedLong(Buffers.getInt(data, starts[i])));
-          int days = Math.toIntExact(Integer.toUnsignedLong(Buffers.getInt(data, starts[i] + 4)));
+          int months = Math.toIntExact(Integer.toUnsignedLong(ByteArrays.getInt(data, starts[i])));
+          int days =
+              Math.toIntExact(Integer.toUnsignedLong(ByteArrays.getInt(data, starts[i] + 4)));
           highs[i] = Intervals.packHigh(months, days);
-          lows[i] = Integer.toUnsignedLong(Buffers.getInt(data, starts[i] + 8)) * UNIT_RATIO;
+          lows[i] = Integer.toUnsignedLong(ByteArrays.getInt(data, starts[i] + 8)) * UNIT_RATIO;
         }
         yield new Int128Column(highs, lows, null);
       }
@@ -133,16 +134,16 @@ final class ValueConverter {
     if (length == 0) {
       throw new MalformedDataException("a decimal value has no bytes");
     }
-    long first = Long.reverseBytes(Buffers.getLong(data, start));
+    long first = Long.reverseBytes(ByteArrays.getLong(data, start));
     if (length <= Long.BYTES) {
       lows[index] = first >> (Byte.SIZE * (Long.BYTES - length));
       highs[index] = first >> 63;
       return;
     }
     int highStart = Math.max(start, end - 2 * Long.BYTES);
-    long high = Long.reverseBytes(Buffers.getLong(data, highStart));
+    long high = Long.reverseBytes(ByteArrays.getLong(data, highStart));
     highs[index] = high >> (Byte.SIZE * (2 * Long.BYTES - (end - highStart)));
-    lows[index] = Long.reverseBytes(Buffers.getLong(data, end - Long.BYTES));
+    lows[index] = Long.reverseBytes(ByteArrays.getLong(data, end - Long.BYTES));
     for (int i = start; i < highStart; i++) {
       if (data[i] != high >> 63) {
         throw new ArithmeticException("a decimal value exceeds 128 bits");
@@ -160,7 +161,7 @@ final class ValueConverter {
   }
 
   private void reserveInt128(int count) {
-    highs = Buffers.reserve(highs, count);
-    lows = Buffers.reserve(lows, count);
+    highs = ByteArrays.reserve(highs, count);
+    lows = ByteArrays.reserve(lows, count);
   }
 }

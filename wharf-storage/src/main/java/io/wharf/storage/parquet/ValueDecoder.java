@@ -34,7 +34,7 @@ final class ValueDecoder {
       return decodePlain(format, interleaveStreams(input, count, format.byteWidth()), count);
     }
     if (encoding == Encoding.RLE && type == StoredType.BOOLEAN) {
-      starts = Buffers.reserve(starts, count);
+      starts = ByteArrays.reserve(starts, count);
       HybridEncoding.decode(input.readSlice(input.readInt()), 1, starts, count);
       return widenBooleans(count);
     }
@@ -48,21 +48,21 @@ final class ValueDecoder {
     return switch (format.storedType()) {
       case BOOLEAN -> {
         input.consume(BitPacking.computeByteCount(count, 1));
-        starts = Buffers.reserve(starts, count);
+        starts = ByteArrays.reserve(starts, count);
         BitPacking.unpack(data, start, 1, starts, 0, count);
         yield widenBooleans(count);
       }
       case INT32, FLOAT -> {
         long[] values = reserveLongs(count);
         for (int i = 0; i < count; i++) {
-          values[i] = Buffers.getInt(data, start + i * Integer.BYTES);
+          values[i] = ByteArrays.getInt(data, start + i * Integer.BYTES);
         }
         yield new LongColumn(values, null);
       }
       case INT64, DOUBLE -> {
         long[] values = reserveLongs(count);
         for (int i = 0; i < count; i++) {
-          values[i] = Buffers.getLong(data, start + i * Long.BYTES);
+          values[i] = ByteArrays.getLong(data, start + i * Long.BYTES);
         }
         yield new LongColumn(values, null);
       }
@@ -123,7 +123,7 @@ final class ValueDecoder {
 
   /** Decodes DELTA_BYTE_ARRAY. A {@code fixedLength} of 0 allows values of any length. */
   private FlatBytesColumn decodePrefixesAndSuffixes(ByteInput input, int count, int fixedLength) {
-    long[] prefixLengths = Buffers.reserve(new long[0], count);
+    long[] prefixLengths = ByteArrays.reserve(new long[0], count);
     DeltaEncoding.decode(input, prefixLengths, count);
     decodeLengthsAndBytes(input, count);
     long totalLength = 0;
@@ -134,13 +134,13 @@ final class ValueDecoder {
       totalLength += length;
       if (prefixLength > previousLength
           || (fixedLength != 0 && length != fixedLength)
-          || totalLength > Buffers.MAX_BYTES) {
+          || totalLength > ByteArrays.MAX_BYTES) {
         throw new MalformedDataException(
             "a value of %d bytes shares %d with one of %d", length, prefixLength, previousLength);
       }
       previousLength = length;
     }
-    bytes = Buffers.reserve(bytes, (int) totalLength);
+    bytes = ByteArrays.reserve(bytes, (int) totalLength);
     int previousStart = 0;
     int position = 0;
     for (int i = 0; i < count; i++) {
@@ -160,7 +160,7 @@ final class ValueDecoder {
   private ByteInput interleaveStreams(ByteInput input, int count, int width) {
     int start = input.consume((long) count * width);
     byte[] data = input.getData();
-    bytes = Buffers.reserve(bytes, count * width);
+    bytes = ByteArrays.reserve(bytes, count * width);
     for (int stream = 0; stream < width; stream++) {
       for (int i = 0; i < count; i++) {
         bytes[i * width + stream] = data[start + stream * count + i];
@@ -170,12 +170,12 @@ final class ValueDecoder {
   }
 
   private long[] reserveLongs(int count) {
-    longs = Buffers.reserve(longs, count);
+    longs = ByteArrays.reserve(longs, count);
     return longs;
   }
 
   private void reserveRanges(int count) {
-    starts = Buffers.reserve(starts, count);
-    ends = Buffers.reserve(ends, count);
+    starts = ByteArrays.reserve(starts, count);
+    ends = ByteArrays.reserve(ends, count);
   }
 }

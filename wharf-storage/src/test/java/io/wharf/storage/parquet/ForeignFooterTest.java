@@ -4,8 +4,8 @@ import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
-import io.wharf.type.ColumnStatistics;
 import io.wharf.type.Value;
 import java.util.Arrays;
 import java.util.HexFormat;

@@ -3,14 +3,14 @@ package io.wharf.storage.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.Field;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.Ranges;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Ordering;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -85,9 +85,9 @@ class ParquetCorruptionTest {
     byte[] content =
         Ranges.concatenate(RandomTable.create(random, List.of(Type.TEXT), 3).write(random).parts());
     int footerEnd = content.length - 8;
-    int versionStart = footerEnd - Buffers.getInt(content, footerEnd) - 12;
-    Buffers.putInt(content, versionStart, 2);
-    Buffers.putInt(
+    int versionStart = footerEnd - ByteArrays.getInt(content, footerEnd) - 12;
+    ByteArrays.putInt(content, versionStart, 2);
+    ByteArrays.putInt(
         content,
         versionStart - 4,
         Checksums.compute(content, versionStart, footerEnd - versionStart));

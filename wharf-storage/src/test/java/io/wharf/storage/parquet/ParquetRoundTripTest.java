@@ -7,16 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
 import io.wharf.schema.Field;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.Ranges;
-import io.wharf.type.ColumnStatistics;
-import io.wharf.type.Ordering;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.LongColumn;
+import io.wharf.vector.Ordering;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -133,7 +133,7 @@ class ParquetRoundTripTest {
     ParquetWriter writer =
         new ParquetWriter(List.of(new Field(1, "photo", Type.BYTEA, false, null)));
     for (int row = 0; row < 2000; row++) {
-      Buffers.putInt(value, 0, row);
+      ByteArrays.putInt(value, 0, row);
       writer.append(new Batch(1, Dictionary.of(value).toColumn()));
     }
     RangeReader input = load(writer.finish());

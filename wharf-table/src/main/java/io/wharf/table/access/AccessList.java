@@ -1,6 +1,8 @@
 package io.wharf.table.access;
 
 import io.wharf.schema.Privilege;
+import io.wharf.table.model.Role;
+import io.wharf.table.model.Securable;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Map;

@@ -7,7 +7,7 @@ import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.log.CommitLog;
-import io.wharf.table.log.Damage;
+import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,22 +48,23 @@ public final class Backup {
     Set<String> storedNames = ObjectPass.listTableObjects(target);
     requireReplaceable(StoreContent.findBackupSnapshot(target), log.readToTail(), replacesBackup);
     ObjectPass pass = new ObjectPass(source);
-    Set<Damage> previousDamages = Set.of();
+    Set<Corruption> previousCorruptions = Set.of();
     for (int round = 1; ; round++) {
       Map<String, String> sourceNames = new HashMap<>();
       Snapshot snapshot = PortableSnapshots.detach(log.readToTail(), sourceNames);
       ReachableObjects objects = ReachableObjects.of(snapshot);
-      List<Damage> damages = pass.copyObjects(objects, sourceNames, target, storedNames);
-      if (damages.isEmpty()) {
+      List<Corruption> corruptions = pass.copyObjects(objects, sourceNames, target, storedNames);
+      if (corruptions.isEmpty()) {
         storedNames.removeAll(objects.getNames());
         completeBackup(target, snapshot, storedNames);
         return new CopyReport(snapshot, objects.getNames().size(), pass.getByteCount());
       }
       // An object that fails again in a later snapshot was not collected.
-      if (round == MAX_ROUND_COUNT || damages.stream().anyMatch(previousDamages::contains)) {
-        throw ObjectPass.createDamageError("backup", damages);
+      if (round == MAX_ROUND_COUNT
+          || corruptions.stream().anyMatch(previousCorruptions::contains)) {
+        throw ObjectPass.createCorruptionError("backup", corruptions);
       }
-      previousDamages = Set.copyOf(damages);
+      previousCorruptions = Set.copyOf(corruptions);
     }
   }
 

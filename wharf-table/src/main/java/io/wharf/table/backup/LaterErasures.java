@@ -10,25 +10,25 @@ import io.wharf.schema.KeyedHash;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
-import io.wharf.storage.Adoption;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.Adoption;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
-import io.wharf.table.Change;
-import io.wharf.table.ErasureBatch;
 import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.TableState;
-import io.wharf.table.log.Damage;
+import io.wharf.table.log.Corruption;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.StatementSummary;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import java.io.IOException;
@@ -78,10 +78,10 @@ final class LaterErasures {
     if (erasures.changes.isEmpty()) {
       return saved;
     }
-    List<Damage> damages =
+    List<Corruption> corruptions =
         new ObjectPass(source).copyObjects(erasures.addedObjects, Map.of(), target, storedNames);
-    if (!damages.isEmpty()) {
-      throw ObjectPass.createDamageError("restore", damages);
+    if (!corruptions.isEmpty()) {
+      throw ObjectPass.createCorruptionError("restore", corruptions);
     }
     // The tombstones' names hold the source's sequences, which the new log must not be behind.
     Snapshot base =
@@ -196,20 +196,20 @@ final class LaterErasures {
   }
 
   /** Returns, by file id, the live rows whose erase key has one of {@code hashes}. */
-  private Map<Long, DeletedSet> findRows(TableState table, Set<Value> hashes) {
-    Map<Long, DeletedSet> markers = new ConcurrentHashMap<>();
+  private Map<Long, DeletionVector> findRows(TableState table, Set<Value> hashes) {
+    Map<Long, DeletionVector> positionDeletes = new ConcurrentHashMap<>();
     StoreContent.createEnvironment(target)
         .runInParallel(
             table.getFiles(),
             version -> {
               RoaringBitmap positions =
                   findPositions(table.getDefinition(), version.file(), hashes);
-              positions.andNot(DeletionVectors.read(target, version.deleted()));
+              positions.andNot(PuffinFiles.read(target, version.deleted()));
               if (!positions.isEmpty()) {
-                markers.put(version.file().id(), DeletedSet.of(positions));
+                positionDeletes.put(version.file().id(), DeletionVector.of(positions));
               }
             });
-    return markers;
+    return positionDeletes;
   }
 
   private RoaringBitmap findPositions(TableDefinition table, DataFile file, Set<Value> hashes) {

@@ -2,11 +2,11 @@ package io.wharf.table.backup;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.DataFile;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
-import io.wharf.table.log.Damage;
+import io.wharf.storage.file.DataFile;
+import io.wharf.table.log.Corruption;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +35,7 @@ final class ObjectPass {
 
   private interface ObjectAction {
     /** Returns null if the object is intact. */
-    @Nullable Damage run(String name) throws IOException;
+    @Nullable Corruption run(String name) throws IOException;
   }
 
   private final ObjectStore source;
@@ -56,7 +56,7 @@ final class ObjectPass {
     return byteCount.sum();
   }
 
-  List<Damage> checkObjects(ReachableObjects objects) {
+  List<Corruption> checkObjects(ReachableObjects objects) {
     return runOnEach(
         objects.getNames(),
         name -> {
@@ -70,7 +70,7 @@ final class ObjectPass {
             byteCount.add(content.getSize());
             return null;
           } catch (IOException | RuntimeException e) {
-            return Damage.of(name, e);
+            return Corruption.of(name, e);
           }
         });
   }
@@ -81,7 +81,7 @@ final class ObjectPass {
    *
    * @param sourceNames the source's name of each object that has another one in {@code objects}
    */
-  List<Damage> copyObjects(
+  List<Corruption> copyObjects(
       ReachableObjects objects,
       Map<String, String> sourceNames,
       ObjectStore target,
@@ -94,7 +94,8 @@ final class ObjectPass {
               file == null ? 0 : (int) Math.min(file.byteSize() / CHUNK_BYTES, maxChunkCount);
           chunkPermits.acquireUninterruptibly(permitCount);
           try {
-            Damage damage = copyObject(objects, name, sourceNames.getOrDefault(name, name), target);
+            Corruption damage =
+                copyObject(objects, name, sourceNames.getOrDefault(name, name), target);
             if (damage == null) {
               copiedNames.add(name);
             }
@@ -112,16 +113,16 @@ final class ObjectPass {
     return names;
   }
 
-  static WharfException createDamageError(String operation, List<Damage> damages) {
+  static WharfException createCorruptionError(String operation, List<Corruption> corruptions) {
     return WharfException.format(
         SqlState.DATA_CORRUPTED,
         "the %s is incomplete, because %d objects could not be read:\n%s",
         operation,
-        damages.size(),
-        damages.stream().map(Damage::toString).collect(Collectors.joining("\n")));
+        corruptions.size(),
+        corruptions.stream().map(Corruption::toString).collect(Collectors.joining("\n")));
   }
 
-  private @Nullable Damage copyObject(
+  private @Nullable Corruption copyObject(
       ReachableObjects objects, String name, String sourceName, ObjectStore target)
       throws IOException {
     Chunks content;
@@ -129,7 +130,7 @@ final class ObjectPass {
       content = loadObject(sourceName, objects.findDataFile(name));
       objects.check(name, content);
     } catch (IOException | RuntimeException e) {
-      return Damage.of(sourceName, e);
+      return Corruption.of(sourceName, e);
     }
     target.put(name, content.chunks().stream().map(ByteBuffer::wrap).toList());
     byteCount.add(content.getSize());
@@ -149,24 +150,24 @@ final class ObjectPass {
     return new Chunks(name, chunks);
   }
 
-  private static List<Damage> runOnEach(Collection<String> names, ObjectAction action) {
+  private static List<Corruption> runOnEach(Collection<String> names, ObjectAction action) {
     Queue<String> pendingNames = new ConcurrentLinkedQueue<>(names);
     return IntStream.range(0, CONCURRENT_OBJECT_COUNT)
         .boxed()
         .gather(
             Gatherers.mapConcurrent(CONCURRENT_OBJECT_COUNT, _ -> runOnQueue(pendingNames, action)))
         .flatMap(List::stream)
-        .sorted(Comparator.comparing(Damage::objectName))
+        .sorted(Comparator.comparing(Corruption::objectName))
         .toList();
   }
 
-  private static List<Damage> runOnQueue(Queue<String> pendingNames, ObjectAction action) {
-    List<Damage> damages = new ArrayList<>();
+  private static List<Corruption> runOnQueue(Queue<String> pendingNames, ObjectAction action) {
+    List<Corruption> corruptions = new ArrayList<>();
     try {
       for (String name = pendingNames.poll(); name != null; name = pendingNames.poll()) {
-        Optional.ofNullable(action.run(name)).ifPresent(damages::add);
+        Optional.ofNullable(action.run(name)).ifPresent(corruptions::add);
       }
-      return damages;
+      return corruptions;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {

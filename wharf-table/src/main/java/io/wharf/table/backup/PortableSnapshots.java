@@ -3,15 +3,15 @@ package io.wharf.table.backup;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
-import io.wharf.table.Change;
 import io.wharf.table.CheckpointCodec;
-import io.wharf.table.Fence;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.GcWatermark;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -75,8 +75,10 @@ final class PortableSnapshots {
   }
 
   private static Snapshot build(Stored.Checkpoint.Builder checkpoint) {
-    Fence fence = new Fence(checkpoint.getSequence(), checkpoint.getSequence());
-    checkpoint.clearFences().addFences(ChangeCodec.encodeFence(new Change.RaiseFence(null, fence)));
+    GcWatermark watermark = new GcWatermark(checkpoint.getSequence(), checkpoint.getSequence());
+    checkpoint
+        .clearFences()
+        .addFences(ChangeCodec.encodeWatermark(new Change.RaiseWatermark(null, watermark)));
     return CheckpointCodec.decode(OBJECT_NAME, Envelope.CHECKPOINT.wrap(checkpoint.build()));
   }
 }

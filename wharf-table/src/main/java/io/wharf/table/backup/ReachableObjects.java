@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.BytesValue;
 import io.wharf.schema.NameMapping;
-import io.wharf.storage.Adoption;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.Adoption;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.storage.index.SpanningIndexReader;
@@ -96,7 +96,7 @@ final class ReachableObjects implements ObjectReferences.Visitor {
         content -> {
           byte[] blob = new byte[vector.length()];
           content.read(vector.offset(), blob.length, blob);
-          DeletionVectors.decode(blob, vector);
+          PuffinFiles.decode(blob, vector);
         });
   }
 

@@ -10,7 +10,7 @@ import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.Envelope;
-import io.wharf.table.log.Damage;
+import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.time.Instant;
@@ -53,9 +53,9 @@ public final class Restore {
     Set<String> storedNames = ObjectPass.listTableObjects(target);
     ReachableObjects objects = ReachableObjects.of(saved);
     ObjectPass pass = new ObjectPass(backup);
-    List<Damage> damages = pass.copyObjects(objects, Map.of(), target, storedNames);
-    if (!damages.isEmpty()) {
-      throw ObjectPass.createDamageError("restore", damages);
+    List<Corruption> corruptions = pass.copyObjects(objects, Map.of(), target, storedNames);
+    if (!corruptions.isEmpty()) {
+      throw ObjectPass.createCorruptionError("restore", corruptions);
     }
     Snapshot erased =
         erasureSource == null

@@ -5,7 +5,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.gc.RetainedObjects;
 import io.wharf.table.log.CommitLog;
-import io.wharf.table.log.Damage;
+import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogAudit;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import java.util.Set;
 /** Checks that every object that a warehouse retains, or that a backup needs, is intact. */
 public final class Verifier {
   /** The result. {@code objectCount} and {@code byteCount} leave out the log's own objects. */
-  public record Report(int objectCount, long byteCount, List<Damage> damages) {}
+  public record Report(int objectCount, long byteCount, List<Corruption> corruptions) {}
 
   private final ObjectStore store;
   private final boolean includesHistory;
@@ -38,7 +38,7 @@ public final class Verifier {
     }
     if (content == StoreContent.NOTHING && !store.list("log/").isEmpty()) {
       // Opening this log would create a new first entry.
-      return new Report(0, 0, LogAudit.findDamage(StoreContent.createEnvironment(store)));
+      return new Report(0, 0, LogAudit.findCorruption(StoreContent.createEnvironment(store)));
     }
     if (content != StoreContent.WAREHOUSE) {
       throw content.createError("the store", "a warehouse or a backup");
@@ -48,27 +48,27 @@ public final class Verifier {
 
   private static Report checkObjects(ObjectStore store, ReachableObjects objects) {
     ObjectPass pass = new ObjectPass(store);
-    List<Damage> damages = pass.checkObjects(objects);
-    return new Report(objects.getNames().size(), pass.getByteCount(), damages);
+    List<Corruption> corruptions = pass.checkObjects(objects);
+    return new Report(objects.getNames().size(), pass.getByteCount(), corruptions);
   }
 
   private Report verifyWarehouse() throws IOException {
-    List<Damage> damages =
-        new ArrayList<>(LogAudit.findDamage(StoreContent.createEnvironment(store)));
-    Report report = checkObjects(store, listObjects(damages));
-    if (!report.damages().isEmpty()) {
-      // A collector raises its fence before it deletes, so what it deleted is no longer listed.
-      Set<String> retainedNames = listObjects(damages).getNames();
-      report.damages().stream()
+    List<Corruption> corruptions =
+        new ArrayList<>(LogAudit.findCorruption(StoreContent.createEnvironment(store)));
+    Report report = checkObjects(store, listObjects(corruptions));
+    if (!report.corruptions().isEmpty()) {
+      // A collector raises its watermark before it deletes, so what it deleted is no longer listed.
+      Set<String> retainedNames = listObjects(corruptions).getNames();
+      report.corruptions().stream()
           .filter(damage -> retainedNames.contains(damage.objectName()))
-          .forEach(damages::add);
+          .forEach(corruptions::add);
     }
     return new Report(
-        report.objectCount(), report.byteCount(), damages.stream().distinct().toList());
+        report.objectCount(), report.byteCount(), corruptions.stream().distinct().toList());
   }
 
-  /** If the log cannot be replayed, adds that to {@code damages} and returns what it found. */
-  private ReachableObjects listObjects(List<Damage> damages) {
+  /** If the log cannot be replayed, adds that to {@code corruptions} and returns what it found. */
+  private ReachableObjects listObjects(List<Corruption> corruptions) {
     ReachableObjects objects = new ReachableObjects();
     try {
       CommitLog log = StoreContent.openLog(store);
@@ -80,8 +80,8 @@ public final class Verifier {
         }
       }
     } catch (IOException | RuntimeException e) {
-      damages.add(
-          new Damage(
+      corruptions.add(
+          new Corruption(
               "log/",
               "replay failed, so some objects were not checked: "
                   + WharfException.from(e).getMessage()));
@@ -92,12 +92,12 @@ public final class Verifier {
   /** Returns false if a collector expired the history meanwhile. */
   private static boolean tryVisitHistory(CommitLog log, Snapshot snapshot, ReachableObjects objects)
       throws IOException {
-    long oldestSequence = snapshot.getWarehouseFence().snapshotSequence();
+    long oldestSequence = snapshot.getWarehouseWatermark().snapshotSequence();
     try {
       RetainedObjects.visitHistory(log, snapshot, oldestSequence, snapshot.getSequence(), objects);
       return true;
     } catch (IOException | WharfException e) {
-      if (log.readToTail().getWarehouseFence().snapshotSequence() == oldestSequence) {
+      if (log.readToTail().getWarehouseWatermark().snapshotSequence() == oldestSequence) {
         throw e;
       }
       return false;

@@ -1,8 +1,8 @@
 package io.wharf.table.commit;
 
-import io.wharf.table.Change;
-import io.wharf.table.ScanRead;
-import io.wharf.table.StatementSummary;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
+import io.wharf.table.model.StatementSummary;
 import java.util.List;
 import java.util.UUID;
 

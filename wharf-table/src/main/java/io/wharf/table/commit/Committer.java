@@ -1,14 +1,14 @@
 package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
-import io.wharf.storage.DataFile;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.EntryBuilder;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a statement is logged only if it has passed every statement before it, and all of
  * its row checks were negative. Whatever this step cannot settle cheaply, it defers to {@link
- * Validator#prepare}. After {@link #MAX_OVERRUNS} such rounds the bound is lifted, since only the
+ * Validator#prepare}. After {@link #MAX_DEFERRALS} such rounds the bound is lifted, since only the
  * commits of one round remain; so validation ends under any stream of writers.
  */
 public final class Committer {
-  private static final int MAX_OVERRUNS = 3;
+  private static final int MAX_DEFERRALS = 3;
   private static final long EVALUATION_TIMEOUT_MILLIS = 200;
 
   /** A submission in a tentative entry, and the checks on which its place there depends. */
@@ -62,7 +62,7 @@ public final class Committer {
           submissions.add(submission);
         }
       } catch (DeferredException e) {
-        submission.overrunCount++;
+        submission.deferralCount++;
       }
     }
     // Small statements go first, so that none has to examine a large one in this step.
@@ -98,7 +98,7 @@ public final class Committer {
       try {
         candidates.add(addStatement(entry, submission));
       } catch (DeferredException e) {
-        submission.overrunCount++;
+        submission.deferralCount++;
       } catch (RuntimeException e) {
         // A failure that depends on this entry is not final until the entry is logged.
         refuseIfInvalid(submission, base, entry.getCommits().isEmpty() ? e : null);
@@ -110,12 +110,12 @@ public final class Committer {
   private Candidate addStatement(EntryBuilder entry, Submission submission) {
     PositionLoader loader = getLoader(submission);
     Rebase rebase = new Rebase(submission.rebase);
-    entry.getCommits().forEach(commit -> rebase.passCommit(commit, loader));
-    submission.requireAboveFence(entry.getSnapshot());
+    entry.getCommits().forEach(commit -> rebase.validateAgainst(commit, loader));
+    submission.requireAboveWatermark(entry.getSnapshot());
     submission.requireKeyCapacity(entry.getSnapshot());
     List<RowCheck> checks = rebase.getOpenChecks();
     checks.addAll(submission.collectReservationChecks(rebase.getChanges(), entry.getSnapshot()));
-    if (RowCheck.estimateCost(checks) > Validator.MAX_LAST_STEP_COST) {
+    if (RowCheck.estimateCost(checks) > Validator.MAX_CRITICAL_SECTION_COST) {
       loader.requireUnbounded();
     }
     entry.addStatement(
@@ -147,7 +147,7 @@ public final class Committer {
       Submission submission = candidate.submission();
       CompletableFuture<Boolean> match = validator.checker.matchesAny(candidate.checks());
       matches.add(
-          submission.overrunCount < MAX_OVERRUNS
+          submission.deferralCount < MAX_DEFERRALS
               ? match.orTimeout(EVALUATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
               : match);
     }
@@ -159,7 +159,7 @@ public final class Committer {
           cleared.add(submission);
         }
       } catch (CompletionException e) {
-        if (submission.overrunCount++ >= MAX_OVERRUNS) {
+        if (submission.deferralCount++ >= MAX_DEFERRALS) {
           submission.refuse(e);
         }
       }
@@ -177,7 +177,7 @@ public final class Committer {
         log.readToTail();
       }
     } catch (IOException | RuntimeException e) {
-      CommitOutcome.Refused failure = CommitOutcome.Refused.from(e);
+      CommitOutcome.Aborted failure = CommitOutcome.Aborted.from(e);
       for (Candidate candidate : candidates) {
         Submission submission = candidate.submission();
         submission.outcome =
@@ -189,7 +189,7 @@ public final class Committer {
   }
 
   private PositionLoader getLoader(Submission submission) {
-    return submission.overrunCount < MAX_OVERRUNS ? boundedLoader : validator.loader;
+    return submission.deferralCount < MAX_DEFERRALS ? boundedLoader : validator.loader;
   }
 
   private static boolean isLarge(Submission submission) {
@@ -197,9 +197,9 @@ public final class Committer {
       if (change instanceof Change.Rewrite
           || (change instanceof Change.WriteRows write
               && (write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()
-                      > Validator.MAX_LAST_STEP_COST / 10
-                  || write.markers().values().stream()
-                      .anyMatch(markers -> !markers.storedVectors().isEmpty())))) {
+                      > Validator.MAX_CRITICAL_SECTION_COST / 10
+                  || write.positionDeletes().values().stream()
+                      .anyMatch(positionDeletes -> !positionDeletes.storedVectors().isEmpty())))) {
         return true;
       }
     }

@@ -1,7 +1,7 @@
 package io.wharf.table.commit;
 
-import io.wharf.table.Change;
-import io.wharf.table.access.Securable;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Securable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ final class NameConflicts {
           Change.ReplaceIndexes _,
           Change.Reserve _,
           Change.Release _,
-          Change.RaiseFence _,
+          Change.RaiseWatermark _,
           Change.Erase _,
           Change.AdvancePurge _,
           Change.ProposeCoordinators _,
@@ -77,7 +77,7 @@ final class NameConflicts {
           Change.ReplaceIndexes _,
           Change.Reserve _,
           Change.Release _,
-          Change.RaiseFence _,
+          Change.RaiseWatermark _,
           Change.Erase _,
           Change.AdvancePurge _,
           Change.ProposeCoordinators _,

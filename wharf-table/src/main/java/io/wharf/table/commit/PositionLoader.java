@@ -3,12 +3,12 @@ package io.wharf.table.commit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.table.Change;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.table.Environment;
 import io.wharf.table.PositionMap;
+import io.wharf.table.model.Change;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -64,9 +64,9 @@ final class PositionLoader {
   }
 
   /** Loads the stored vectors of {@code sets} in parallel. */
-  void prefetch(Collection<DeletedSet> sets) {
+  void prefetch(Collection<DeletionVector> sets) {
     List<DeletionVectorReference> missing = new ArrayList<>();
-    for (DeletedSet set : sets) {
+    for (DeletionVector set : sets) {
       for (DeletionVectorReference vector : set.storedVectors()) {
         if (vectors.getIfPresent(vector) == null) {
           requireUnbounded();
@@ -78,7 +78,7 @@ final class PositionLoader {
   }
 
   /** Returns all positions of {@code set}, in a bitmap that must not be modified. */
-  RoaringBitmap loadPositions(DeletedSet set) {
+  RoaringBitmap loadPositions(DeletionVector set) {
     RoaringBitmap positions = set.inlinePositions();
     for (DeletionVectorReference vector : set.storedVectors()) {
       positions =
@@ -108,11 +108,11 @@ final class PositionLoader {
   }
 
   /** Returns the part of {@code positions} that lies in the inputs, by output file id. */
-  Map<Long, DeletedSet> translate(Map<Long, DeletedSet> positions, Change.Rewrite rewrite) {
-    Map<Long, DeletedSet> moved = new HashMap<>();
+  Map<Long, DeletionVector> translate(Map<Long, DeletionVector> positions, Change.Rewrite rewrite) {
+    Map<Long, DeletionVector> moved = new HashMap<>();
     long positionCount = 0;
     for (Long fileId : rewrite.inputFileIds()) {
-      DeletedSet marked = positions.get(fileId);
+      DeletionVector marked = positions.get(fileId);
       if (marked != null) {
         moved.put(fileId, marked);
         positionCount += marked.cardinality();
@@ -128,11 +128,11 @@ final class PositionLoader {
     PositionMap map = loadMap(rewrite.positionMapName());
     Map<Long, RoaringBitmap> bitmaps = new HashMap<>();
     moved.forEach((fileId, set) -> map.translate(fileId, loadPositions(set), bitmaps));
-    Map<Long, DeletedSet> translated = new HashMap<>();
+    Map<Long, DeletionVector> translated = new HashMap<>();
     bitmaps.forEach(
         (fileId, bitmap) -> {
           bitmap.runOptimize();
-          translated.put(fileId, DeletedSet.of(bitmap));
+          translated.put(fileId, DeletionVector.of(bitmap));
         });
     return translated;
   }
@@ -148,7 +148,7 @@ final class PositionLoader {
     if (positions == null) {
       requireUnbounded();
       try {
-        positions = DeletionVectors.read(environment.store(), vector);
+        positions = PuffinFiles.read(environment.store(), vector);
       } catch (IOException e) {
         throw WharfException.from(e);
       }

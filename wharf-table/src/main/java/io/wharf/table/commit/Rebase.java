@@ -2,13 +2,13 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.table.Change;
-import io.wharf.table.CommitRecord;
-import io.wharf.table.ErasureBatch;
-import io.wharf.table.MarkerDigest;
-import io.wharf.table.ScanRead;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.PositionDeleteDigest;
+import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
  * decide, collects the {@link RowCheck}s that they do not, and translates positions.
  *
  * <p>Invariant: all positions name files that are live after the last commit passed, or the
- * transaction's own. An instance whose {@link #passCommit} threw must be discarded.
+ * transaction's own. An instance whose {@link #validateAgainst} threw must be discarded.
  */
 final class Rebase {
   private final UUID statementId;
@@ -34,13 +34,13 @@ final class Rebase {
   private final List<Change> changes;
   private final List<RowCheck> openChecks;
   private final Set<Long> tableIds;
-  private MarkerDigest markerDigest;
+  private PositionDeleteDigest positionDeleteDigest;
 
   /**
    * The maps of positions that this instance has copied, and may therefore modify. A bulk change
    * passes many rewrites, and marks up to every file of its table.
    */
-  private final Set<Map<Long, DeletedSet>> ownMaps =
+  private final Set<Map<Long, DeletionVector>> ownMaps =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
   Rebase(UUID statementId, List<ScanRead> reads, List<Change> changes) {
@@ -48,7 +48,7 @@ final class Rebase {
     this.reads = new ArrayList<>(reads);
     this.changes = new ArrayList<>(changes);
     openChecks = new ArrayList<>();
-    markerDigest = MarkerDigest.of(changes);
+    positionDeleteDigest = PositionDeleteDigest.of(changes);
     tableIds = new HashSet<>();
     reads.forEach(read -> tableIds.add(read.tableId()));
     for (Change change : changes) {
@@ -64,7 +64,7 @@ final class Rebase {
     changes = new ArrayList<>(source.changes);
     openChecks = new ArrayList<>(source.openChecks);
     tableIds = source.tableIds;
-    markerDigest = source.markerDigest;
+    positionDeleteDigest = source.positionDeleteDigest;
   }
 
   List<ScanRead> getReads() {
@@ -86,7 +86,7 @@ final class Rebase {
   }
 
   /** Throws 40001 if {@code commit} is known to conflict. */
-  void passCommit(CommitRecord commit, PositionLoader loader) {
+  void validateAgainst(CommitRecord commit, PositionLoader loader) {
     UUID otherId = commit.summary().id();
     for (Change change : commit.changes()) {
       if (change instanceof Change.AdvancePurge step
@@ -138,20 +138,22 @@ final class Rebase {
 
   private void passWrite(CommitRecord commit, Change.WriteRows write, PositionLoader loader) {
     UUID otherId = commit.summary().id();
-    boolean mayShareMarkers = markerDigest.mayIntersect(commit.markerDigest());
+    boolean mayShareDeletes = positionDeleteDigest.mayIntersect(commit.positionDeleteDigest());
     for (int i = 0; i < changes.size(); i++) {
       switch (changes.get(i)) {
         case Change.WriteRows own when own.tableId() == write.tableId() -> {
-          if (mayShareMarkers) {
-            requireDisjoint(otherId, own.markers(), write.markers(), loader);
+          if (mayShareDeletes) {
+            requireDisjoint(otherId, own.positionDeletes(), write.positionDeletes(), loader);
           }
           requireDistinctAdoptions(otherId, own, write);
         }
         case Change.Rewrite own when own.tableId() == write.tableId() -> {
-          Map<Long, DeletedSet> carried = loader.translate(write.markers(), own);
+          Map<Long, DeletionVector> carried = loader.translate(write.positionDeletes(), own);
           if (!carried.isEmpty()) {
-            own.carriedMarkers()
-                .forEach((fileId, markers) -> carried.merge(fileId, markers, DeletedSet::union));
+            own.carriedDeletes()
+                .forEach(
+                    (fileId, positionDeletes) ->
+                        carried.merge(fileId, positionDeletes, DeletionVector::union));
             changes.set(
                 i,
                 new Change.Rewrite(
@@ -167,7 +169,7 @@ final class Rebase {
     }
     for (ScanRead read : reads) {
       if (read.tableId() == write.tableId()) {
-        requireDisjoint(otherId, read.unchangedPositions(), write.markers(), loader);
+        requireDisjoint(otherId, read.unchangedPositions(), write.positionDeletes(), loader);
         // A row that the other transaction added and then removed is no duplicate.
         boolean isInconclusive =
             read.uniqueViolation() != null
@@ -177,7 +179,7 @@ final class Rebase {
             isInconclusive ? read.withUniqueViolation(null) : read,
             otherId,
             write,
-            read.coveredByMarkers() ? null : commit.markedFiles()::get,
+            read.coveredByDeletes() ? null : commit.markedFiles()::get,
             openChecks);
       }
     }
@@ -202,12 +204,13 @@ final class Rebase {
     for (int i = 0; i < changes.size(); i++) {
       switch (changes.get(i)) {
         case Change.WriteRows own when own.tableId() == rewrite.tableId() -> {
-          Map<Long, DeletedSet> markers = movePositions(own.markers(), rewrite, loader);
-          if (markers != null) {
+          Map<Long, DeletionVector> positionDeletes =
+              movePositions(own.positionDeletes(), rewrite, loader);
+          if (positionDeletes != null) {
             changes.set(
                 i,
                 new Change.WriteRows(
-                    own.tableId(), own.schemaVersion(), own.addedFiles(), markers));
+                    own.tableId(), own.schemaVersion(), own.addedFiles(), positionDeletes));
             isMoved = true;
           }
         }
@@ -217,10 +220,10 @@ final class Rebase {
       }
     }
     if (isMoved) {
-      markerDigest = MarkerDigest.of(changes);
+      positionDeleteDigest = PositionDeleteDigest.of(changes);
     }
     for (int i = 0; i < reads.size(); i++) {
-      Map<Long, DeletedSet> moved =
+      Map<Long, DeletionVector> moved =
           movePositions(reads.get(i).unchangedPositions(), rewrite, loader);
       if (moved != null) {
         reads.set(i, reads.get(i).withUnchangedPositions(moved));
@@ -234,7 +237,8 @@ final class Rebase {
     for (Change change : changes) {
       usesRows |=
           switch (change) {
-            case Change.WriteRows own -> own.tableId() == tableId && !own.markers().isEmpty();
+            case Change.WriteRows own ->
+                own.tableId() == tableId && !own.positionDeletes().isEmpty();
             case Change.Rewrite own -> own.tableId() == tableId;
             default -> false;
           };
@@ -245,11 +249,11 @@ final class Rebase {
   }
 
   /** Returns null if none of {@code positions} lies in an input of {@code rewrite}. */
-  private @Nullable Map<Long, DeletedSet> movePositions(
-      Map<Long, DeletedSet> positions, Change.Rewrite rewrite, PositionLoader loader) {
-    Map<Long, DeletedSet> inputPositions = new HashMap<>();
+  private @Nullable Map<Long, DeletionVector> movePositions(
+      Map<Long, DeletionVector> positions, Change.Rewrite rewrite, PositionLoader loader) {
+    Map<Long, DeletionVector> inputPositions = new HashMap<>();
     for (Long fileId : rewrite.inputFileIds()) {
-      DeletedSet marked = positions.get(fileId);
+      DeletionVector marked = positions.get(fileId);
       if (marked != null) {
         inputPositions.put(fileId, marked);
       }
@@ -257,8 +261,8 @@ final class Rebase {
     if (inputPositions.isEmpty()) {
       return null;
     }
-    Map<Long, DeletedSet> translated = loader.translate(inputPositions, rewrite);
-    Map<Long, DeletedSet> moved =
+    Map<Long, DeletionVector> translated = loader.translate(inputPositions, rewrite);
+    Map<Long, DeletionVector> moved =
         ownMaps.contains(positions) ? positions : new HashMap<>(positions);
     ownMaps.add(moved);
     inputPositions.keySet().forEach(moved::remove);
@@ -268,16 +272,16 @@ final class Rebase {
 
   private void requireDisjoint(
       UUID otherId,
-      Map<Long, DeletedSet> left,
-      Map<Long, DeletedSet> right,
+      Map<Long, DeletionVector> left,
+      Map<Long, DeletionVector> right,
       PositionLoader loader) {
     if (left.size() > right.size()) {
       requireDisjoint(otherId, right, left, loader);
       return;
     }
-    List<DeletedSet> pairs = new ArrayList<>();
-    for (Map.Entry<Long, DeletedSet> entry : left.entrySet()) {
-      DeletedSet other = right.get(entry.getKey());
+    List<DeletionVector> pairs = new ArrayList<>();
+    for (Map.Entry<Long, DeletionVector> entry : left.entrySet()) {
+      DeletionVector other = right.get(entry.getKey());
       if (other != null) {
         pairs.add(entry.getValue());
         pairs.add(other);

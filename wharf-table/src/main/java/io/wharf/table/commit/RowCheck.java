@@ -1,9 +1,12 @@
 package io.wharf.table.commit;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.table.Change;
-import io.wharf.table.ScanRead;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.format.PackedStatistics;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +29,7 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
    *
    * @param positions null for all rows
    */
-  record FileRows(DataFile file, @Nullable DeletedSet positions) {}
+  record FileRows(DataFile file, @Nullable DeletionVector positions) {}
 
   /**
    * Adds a check for the rows of {@code write} that may match {@code read}, if there are any.
@@ -41,15 +44,15 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
       List<RowCheck> checks) {
     List<FileRows> rows = new ArrayList<>();
     for (DataFile file : write.addedFiles()) {
-      if (file.rowCount() > 0 && read.mayMatch(file)) {
+      if (file.rowCount() > 0 && mayMatch(read, file)) {
         rows.add(new FileRows(file, null));
       }
     }
     if (markedFiles != null) {
-      for (Map.Entry<Long, DeletedSet> markers : write.markers().entrySet()) {
-        DataFile file = markedFiles.apply(markers.getKey());
-        if (file != null && markers.getValue().cardinality() > 0 && read.mayMatch(file)) {
-          rows.add(new FileRows(file, markers.getValue()));
+      for (Map.Entry<Long, DeletionVector> positionDeletes : write.positionDeletes().entrySet()) {
+        DataFile file = markedFiles.apply(positionDeletes.getKey());
+        if (file != null && positionDeletes.getValue().cardinality() > 0 && mayMatch(read, file)) {
+          rows.add(new FileRows(file, positionDeletes.getValue()));
         }
       }
     }
@@ -63,11 +66,22 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
     long cost = 0;
     for (RowCheck check : checks) {
       for (FileRows rows : check.rows) {
-        DeletedSet positions = rows.positions();
+        DeletionVector positions = rows.positions();
         cost +=
             FILE_COST_ROWS + (positions == null ? rows.file().rowCount() : positions.cardinality());
       }
     }
     return cost;
+  }
+
+  /** Returns false only if the statistics of {@code file} exclude all of its rows. */
+  private static boolean mayMatch(ScanRead read, DataFile file) {
+    for (Map.Entry<Integer, Domain> entry : read.domains().entrySet()) {
+      ColumnStatistics statistics = PackedStatistics.find(file.statistics(), entry.getKey());
+      if (statistics != null && !entry.getValue().mayOverlap(statistics, file.rowCount())) {
+        return false;
+      }
+    }
+    return true;
   }
 }

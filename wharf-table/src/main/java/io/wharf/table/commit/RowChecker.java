@@ -3,10 +3,10 @@ package io.wharf.table.commit;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.Completions;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
-import io.wharf.table.ScanRead;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.table.model.ScanRead;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -123,7 +123,7 @@ final class RowChecker {
               file,
               FileVersion.UNASSIGNED,
               FileVersion.UNASSIGNED,
-              DeletedSet.of(requireNonNull(skippedPositions.get(file.id()))),
+              DeletionVector.of(requireNonNull(skippedPositions.get(file.id()))),
               false));
     }
     ScanRead read = checks.getFirst().read();

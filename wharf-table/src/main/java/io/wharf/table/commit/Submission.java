@@ -2,19 +2,19 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.IdempotencyKey;
-import io.wharf.table.IdempotencyKeys;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.ObjectReferences;
-import io.wharf.table.Reservation;
-import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.TableState;
 import io.wharf.table.format.Stored;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.ScanRead;
+import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,10 +49,10 @@ public final class Submission {
   boolean deferred;
 
   /** How often the last step exceeded its bound. */
-  int overrunCount;
+  int deferralCount;
 
   /** Null while the request may still commit. */
-  CommitOutcome.@Nullable Refused refusal;
+  CommitOutcome.@Nullable Aborted refusal;
 
   @Nullable CommitOutcome outcome;
 
@@ -60,15 +60,16 @@ public final class Submission {
    * Starts a submission.
    *
    * @param resubmitted whether an earlier submission has an unknown outcome
-   * @param withdrawal null to commit; otherwise the refusal to log unless the request has committed
+   * @param abortRequest null to commit; otherwise the refusal to log unless the request has
+   *     committed
    */
   public Submission(
-      CommitRequest request, boolean resubmitted, CommitOutcome.@Nullable Refused withdrawal) {
+      CommitRequest request, boolean resubmitted, CommitOutcome.@Nullable Aborted abortRequest) {
     this.resubmitted = resubmitted;
     summary = request.summary();
     snapshotSequence = request.snapshotSequence();
     sequence = snapshotSequence;
-    refusal = withdrawal;
+    refusal = abortRequest;
     rebase = new Rebase(summary.id(), request.reads(), request.changes());
     rebase.getTableIds().forEach(tableId -> startSequences.put(tableId, snapshotSequence));
     Set<String> objectNames = new HashSet<>();
@@ -88,24 +89,24 @@ public final class Submission {
   }
 
   void refuse(RuntimeException failure) {
-    refusal = CommitOutcome.Refused.from(failure);
+    refusal = CommitOutcome.Aborted.from(failure);
     if (!resubmitted) {
       outcome = refusal;
     }
   }
 
   /** Throws 72000 if garbage collection may have deleted an object that the request depends on. */
-  void requireAboveFence(Snapshot snapshot) {
+  void requireAboveWatermark(Snapshot snapshot) {
     startSequences.forEach(
         (tableId, startSequence) -> {
-          long fence = snapshot.getFence(tableId).statementSequence();
-          if (startSequence < fence) {
+          long watermark = snapshot.getWatermark(tableId).statementSequence();
+          if (startSequence < watermark) {
             throw WharfException.format(
                 SqlState.SNAPSHOT_TOO_OLD,
                 "snapshot too old: statement %s started at version %d, and garbage collection has passed version %d",
                 summary.id(),
                 startSequence,
-                fence);
+                watermark);
           }
         });
   }
@@ -120,7 +121,7 @@ public final class Submission {
     }
     return key.aborted() || earlier.isRepeatedBy(key.digest())
         ? earlier.result()
-        : CommitOutcome.Refused.from(earlier.createReuseError());
+        : CommitOutcome.Aborted.from(earlier.createReuseError());
   }
 
   /** Throws 53400 if {@code snapshot} cannot retain the request's idempotency key. */

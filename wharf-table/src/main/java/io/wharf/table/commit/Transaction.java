@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.Change;
-import io.wharf.table.CommitRecord;
-import io.wharf.table.IdempotencyKey;
-import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
-import io.wharf.table.StatementSummary;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.ScanRead;
+import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +109,7 @@ public final class Transaction {
                 change ->
                     !(change instanceof Change.WriteRows write
                         && write.addedFiles().isEmpty()
-                        && write.markers().isEmpty()))
+                        && write.positionDeletes().isEmpty()))
             .toList();
     if (!effective.stream().allMatch(Change.WriteRows.class::isInstance)) {
       overlay = updateOverlay().overlay(effective);
@@ -134,7 +134,7 @@ public final class Transaction {
   public void rollBackTo(Savepoint savepoint) {
     changes.subList(savepoint.changeCount(), changes.size()).clear();
     List<ScanRead> laterReads = reads.subList(savepoint.readCount(), reads.size());
-    // The client has seen their results, but their markers are gone.
+    // The client has seen their results, but their position deletes are gone.
     laterReads.replaceAll(
         read ->
             new ScanRead(
@@ -166,7 +166,7 @@ public final class Transaction {
     Rebase rebase = new Rebase(id, reads, changes);
     try {
       for (CommitRecord commit : validator.log.readCommits(from.getSequence(), to.getSequence())) {
-        rebase.passCommit(commit, validator.loader);
+        rebase.validateAgainst(commit, validator.loader);
       }
       rebase.resolveChecks(validator.checker);
     } catch (IOException | RuntimeException e) {

@@ -2,20 +2,20 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.CommitRecord;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Environment;
-import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.Reservation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** The part of validation that may block or take long. Any number of threads may call it. */
 public final class Validator {
   /** The cost in rows of the checks that a statement may bring to the committer's last step. */
-  static final long MAX_LAST_STEP_COST = 500_000;
+  static final long MAX_CRITICAL_SECTION_COST = 500_000;
 
   private static final int MAX_INLINE_CHANGE_BYTES = 64 << 10;
   private static final int MAX_CATCH_UP_ROUNDS = 4;
@@ -54,7 +54,7 @@ public final class Validator {
   /** Returns the rows of {@code included} whose positions are not live in {@code excluded}. */
   public TableState subtractRows(TableState included, TableState excluded) {
     List<FileVersion> files = new ArrayList<>();
-    IdentityHashMap<FileVersion, DeletedSet> shrunk = new IdentityHashMap<>();
+    IdentityHashMap<FileVersion, DeletionVector> shrunk = new IdentityHashMap<>();
     for (FileVersion file : included.getFiles()) {
       FileVersion other = excluded.findFile(file.file().id());
       if (other == null) {
@@ -77,7 +77,7 @@ public final class Validator {
                   file.file(),
                   file.firstRowId(),
                   file.dataSequence(),
-                  DeletedSet.of(skipped),
+                  DeletionVector.of(skipped),
                   false));
         });
     return included.selectFiles(files);
@@ -93,7 +93,8 @@ public final class Validator {
       try {
         // A cheap check waits for the last step, which would need an evaluator call anyway.
         if (submission.deferred
-            || RowCheck.estimateCost(submission.rebase.getOpenChecks()) > MAX_LAST_STEP_COST / 2) {
+            || RowCheck.estimateCost(submission.rebase.getOpenChecks())
+                > MAX_CRITICAL_SECTION_COST / 2) {
           submission.rebase.resolveChecks(checker);
         }
         checkReservations(submission, snapshot);
@@ -122,11 +123,13 @@ public final class Validator {
     }
   }
 
-  /** Reports an object that a collector deleted as 72000, although this node missed the fence. */
+  /**
+   * Reports an object that a collector deleted as 72000, although this node missed the watermark.
+   */
   private void refuse(Submission submission, WharfException failure) {
     try {
       if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
-        submission.requireAboveFence(log.readToTail());
+        submission.requireAboveWatermark(log.readToTail());
       }
       submission.refuse(failure);
     } catch (IOException e) {
@@ -171,9 +174,9 @@ public final class Validator {
     }
     if (submission.refusal == null) {
       try {
-        submission.requireAboveFence(snapshot);
+        submission.requireAboveWatermark(snapshot);
         Rebase rebase = new Rebase(submission.rebase);
-        commits.forEach(commit -> rebase.passCommit(commit, positionLoader));
+        commits.forEach(commit -> rebase.validateAgainst(commit, positionLoader));
         submission.rebase = rebase;
       } catch (DeferredException e) {
         throw e;
@@ -188,7 +191,7 @@ public final class Validator {
     submission.outcome =
         submission.resubmitted
             ? new CommitOutcome.Unknown(String.valueOf(failure.getMessage()))
-            : CommitOutcome.Refused.from(failure);
+            : CommitOutcome.Aborted.from(failure);
   }
 
   private void checkReservations(Submission submission, Snapshot snapshot) {
@@ -216,7 +219,7 @@ public final class Validator {
         .forEach(read -> loader.prefetch(read.unchangedPositions().values()));
     for (Change change : submission.rebase.getChanges()) {
       switch (change) {
-        case Change.WriteRows write -> loader.prefetch(write.markers().values());
+        case Change.WriteRows write -> loader.prefetch(write.positionDeletes().values());
         case Change.Rewrite rewrite -> loader.loadMap(rewrite.positionMapName());
         default -> {}
       }

@@ -3,9 +3,9 @@ package io.wharf.table.format;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
-import io.wharf.table.Change;
-import io.wharf.table.access.Role;
-import io.wharf.table.access.Securable;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Role;
+import io.wharf.table.model.Securable;
 import java.util.Set;
 import java.util.stream.Collectors;
 

@@ -6,10 +6,10 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
-import io.wharf.table.Change;
-import io.wharf.table.Coordinators;
-import io.wharf.table.Fence;
-import io.wharf.table.Reservation;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Coordinators;
+import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.Reservation;
 import java.util.List;
 import java.util.UUID;
 
@@ -44,7 +44,7 @@ public final class ChangeCodec {
                       .setTableId(write.tableId())
                       .setSchemaVersion(write.schemaVersion())
                       .addAllAddedFiles(convertAll(write.addedFiles(), FileCodec::encodeFile))
-                      .addAllMarkers(FileCodec.encodeMarkers(write.markers())));
+                      .addAllMarkers(FileCodec.encodePositionDeletes(write.positionDeletes())));
           case Change.Truncate(long tableId) -> stored.setTruncate(tableId);
           case Change.Rewrite rewrite ->
               stored.setRewrite(
@@ -53,7 +53,8 @@ public final class ChangeCodec {
                       .addAllInputFileIds(rewrite.inputFileIds())
                       .addAllOutputs(convertAll(rewrite.outputs(), FileCodec::encodeFile))
                       .setPositionMapName(rewrite.positionMapName())
-                      .addAllCarriedMarkers(FileCodec.encodeMarkers(rewrite.carriedMarkers())));
+                      .addAllCarriedMarkers(
+                          FileCodec.encodePositionDeletes(rewrite.carriedDeletes())));
           case Change.RecordVerification verification ->
               stored.setRecordVerification(
                   Stored.Change.RecordVerification.newBuilder()
@@ -76,7 +77,7 @@ public final class ChangeCodec {
                       .setTableId(erase.tableId())
                       .setKeyCount(erase.keyCount()));
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
-          case Change.RaiseFence raise -> stored.setRaiseFence(encodeFence(raise));
+          case Change.RaiseWatermark raise -> stored.setRaiseFence(encodeWatermark(raise));
           case Change.ProposeCoordinators(List<String> proposed) ->
               stored.setProposeCoordinators(
                   Stored.Coordinators.newBuilder().addAllProposed(proposed));
@@ -110,7 +111,7 @@ public final class ChangeCodec {
             write.getTableId(),
             write.getSchemaVersion(),
             convertAll(write.getAddedFilesList(), FileCodec::decodeFile),
-            FileCodec.decodeMarkers(write.getMarkersList()));
+            FileCodec.decodePositionDeletes(write.getMarkersList()));
       }
       case TRUNCATE -> new Change.Truncate(stored.getTruncate());
       case REWRITE -> {
@@ -120,7 +121,7 @@ public final class ChangeCodec {
             List.copyOf(rewrite.getInputFileIdsList()),
             convertAll(rewrite.getOutputsList(), FileCodec::decodeFile),
             rewrite.getPositionMapName(),
-            FileCodec.decodeMarkers(rewrite.getCarriedMarkersList()));
+            FileCodec.decodePositionDeletes(rewrite.getCarriedMarkersList()));
       }
       case RECORD_VERIFICATION ->
           new Change.RecordVerification(
@@ -140,7 +141,7 @@ public final class ChangeCodec {
       case ERASE ->
           new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
       case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
-      case RAISE_FENCE -> decodeFence(stored.getRaiseFence());
+      case RAISE_FENCE -> decodeWatermark(stored.getRaiseFence());
       case PROPOSE_COORDINATORS ->
           new Change.ProposeCoordinators(
               decodeCoordinators(stored.getProposeCoordinators()).proposed());
@@ -154,21 +155,21 @@ public final class ChangeCodec {
     };
   }
 
-  public static Stored.Fence encodeFence(Change.RaiseFence raise) {
+  public static Stored.Fence encodeWatermark(Change.RaiseWatermark raise) {
     Stored.Fence.Builder stored =
         Stored.Fence.newBuilder()
-            .setStatementSequence(raise.fence().statementSequence())
-            .setSnapshotSequence(raise.fence().snapshotSequence());
+            .setStatementSequence(raise.watermark().statementSequence())
+            .setSnapshotSequence(raise.watermark().snapshotSequence());
     if (raise.tableId() != null) {
       stored.setTableId(raise.tableId());
     }
     return stored.build();
   }
 
-  public static Change.RaiseFence decodeFence(Stored.Fence stored) {
-    return new Change.RaiseFence(
+  public static Change.RaiseWatermark decodeWatermark(Stored.Fence stored) {
+    return new Change.RaiseWatermark(
         stored.hasTableId() ? stored.getTableId() : null,
-        new Fence(stored.getStatementSequence(), stored.getSnapshotSequence()));
+        new GcWatermark(stored.getStatementSequence(), stored.getSnapshotSequence()));
   }
 
   public static Stored.Coordinators encodeCoordinators(Coordinators coordinators) {

@@ -1,7 +1,7 @@
 package io.wharf.table.format;
 
-import io.wharf.table.Change;
-import io.wharf.table.ErasureBatch;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
 import java.util.List;
 
 /** The stored form of erasure batches, and of the steps of their purges. */

@@ -7,11 +7,11 @@ import com.github.benmanes.caffeine.cache.Interner;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.Adoption;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.type.ColumnStatistics;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.file.Adoption;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.type.Value;
 import java.util.HashMap;
 import java.util.List;
@@ -120,7 +120,7 @@ public final class FileCodec {
         .intern();
   }
 
-  public static Stored.Positions encodePositions(long fileId, DeletedSet positions) {
+  public static Stored.Positions encodePositions(long fileId, DeletionVector positions) {
     Stored.Positions.Builder stored =
         Stored.Positions.newBuilder()
             .setFileId(fileId)
@@ -129,29 +129,30 @@ public final class FileCodec {
     return stored.build();
   }
 
-  public static DeletedSet decodePositions(Stored.Positions stored) {
+  public static DeletionVector decodePositions(Stored.Positions stored) {
     RoaringBitmap inlinePositions = ValueCodec.decodeBitmap(stored.getInlineBitmap());
     int cardinality = inlinePositions.getCardinality();
     for (Stored.VectorReference vector : stored.getVectorsList()) {
       cardinality += vector.getCardinality();
     }
     return cardinality == 0
-        ? DeletedSet.EMPTY
-        : new DeletedSet(
+        ? DeletionVector.EMPTY
+        : new DeletionVector(
             cardinality,
             convertAll(stored.getVectorsList(), FileCodec::decodeVector),
             inlinePositions);
   }
 
-  static List<Stored.Positions> encodeMarkers(Map<Long, DeletedSet> markers) {
+  static List<Stored.Positions> encodePositionDeletes(Map<Long, DeletionVector> positionDeletes) {
     return convertAll(
-        markers.entrySet(), entry -> encodePositions(entry.getKey(), entry.getValue()));
+        positionDeletes.entrySet(), entry -> encodePositions(entry.getKey(), entry.getValue()));
   }
 
-  static Map<Long, DeletedSet> decodeMarkers(List<Stored.Positions> stored) {
-    Map<Long, DeletedSet> markers = HashMap.newHashMap(stored.size());
-    stored.forEach(positions -> markers.put(positions.getFileId(), decodePositions(positions)));
-    return markers;
+  static Map<Long, DeletionVector> decodePositionDeletes(List<Stored.Positions> stored) {
+    Map<Long, DeletionVector> positionDeletes = HashMap.newHashMap(stored.size());
+    stored.forEach(
+        positions -> positionDeletes.put(positions.getFileId(), decodePositions(positions)));
+    return positionDeletes;
   }
 
   static Stored.VectorReference encodeVector(DeletionVectorReference vector) {

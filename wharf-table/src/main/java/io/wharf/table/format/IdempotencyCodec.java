@@ -1,8 +1,8 @@
 package io.wharf.table.format;
 
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.IdempotencyKey;
-import io.wharf.table.IdempotencyKeys;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.IdempotencyKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

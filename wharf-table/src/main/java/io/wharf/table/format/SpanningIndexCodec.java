@@ -1,7 +1,7 @@
 package io.wharf.table.format;
 
 import io.wharf.storage.index.SpanningIndex;
-import io.wharf.table.Change;
+import io.wharf.table.model.Change;
 import java.util.Arrays;
 import java.util.List;
 

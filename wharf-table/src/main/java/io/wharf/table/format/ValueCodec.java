@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.DeletedSet;
+import io.wharf.storage.file.DeletionVector;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -86,7 +86,7 @@ public final class ValueCodec {
 
   public static RoaringBitmap decodeBitmap(ByteString bytes) {
     if (bytes.isEmpty()) {
-      return DeletedSet.EMPTY.inlinePositions();
+      return DeletionVector.EMPTY.inlinePositions();
     }
     RoaringBitmap bitmap = new RoaringBitmap();
     try {

@@ -12,7 +12,7 @@ import java.util.Map;
 
 /**
  * The objects that one collection may delete, until a root names them. Where they come from decides
- * only how much garbage is found: safety rests on the fence and on {@link #listUnreachable}.
+ * only how much garbage is found: safety rests on the watermark and on {@link #listUnreachable}.
  */
 final class Candidates {
   /** Returns the snapshot at a sequence, or throws 72000. */
@@ -34,7 +34,7 @@ final class Candidates {
   void add(ObjectInfo object) {
     ObjectNames.ParsedName name = ObjectNames.parse(object.name());
     if (name != null
-        && name.startSequence() < fenced.getFence(name.tableId()).statementSequence()) {
+        && name.startSequence() < fenced.getWatermark(name.tableId()).statementSequence()) {
       byName.put(
           object.name(),
           new Candidate(object, name.startSequence(), RetainedObjects.getHorizon(fenced, name)));
@@ -61,7 +61,7 @@ final class Candidates {
           this::removeNamedObjects);
     }
     for (long horizon : listHorizons()) {
-      RetainedObjects.visitTablesAtFence(loader.loadSnapshot(horizon), fenced, byName::remove);
+      RetainedObjects.visitTablesAtWatermark(loader.loadSnapshot(horizon), fenced, byName::remove);
     }
     return byName.values().stream().map(Candidate::object).toList();
   }

@@ -1,15 +1,15 @@
 package io.wharf.table.gc;
 
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Fence;
+import io.wharf.table.model.GcWatermark;
 import java.util.List;
 
 /**
  * The objects that one collection deleted, or would delete in a dry run.
  *
- * @param fence the fence of the collected table, or of the warehouse
+ * @param watermark the watermark of the collected table, or of the warehouse
  */
-public record CollectionReport(Fence fence, List<ObjectStore.ObjectInfo> objects) {
+public record CollectionReport(GcWatermark watermark, List<ObjectStore.ObjectInfo> objects) {
   public long getByteCount() {
     return objects.stream().mapToLong(ObjectStore.ObjectInfo::size).sum();
   }

@@ -4,20 +4,20 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
 import io.wharf.table.Environment;
-import io.wharf.table.ErasureBatch;
-import io.wharf.table.Fence;
 import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.StoredMaintenance.CollectionProgress;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes the objects that no retained snapshot and no future commit can name. Any number may run.
  *
- * <p>Invariant: an object is deleted only after a logged fence has passed its start sequence. From
- * then on no commit can introduce it, so the roots found after the fence are complete.
+ * <p>Invariant: an object is deleted only after a logged watermark has passed its start sequence.
+ * From then on no commit can introduce it, so the roots found after the watermark are complete.
  */
 public final class GarbageCollector {
   public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
@@ -76,7 +76,7 @@ public final class GarbageCollector {
   public CollectionReport collect(OptionalLong tableId, Duration retention, boolean dryRun)
       throws IOException {
     Snapshot before = log.readToTail();
-    Snapshot fenced = raiseFence(before, tableId, retention, dryRun);
+    Snapshot fenced = raiseWatermark(before, tableId, retention, dryRun);
     Candidates candidates = new Candidates(fenced);
     environment
         .store()
@@ -91,7 +91,7 @@ public final class GarbageCollector {
                 summaries, log::loadSnapshot, (dryRun ? before : fenced).getSequence(), dryRun));
     Publications.adjustGarbage(environment, tableId, fenced, garbage);
     if (!dryRun) {
-      long horizon = fenced.getWarehouseFence().snapshotSequence();
+      long horizon = fenced.getWarehouseWatermark().snapshotSequence();
       expireLog(horizon, tableId.isEmpty());
       deleteObjects(garbage);
       environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
@@ -99,7 +99,7 @@ public final class GarbageCollector {
         completeCollection(horizon, environment.clockMillis().getAsLong());
       }
     }
-    return new CollectionReport(getFence(fenced, tableId), garbage);
+    return new CollectionReport(getWatermark(fenced, tableId), garbage);
   }
 
   /**
@@ -113,8 +113,8 @@ public final class GarbageCollector {
     if (progress == null || needsListing(progress)) {
       return collect(OptionalLong.empty(), retention, false).objects().size();
     }
-    Snapshot fenced = raiseFence(log.readToTail(), OptionalLong.empty(), retention, false);
-    long horizon = fenced.getWarehouseFence().snapshotSequence();
+    Snapshot fenced = raiseWatermark(log.readToTail(), OptionalLong.empty(), retention, false);
+    long horizon = fenced.getWarehouseWatermark().snapshotSequence();
     List<ObjectStore.ObjectInfo> garbage = new ArrayList<>();
     boolean hasExpiredEntries = horizon > progress.getCollectedSequence();
     if (hasExpiredEntries) {
@@ -129,22 +129,24 @@ public final class GarbageCollector {
     return garbage.size();
   }
 
-  /** Returns a snapshot with the fence of {@code retention}, which a dry run does not log. */
-  private Snapshot raiseFence(
+  /** Returns a snapshot with the watermark of {@code retention}, which a dry run does not log. */
+  private Snapshot raiseWatermark(
       Snapshot before, OptionalLong tableId, Duration retention, boolean dryRun)
       throws IOException {
     if (retention.isNegative()) {
       throw WharfException.format(
           SqlState.INVALID_PARAMETER_VALUE, "retention %s is negative", retention);
     }
-    Fence target =
-        Publications.list(environment, tableId, before).limitFence(chooseFence(before, retention));
-    Fence current = getFence(before, tableId);
+    GcWatermark target =
+        Publications.list(environment, tableId, before)
+            .limitWatermark(chooseWatermark(before, retention));
+    GcWatermark current = getWatermark(before, tableId);
     Snapshot fenced = before;
     if (!current.raiseTo(target).equals(current)) {
       StatementSummary summary = new StatementSummary(environment.createId(), "VACUUM", 0, null);
       List<Change> changes =
-          List.of(new Change.RaiseFence(tableId.isPresent() ? tableId.getAsLong() : null, target));
+          List.of(
+              new Change.RaiseWatermark(tableId.isPresent() ? tableId.getAsLong() : null, target));
       if (dryRun) {
         SnapshotEditor editor = SnapshotEditor.beginEntry(before, 0, "");
         editor.applyStatement(0, summary, changes);
@@ -179,8 +181,9 @@ public final class GarbageCollector {
                       .mapToLong(ErasureBatch::purgeSequence)
                       .max()
                       .orElse(0);
-              if (tableId.orElse(id) == id && sequence > snapshot.getFence(id).snapshotSequence()) {
-                changes.add(new Change.RaiseFence(id, new Fence(sequence, sequence)));
+              if (tableId.orElse(id) == id
+                  && sequence > snapshot.getWatermark(id).snapshotSequence()) {
+                changes.add(new Change.RaiseWatermark(id, new GcWatermark(sequence, sequence)));
               }
             });
     if (!changes.isEmpty()) {
@@ -193,35 +196,35 @@ public final class GarbageCollector {
     }
   }
 
-  private static Fence getFence(Snapshot snapshot, OptionalLong tableId) {
+  private static GcWatermark getWatermark(Snapshot snapshot, OptionalLong tableId) {
     return tableId.isPresent()
-        ? snapshot.getFence(tableId.getAsLong())
-        : snapshot.getWarehouseFence();
+        ? snapshot.getWatermark(tableId.getAsLong())
+        : snapshot.getWarehouseWatermark();
   }
 
-  private Fence chooseFence(Snapshot snapshot, Duration retention) throws IOException {
+  private GcWatermark chooseWatermark(Snapshot snapshot, Duration retention) throws IOException {
     long sequence = snapshot.getSequence();
     if (retention.isZero()) {
-      return new Fence(sequence + 1, sequence);
+      return new GcWatermark(sequence + 1, sequence);
     }
     long nowMillis = environment.clockMillis().getAsLong();
     long oldestRetained =
         logStore.findSequenceAt(
             nowMillis - retention.toMillis(),
-            snapshot.getWarehouseFence().snapshotSequence(),
+            snapshot.getWarehouseWatermark().snapshotSequence(),
             sequence);
-    return new Fence(
+    return new GcWatermark(
         logStore.findSequenceAt(nowMillis - MAX_STATEMENT_AGE.toMillis(), oldestRetained, sequence),
         oldestRetained);
   }
 
   /**
    * Returns the unreachable objects of the history from {@code collectedSequence} to the
-   * warehouse's fence, with a size of 0, and writes the checkpoint at that fence.
+   * warehouse's watermark, with a size of 0, and writes the checkpoint at that watermark.
    */
   private List<ObjectStore.ObjectInfo> findExpiredObjects(long collectedSequence, Snapshot fenced)
       throws IOException {
-    long horizon = fenced.getWarehouseFence().snapshotSequence();
+    long horizon = fenced.getWarehouseWatermark().snapshotSequence();
     Set<String> names = new LinkedHashSet<>();
     RetainedObjects.visitCurrent(logStore.loadSnapshot(collectedSequence), names::add);
     summaries.visitRange(

@@ -3,8 +3,8 @@ package io.wharf.table.gc;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore.ObjectInfo;
 import io.wharf.table.Environment;
-import io.wharf.table.Fence;
 import io.wharf.table.Snapshot;
+import io.wharf.table.model.GcWatermark;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,13 +15,13 @@ import java.util.Set;
 /**
  * The publication leases in the store at one time.
  *
- * <p>Invariant: a publisher writes a lease and then reads the fence, and a collector raises the
- * fence and then lists the leases, so at least one of them sees the other.
+ * <p>Invariant: a publisher writes a lease and then reads the watermark, and a collector raises the
+ * watermark and then lists the leases, so at least one of them sees the other.
  */
 record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredLeases) {
   /**
    * Lists the leases of one table, or of all if {@code tableId} is empty. A purge ends the leases
-   * that its fence in {@code snapshot} has passed.
+   * that its watermark in {@code snapshot} has passed.
    */
   static Publications list(Environment environment, OptionalLong tableId, Snapshot snapshot)
       throws IOException {
@@ -44,23 +44,23 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
   }
 
   private static boolean isRevoked(PublicationLease lease, Snapshot snapshot) {
-    long fence = snapshot.getFence(lease.tableId()).snapshotSequence();
-    return lease.sequence() < fence
+    long watermark = snapshot.getWatermark(lease.tableId()).snapshotSequence();
+    return lease.sequence() < watermark
         && snapshot.getErasures(lease.tableId()).stream()
-            .anyMatch(batch -> batch.isRemovable(fence));
+            .anyMatch(batch -> batch.isRemovable(watermark));
   }
 
-  Fence limitFence(Fence fence) {
-    return new Fence(
-        fence.statementSequence(),
+  GcWatermark limitWatermark(GcWatermark watermark) {
+    return new GcWatermark(
+        watermark.statementSequence(),
         liveLeases.stream()
             .mapToLong(PublicationLease::sequence)
-            .reduce(fence.snapshotSequence(), Math::min));
+            .reduce(watermark.snapshotSequence(), Math::min));
   }
 
   /**
    * Adds the series without a live lease to {@code garbage}, and removes the objects of each table
-   * whose lease was written too late to limit the fence.
+   * whose lease was written too late to limit the watermark.
    */
   static void adjustGarbage(
       Environment environment, OptionalLong tableId, Snapshot fenced, List<ObjectInfo> garbage)
@@ -76,7 +76,7 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
     Set<String> liveSeries = new HashSet<>();
     for (PublicationLease lease : publications.liveLeases) {
       liveSeries.add(PublicationLease.getSeriesPrefix(lease.tableId(), lease.seriesId()));
-      if (lease.sequence() < fenced.getFence(lease.tableId()).snapshotSequence()) {
+      if (lease.sequence() < fenced.getWatermark(lease.tableId()).snapshotSequence()) {
         garbage.removeIf(
             object -> object.name().startsWith(ObjectNames.getTablePrefix(lease.tableId())));
       }

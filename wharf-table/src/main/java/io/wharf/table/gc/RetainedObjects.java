@@ -1,16 +1,16 @@
 package io.wharf.table.gc;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.index.SpanningIndex;
-import io.wharf.table.Change;
-import io.wharf.table.CommitRecord;
 import io.wharf.table.ObjectReferences;
-import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.Reservation;
 import java.io.IOException;
 
 /** The objects that a collector keeps, and that verification therefore expects. */
@@ -29,7 +29,7 @@ public final class RetainedObjects {
    * Visits what each table's oldest retained snapshot holds, and what any later entry names outside
    * reservations, whose objects matter only while they are live.
    *
-   * @param fenced the snapshot whose fences apply
+   * @param fenced the snapshot whose watermarks apply
    * @param startSequence at most the {@link #getHorizon horizon} of every object of interest
    */
   public static void visitHistory(
@@ -40,7 +40,7 @@ public final class RetainedObjects {
       ObjectReferences.Visitor visitor)
       throws IOException {
     Snapshot start = log.loadSnapshot(startSequence);
-    visitTablesAtFence(start, fenced, visitor);
+    visitTablesAtWatermark(start, fenced, visitor);
     log.getLogStore()
         .replay(
             start,
@@ -58,7 +58,7 @@ public final class RetainedObjects {
                       change, new EntryFilter(fenced, sequence, tableId, visitor));
                 }
               }
-              visitTablesAtFence(entry.snapshot(), fenced, visitor);
+              visitTablesAtWatermark(entry.snapshot(), fenced, visitor);
             });
   }
 
@@ -66,15 +66,15 @@ public final class RetainedObjects {
   static long getHorizon(Snapshot fenced, ObjectNames.ParsedName name) {
     // Replay of any table's history needs every manifest.
     return (name.kind() == ObjectNames.Kind.MANIFEST
-            ? fenced.getWarehouseFence()
-            : fenced.getFence(name.tableId()))
+            ? fenced.getWarehouseWatermark()
+            : fenced.getWatermark(name.tableId()))
         .snapshotSequence();
   }
 
-  static void visitTablesAtFence(
+  static void visitTablesAtWatermark(
       Snapshot snapshot, Snapshot fenced, ObjectReferences.Visitor visitor) {
     for (TableState table : snapshot.getTables()) {
-      if (fenced.getFence(table.getDefinition().id()).snapshotSequence()
+      if (fenced.getWatermark(table.getDefinition().id()).snapshotSequence()
           == snapshot.getSequence()) {
         ObjectReferences.visitTable(table, visitor);
       }
@@ -120,7 +120,9 @@ public final class RetainedObjects {
     private boolean isKept(String objectName) {
       ObjectNames.ParsedName name = ObjectNames.parse(objectName);
       return sequence
-          > (name == null ? fenced.getFence(tableId).snapshotSequence() : getHorizon(fenced, name));
+          > (name == null
+              ? fenced.getWatermark(tableId).snapshotSequence()
+              : getHorizon(fenced, name));
     }
   }
 }

@@ -1,7 +1,7 @@
 package io.wharf.table.log;
 
-import io.wharf.table.CommitRecord;
 import io.wharf.table.Snapshot;
+import io.wharf.table.model.CommitRecord;
 import java.util.List;
 
 /**

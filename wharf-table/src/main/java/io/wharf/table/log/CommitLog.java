@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.model.CommitRecord;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
@@ -222,7 +222,7 @@ public final class CommitLog {
           sequence,
           newest.getSequence());
     }
-    if (sequence < newest.getWarehouseFence().snapshotSequence()) {
+    if (sequence < newest.getWarehouseWatermark().snapshotSequence()) {
       throw LogStore.createExpiredError(sequence);
     }
     return sequence == newest.getSequence() ? newest : rebuildSnapshot(sequence);
@@ -231,7 +231,7 @@ public final class CommitLog {
   /** Returns the last known snapshot that was committed by {@code time}; 72000 if there is none. */
   public Snapshot loadSnapshot(Instant time) throws IOException {
     Snapshot newest = latest;
-    long oldestSequence = newest.getWarehouseFence().snapshotSequence();
+    long oldestSequence = newest.getWarehouseWatermark().snapshotSequence();
     Snapshot snapshot =
         loadSnapshot(
             logStore.findSequenceAt(time.toEpochMilli(), oldestSequence, newest.getSequence()));

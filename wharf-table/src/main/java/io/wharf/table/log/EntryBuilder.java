@@ -1,16 +1,16 @@
 package io.wharf.table.log;
 
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -60,7 +60,7 @@ public final class EntryBuilder {
     snapshot = editor.build();
   }
 
-  public void addRefusal(StatementSummary summary, CommitOutcome.Refused refusal) {
+  public void addRefusal(StatementSummary summary, CommitOutcome.Aborted refusal) {
     entry.addStatements(
         encodeSummary(summary)
             .setRefusal(

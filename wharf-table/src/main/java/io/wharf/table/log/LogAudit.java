@@ -17,14 +17,14 @@ public final class LogAudit {
   private static final String SLOT_PREFIX = "log/";
 
   private final ObjectStore store;
-  private final Queue<Damage> damages = new ConcurrentLinkedQueue<>();
+  private final Queue<Corruption> corruptions = new ConcurrentLinkedQueue<>();
 
   private LogAudit(ObjectStore store) {
     this.store = store;
   }
 
   /** Reads every slot below the last listed one, and every checkpoint. */
-  public static List<Damage> findDamage(Environment environment) throws IOException {
+  public static List<Corruption> findCorruption(Environment environment) throws IOException {
     LogAudit audit = new LogAudit(environment.store());
     List<Long> listed = listSlots(audit.store);
     long baseSequence = audit.checkSlot(0);
@@ -40,7 +40,7 @@ public final class LogAudit {
     for (ObjectStore.ObjectInfo checkpoint : audit.store.list(LogStore.CHECKPOINT_PREFIX)) {
       audit.checkCheckpoint(checkpoint.name());
     }
-    return List.copyOf(audit.damages);
+    return List.copyOf(audit.corruptions);
   }
 
   /** Returns the sequences of the stored slots, in order. */
@@ -62,7 +62,7 @@ public final class LogAudit {
           .forEach(change -> checkManifest(change.getManifestName(), sequence));
       return entry.getBaseSequence();
     } catch (IOException | WharfException e) {
-      damages.add(Damage.of(LogStore.getSlotName(sequence), e));
+      corruptions.add(Corruption.of(LogStore.getSlotName(sequence), e));
       return -1;
     }
   }
@@ -81,7 +81,7 @@ public final class LogAudit {
         throw new NoSuchFileException(name);
       }
     } catch (IOException | WharfException e) {
-      damages.add(Damage.of(name, e));
+      corruptions.add(Corruption.of(name, e));
     }
   }
 
@@ -92,7 +92,7 @@ public final class LogAudit {
         Envelope.CHECKPOINT.unwrap(name, bytes, Stored.Checkpoint.parser());
       }
     } catch (IOException | WharfException e) {
-      damages.add(Damage.of(name, e));
+      corruptions.add(Corruption.of(name, e));
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.wharf.table.log;
 
-import io.wharf.table.Change;
-import io.wharf.table.CommitRecord;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;

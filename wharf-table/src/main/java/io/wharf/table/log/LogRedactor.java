@@ -28,9 +28,9 @@ import java.util.UUID;
  * Removes column values from the log's history of purged tables, without expiring the history of
  * other tables: the bounds and partition values of files, and the read sets of reservations.
  *
- * <p>Invariant: it changes only files and reservations that ended by a table's fence, so replay
- * through redacted objects reaches the same state at that fence, and at every readable version. It
- * replaces only the content that it has read, so a stale redactor never restores a value.
+ * <p>Invariant: it changes only files and reservations that ended by a table's watermark, so replay
+ * through redacted objects reaches the same state at that watermark, and at every readable version.
+ * It replaces only the content that it has read, so a stale redactor never restores a value.
  */
 public final class LogRedactor {
   private static final String PROGRESS_NAME = "gc/redaction";
@@ -43,7 +43,7 @@ public final class LogRedactor {
   private final long warehouseHorizon;
   private final Map<Long, Long> horizonSequences;
 
-  /** For each table with a rewritten erasure batch, the snapshot at its fence. */
+  /** For each table with a rewritten erasure batch, the snapshot at its watermark. */
   private final Map<Long, Snapshot> horizons = new HashMap<>();
 
   private LogRedactor(CommitLog log, LogSummaries summaries, Snapshot fenced) throws IOException {
@@ -52,13 +52,13 @@ public final class LogRedactor {
     horizonSequences = listHorizons(fenced);
     logStore = log.getLogStore();
     environment = log.getEnvironment();
-    warehouseHorizon = fenced.getWarehouseFence().snapshotSequence();
+    warehouseHorizon = fenced.getWarehouseWatermark().snapshotSequence();
     for (Map.Entry<Long, Long> horizon : horizonSequences.entrySet()) {
       horizons.put(horizon.getKey(), log.loadSnapshot(horizon.getValue()));
     }
   }
 
-  /** Redacts the log up to the fences of all tables with erasures. */
+  /** Redacts the log up to the watermarks of all tables with erasures. */
   public static void redact(CommitLog log, LogSummaries summaries) throws IOException {
     byte[] bytes = log.getEnvironment().store().get(PROGRESS_NAME);
     RedactionProgress progress =
@@ -70,12 +70,14 @@ public final class LogRedactor {
     redactor.redactObjects(progress);
   }
 
-  /** Leaves out the tables whose history before their fence has expired with the warehouse's. */
+  /**
+   * Leaves out the tables whose history before their watermark has expired with the warehouse's.
+   */
   private static Map<Long, Long> listHorizons(Snapshot snapshot) {
     Map<Long, Long> sequences = new TreeMap<>();
     for (long tableId : snapshot.getErasures().keySet()) {
-      long horizon = snapshot.getFence(tableId).snapshotSequence();
-      if (horizon > snapshot.getWarehouseFence().snapshotSequence()) {
+      long horizon = snapshot.getWatermark(tableId).snapshotSequence();
+      if (horizon > snapshot.getWarehouseWatermark().snapshotSequence()) {
         sequences.put(tableId, horizon);
       }
     }

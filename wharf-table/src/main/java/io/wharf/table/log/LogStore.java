@@ -7,19 +7,19 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
 import io.wharf.table.CheckpointCodec;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -146,7 +146,7 @@ public final class LogStore {
               ? editor.applyRefusal(
                   commits.size(),
                   summary,
-                  new CommitOutcome.Refused(
+                  new CommitOutcome.Aborted(
                       SqlState.valueOf(statement.getRefusal().getSqlState()),
                       statement.getRefusal().getMessage()))
               : editor.applyStatement(commits.size(), summary, changes));

@@ -1,15 +1,15 @@
 package io.wharf.table.log;
 
 import io.wharf.error.WharfException;
-import io.wharf.storage.DataFile;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.Environment;
 import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.StoredMaintenance.LogSummary;
+import io.wharf.table.model.Change;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -60,14 +60,14 @@ public final class LogSummaries {
   public void writeIfDue() throws IOException {
     Snapshot latest = log.getLatest();
     long end = latest.getSequence() / segmentEntries * segmentEntries;
-    long start = latest.getWarehouseFence().snapshotSequence();
+    long start = latest.getWarehouseWatermark().snapshotSequence();
     while (end > summarizedSequence) {
       try {
         visitRange(start, end, -1, true, _ -> {});
         summarizedSequence = end;
       } catch (IOException | WharfException e) {
         // A collector may have expired entries after start, which then need no summary.
-        long horizon = log.readToTail().getWarehouseFence().snapshotSequence();
+        long horizon = log.readToTail().getWarehouseWatermark().snapshotSequence();
         if (horizon == start) {
           throw e;
         }

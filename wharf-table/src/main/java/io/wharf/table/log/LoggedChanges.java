@@ -1,6 +1,6 @@
 package io.wharf.table.log;
 
-import io.wharf.table.Change;
+import io.wharf.table.model.Change;
 import java.util.List;
 
 /** The changes of all statements of one log entry, and the manifests that held some of them. */

@@ -7,16 +7,16 @@ import static io.wharf.table.testing.TestNode.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.FileVersion;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.CommitOutcome.Blocked;
-import io.wharf.table.CommitOutcome.Committed;
-import io.wharf.table.IdempotencyKey;
-import io.wharf.table.Reservation;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
-import io.wharf.table.StatementSummary;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.CommitOutcome.Blocked;
+import io.wharf.table.model.CommitOutcome.Committed;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.StatementSummary;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.InterceptingStore.Operation;
@@ -138,7 +138,7 @@ class ValidationTest {
 
     node.commitTogether(node.prepareDelete(Filter.ofId(11)), first, second);
 
-    DeletedSet deleted = node.getTable().getFiles().getFirst().deleted();
+    DeletionVector deleted = node.getTable().getFiles().getFirst().deleted();
     assertThat(deleted.storedVectors()).hasSize(1);
     assertThat(deleted.inlinePositions().toArray()).containsExactly(10);
     node.assertRows(createRows(12, 100));
@@ -190,8 +190,8 @@ class ValidationTest {
   void loggedRefusalStopsPausedCommitter() throws IOException {
     TestNode peer = node.startPeer();
     CommitRequest delete = node.prepareDelete(Filter.ofId(1));
-    CommitOutcome.Refused timeout =
-        new CommitOutcome.Refused(SqlState.LOCK_NOT_AVAILABLE, "lock timeout");
+    CommitOutcome.Aborted timeout =
+        new CommitOutcome.Aborted(SqlState.LOCK_NOT_AVAILABLE, "lock timeout");
     node.store.interceptOnce(
         Operation.PUT_IF_ABSENT,
         (_, _, call) -> {

@@ -6,13 +6,13 @@ import static io.wharf.table.testing.TestNode.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
-import io.wharf.storage.DataFile;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Change;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.InterceptingStore;

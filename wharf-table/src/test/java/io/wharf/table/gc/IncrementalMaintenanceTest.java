@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.schema.TableKeys;
 import io.wharf.storage.ObjectNames;
-import io.wharf.table.Change;
-import io.wharf.table.Fence;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogStore;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.GcWatermark;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.InterceptingStore.Operation;
@@ -57,7 +57,7 @@ class IncrementalMaintenanceTest {
     assertThat(deletedCount).isEqualTo(2 + 9 * 3 + 10);
     assertThat(node.store.list(ObjectNames.DATA_PREFIX)).hasSize(objectCount - deletedCount);
     assertThat(node.collect(RETENTION, true).objects()).isEmpty();
-    long oldest = node.log.getLatest().getWarehouseFence().snapshotSequence();
+    long oldest = node.log.getLatest().getWarehouseWatermark().snapshotSequence();
     assertThat(node.engine.readTable(node.log.loadSnapshot(oldest), TABLE_ID))
         .isEqualTo(TestNode.createRows(11, 600));
   }
@@ -82,7 +82,7 @@ class IncrementalMaintenanceTest {
 
   @Test
   void staleRedactorThatCrashesRestoresNothing() throws IOException {
-    eraseAndRaiseFence();
+    eraseAndRaiseWatermark();
     String slotName = LogStore.getSlotName(5);
     AtomicBoolean hasPaused = new AtomicBoolean();
     List<byte[]> stubs = new ArrayList<>();
@@ -105,7 +105,7 @@ class IncrementalMaintenanceTest {
 
   @Test
   void redactionResumesAndLaterRewritesOnlyNewlyEndedFiles() throws IOException {
-    eraseAndRaiseFence();
+    eraseAndRaiseWatermark();
     List<String> written = new ArrayList<>();
     node.store.setInterceptor(
         (operation, name, call) -> {
@@ -128,18 +128,20 @@ class IncrementalMaintenanceTest {
       assertThat(rewrite.outputs().getFirst().statistics()).hasSize(sequence < 901 ? 0 : 2);
     }
     written.clear();
-    node.commitOrThrow(node.prepareChanges(new Change.RaiseFence(TABLE_ID, new Fence(905, 905))));
+    node.commitOrThrow(
+        node.prepareChanges(new Change.RaiseWatermark(TABLE_ID, new GcWatermark(905, 905))));
     LogRedactor.redact(node.log, node.summaries);
     assertThat(written).containsExactly(LogStore.getSlotName(901), LogStore.getSlotName(903));
   }
 
-  private void eraseAndRaiseFence() throws IOException {
+  private void eraseAndRaiseWatermark() throws IOException {
     node.commitOrThrow(
         node.prepareChanges(
             new Change.AlterTable(
                 FakeEngine.defineTable(TABLE_ID, "t", 2)
                     .withProperties(Map.of(TableKeys.ERASE_FIELD_ID, "1")))));
     node.commitOrThrow(node.prepareChanges(new Change.Erase(TABLE_ID, 1)));
-    node.commitOrThrow(node.prepareChanges(new Change.RaiseFence(TABLE_ID, new Fence(901, 901))));
+    node.commitOrThrow(
+        node.prepareChanges(new Change.RaiseWatermark(TABLE_ID, new GcWatermark(901, 901))));
   }
 }

@@ -60,7 +60,7 @@ class PublicationsTest {
           return call.run();
         });
     assertThat(node.collect(Duration.ZERO, false).objects()).isEmpty();
-    assertThat(node.log.getLatest().getWarehouseFence().snapshotSequence())
+    assertThat(node.log.getLatest().getWarehouseWatermark().snapshotSequence())
         .isGreaterThan(published.getSequence());
   }
 

@@ -4,12 +4,12 @@ import static io.wharf.table.testing.TestNode.TABLE_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
 import io.wharf.storage.DirectoryObjectStore;
 import io.wharf.storage.ObjectNames;
-import io.wharf.table.Change;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.table.model.Change;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.TestNode;
 import java.io.IOException;
@@ -53,21 +53,21 @@ class BoundedHistoryTest {
     Checkpointer checkpointer = new Checkpointer(node.log);
     int[] deletedCounts = new int[fileCount];
     for (int count = 1; count <= deleteCount; count++) {
-      Map<Long, DeletedSet> markers = new HashMap<>();
-      while (markers.size() < FILES_PER_DELETE) {
+      Map<Long, DeletionVector> positionDeletes = new HashMap<>();
+      while (positionDeletes.size() < FILES_PER_DELETE) {
         int index = random.nextInt(fileCount);
-        markers.computeIfAbsent(
+        positionDeletes.computeIfAbsent(
             index + 1L,
             _ ->
-                DeletedSet.of(
+                DeletionVector.of(
                     RoaringBitmap.bitmapOf(
                         (int) (deletedCounts[index]++ * 999_983L % ROWS_PER_FILE))));
       }
       node.clockMillis.addAndGet(720);
       node.commitOrThrow(
-          node.prepareChanges(new Change.WriteRows(TABLE_ID, 1, List.of(), markers)));
+          node.prepareChanges(new Change.WriteRows(TABLE_ID, 1, List.of(), positionDeletes)));
       if (count % 250 == 0) {
-        foldDeletedSets(node);
+        compactDeletionVectors(node);
         checkpointer.writeIfDue();
         node.summaries.writeIfDue();
       }
@@ -78,7 +78,7 @@ class BoundedHistoryTest {
         System.out.printf(
             "deletes %d, fence %d, collection reads %d, live heap %d MiB%n",
             count,
-            node.log.getLatest().getWarehouseFence().snapshotSequence(),
+            node.log.getLatest().getWarehouseWatermark().snapshotSequence(),
             readCount.get(),
             ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
       }
@@ -126,7 +126,7 @@ class BoundedHistoryTest {
             new Change.WriteRows(TABLE_ID, 1, files, Map.of())));
   }
 
-  private static void foldDeletedSets(TestNode node) {
+  private static void compactDeletionVectors(TestNode node) {
     String name =
         ObjectNames.create(TABLE_ID, node.log.getLatest().getSequence(), ObjectNames.Kind.PUFFIN);
     Change[] folds =

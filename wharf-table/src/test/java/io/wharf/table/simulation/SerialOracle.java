@@ -2,14 +2,14 @@ package io.wharf.table.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.table.CommitOutcome;
-import io.wharf.table.CommitRecord;
 import io.wharf.table.Environment;
-import io.wharf.table.IdempotencyKey;
 import io.wharf.table.Snapshot;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.StatementSummary;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.Row;
@@ -94,7 +94,7 @@ final class SerialOracle {
         assertThat(outcomesByKey.get(summary.idempotencyKey())).isEqualTo(committed);
       }
       acknowledgedSequence = Math.max(acknowledgedSequence, committed.sequence());
-    } else if (outcome instanceof CommitOutcome.Refused) {
+    } else if (outcome instanceof CommitOutcome.Aborted) {
       assertThat(loggedOutcomes.get(summary.id()) instanceof CommitOutcome.Committed)
           .as("a refused statement had committed")
           .isFalse();
@@ -127,7 +127,7 @@ final class SerialOracle {
       UUID id = commit.summary().id();
       assertThat(loggedOutcomes.put(id, commit.getOutcome())).as("an earlier outcome").isNull();
       if (commit.refusal() == null) {
-        assertThat(reportedOutcomes.get(id) instanceof CommitOutcome.Refused)
+        assertThat(reportedOutcomes.get(id) instanceof CommitOutcome.Aborted)
             .as("a statement committed after its refusal")
             .isFalse();
         if (commit.summary().idempotencyKey() != null) {

@@ -4,16 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.ObjectNames;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.table.Environment;
-import io.wharf.table.ErasureBatch;
-import io.wharf.table.IdempotencyKey;
 import io.wharf.table.PositionMap;
-import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Committer;
@@ -24,6 +19,11 @@ import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.Reservation;
 import io.wharf.table.simulation.SerialOracle.Step;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
@@ -84,22 +84,22 @@ final class SimulatedClient {
     boolean resubmitted = false;
     CommitOutcome outcome = null;
     for (int i = 0; i < MAX_SUBMISSIONS; i++) {
-      CommitOutcome.Refused withdrawal =
+      CommitOutcome.Aborted abortRequest =
           resubmitted && random.nextInt(4) == 0
-              ? new CommitOutcome.Refused(SqlState.LOCK_NOT_AVAILABLE, "withdrawn")
+              ? new CommitOutcome.Aborted(SqlState.LOCK_NOT_AVAILABLE, "withdrawn")
               : null;
       Submission submission =
           new Submission(
-              request, resubmitted && simulation.bug != PlantedBug.UNLOGGED_REFUSAL, withdrawal);
+              request, resubmitted && simulation.bug != PlantedBug.UNLOGGED_REFUSAL, abortRequest);
       outcome =
-          withdrawal != null && simulation.bug == PlantedBug.UNLOGGED_REFUSAL
-              ? withdrawal
+          abortRequest != null && simulation.bug == PlantedBug.UNLOGGED_REFUSAL
+              ? abortRequest
               : simulation.pickNode().submit(submission, simulation.drawCommitTimeout());
       simulation.count(
-          outcome instanceof CommitOutcome.Refused refused
+          outcome instanceof CommitOutcome.Aborted refused
               ? refused.sqlState().name()
               : outcome.getClass().getSimpleName());
-      if (outcome instanceof CommitOutcome.Committed || outcome instanceof CommitOutcome.Refused) {
+      if (outcome instanceof CommitOutcome.Committed || outcome instanceof CommitOutcome.Aborted) {
         break;
       }
       resubmitted |= outcome instanceof CommitOutcome.Unknown;
@@ -154,7 +154,7 @@ final class SimulatedClient {
               ? new IdempotencyKey("job" + random.nextInt(2), "digest", false)
               : null;
       if (commit(transaction.toRequest("TEST", random.nextInt(100), key))
-          instanceof CommitOutcome.Refused refused) {
+          instanceof CommitOutcome.Aborted refused) {
         throw refused.toException();
       }
     } catch (WharfException e) {
@@ -217,7 +217,7 @@ final class SimulatedClient {
             new PositionMap.Input(
                 input.file().id(),
                 input.file().rowCount(),
-                DeletionVectors.read(simulation.store, input.deleted())));
+                PuffinFiles.read(simulation.store, input.deleted())));
       }
       PositionMap map =
           PositionMap.ofOrder(
@@ -230,7 +230,7 @@ final class SimulatedClient {
     Snapshot claimed =
         simulation.bug == PlantedBug.NO_TRANSLATION ? getFreshSnapshot(node) : snapshot;
     CommitOutcome outcome = commit(simulation.createRequest(claimed, rewrite));
-    if (outcome instanceof CommitOutcome.Refused refused) {
+    if (outcome instanceof CommitOutcome.Aborted refused) {
       if (refused.sqlState() != SqlState.SERIALIZATION_FAILURE) {
         throw refused.toException();
       }
@@ -246,7 +246,7 @@ final class SimulatedClient {
     for (FileVersion file : snapshot.findTable(tableId).getFiles()) {
       if (file.deleted().cardinality() > 0) {
         if (commit(simulation.createRequest(snapshot, node.engine.fold(snapshot, tableId, file)))
-            instanceof CommitOutcome.Refused refused) {
+            instanceof CommitOutcome.Aborted refused) {
           throw refused.toException();
         }
         return;
@@ -259,7 +259,7 @@ final class SimulatedClient {
       return;
     }
     GarbageCollector collector =
-        simulation.bug == PlantedBug.NO_FENCE
+        simulation.bug == PlantedBug.NO_WATERMARK
             ? createUnfencedCollector(node)
             : new GarbageCollector(
                 node.log,
@@ -277,11 +277,13 @@ final class SimulatedClient {
                 });
     // The retention of an unfenced collector keeps all history, so only prepared files are at risk.
     int retentionHours =
-        simulation.bug == PlantedBug.NO_FENCE ? 10_000 : List.of(0, 6, 30).get(random.nextInt(3));
+        simulation.bug == PlantedBug.NO_WATERMARK
+            ? 10_000
+            : List.of(0, 6, 30).get(random.nextInt(3));
     Duration retention = Duration.ofHours(retentionHours);
     OptionalLong scope = random.nextInt(3) == 0 ? OptionalLong.of(tableId) : OptionalLong.empty();
     try {
-      if (simulation.bug != PlantedBug.NO_FENCE && random.nextInt(3) == 0) {
+      if (simulation.bug != PlantedBug.NO_WATERMARK && random.nextInt(3) == 0) {
         purge(node, tableId, collector);
       }
       if (!collector.collect(scope, retention, false).objects().isEmpty()) {
@@ -340,13 +342,15 @@ final class SimulatedClient {
         request -> committer.commit(List.of(new Submission(request, false, null))));
   }
 
-  /** A failure must be injected, or the result of a fence that has passed {@code startSequence}. */
+  /**
+   * A failure must be injected, or the result of a watermark that has passed {@code startSequence}.
+   */
   private void checkFailure(WharfException failure, long startSequence) {
     boolean isFenced =
         SerialOracle.TABLE_IDS.stream()
             .anyMatch(
                 tableId ->
-                    oracle.getLatest().getFence(tableId).statementSequence() > startSequence);
+                    oracle.getLatest().getWatermark(tableId).statementSequence() > startSequence);
     boolean isExpected =
         switch (failure.getSqlState()) {
           case IO_ERROR -> failure.getMessage().contains("injected") || isFenced;

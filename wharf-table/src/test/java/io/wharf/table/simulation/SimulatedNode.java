@@ -1,12 +1,12 @@
 package io.wharf.table.simulation;
 
-import io.wharf.table.CommitOutcome;
 import io.wharf.table.Environment;
 import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
 import io.wharf.table.commit.Validator;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.InterceptingStore;
 import io.wharf.table.testing.InterceptingStore.Call;

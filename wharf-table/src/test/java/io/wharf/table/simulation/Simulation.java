@@ -3,23 +3,23 @@ package io.wharf.table.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.TableKeys;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.FileVersion;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Environment;
-import io.wharf.table.Reservation;
 import io.wharf.table.Snapshot;
-import io.wharf.table.StatementSummary;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.StoredMaintenance.LogSummary;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.StatementSummary;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.InterceptingStore;
 import io.wharf.table.testing.InterceptingStore.Call;
@@ -204,7 +204,7 @@ final class Simulation {
     SimulatedNode node = new SimulatedNode(this);
     Snapshot latest = node.log.getLatest();
     assertThat(latest.getSequence()).isEqualTo(oracle.getLatest().getSequence());
-    long oldestSequence = Math.max(1, latest.getWarehouseFence().snapshotSequence());
+    long oldestSequence = Math.max(1, latest.getWarehouseWatermark().snapshotSequence());
     FakeEngine engine = new FakeEngine(new Environment(objects, random, () -> 0, Runnable::run), 0);
     List<Snapshot> snapshots = new ArrayList<>(List.of(node.log.loadSnapshot(oldestSequence)));
     node.log
@@ -213,7 +213,7 @@ final class Simulation {
             snapshots.getFirst(), latest.getSequence(), entry -> snapshots.add(entry.snapshot()));
     for (Snapshot snapshot : snapshots) {
       for (long tableId : SerialOracle.TABLE_IDS) {
-        if (snapshot.getSequence() >= latest.getFence(tableId).snapshotSequence()) {
+        if (snapshot.getSequence() >= latest.getWatermark(tableId).snapshotSequence()) {
           oracle.checkRows(snapshot.getSequence(), tableId, engine.readTable(snapshot, tableId));
         }
       }
@@ -250,7 +250,7 @@ final class Simulation {
         && lastSequence
             >= oracle
                 .getLatest()
-                .getFence(ObjectNames.parse(objectName).tableId())
+                .getWatermark(ObjectNames.parse(objectName).tableId())
                 .snapshotSequence();
   }
 

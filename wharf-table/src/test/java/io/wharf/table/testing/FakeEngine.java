@@ -3,19 +3,19 @@ package io.wharf.table.testing;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
-import io.wharf.storage.DataFile;
-import io.wharf.storage.DeletedSet;
-import io.wharf.storage.DeletionVectorReference;
-import io.wharf.storage.DeletionVectors;
-import io.wharf.storage.FileVersion;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.ObjectNames;
-import io.wharf.table.Change;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.table.Environment;
 import io.wharf.table.PositionMap;
-import io.wharf.table.ScanRead;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.PredicateEvaluator;
-import io.wharf.type.ColumnStatistics;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -41,11 +41,11 @@ public final class FakeEngine implements PredicateEvaluator {
   public record Effects(List<ScanRead> reads, List<Change> changes) {}
 
   private final Environment environment;
-  private final int maxInlineMarkers;
+  private final int maxInlineDeletes;
 
-  public FakeEngine(Environment environment, int maxInlineMarkers) {
+  public FakeEngine(Environment environment, int maxInlineDeletes) {
     this.environment = environment;
-    this.maxInlineMarkers = maxInlineMarkers;
+    this.maxInlineDeletes = maxInlineDeletes;
   }
 
   public static TableDefinition defineTable(long tableId, String name, int schemaVersion) {
@@ -201,29 +201,29 @@ public final class FakeEngine implements PredicateEvaluator {
         writePositions(snapshot, tableId, marked));
   }
 
-  private Map<Long, DeletedSet> writePositions(
+  private Map<Long, DeletionVector> writePositions(
       Snapshot snapshot, long tableId, List<LocatedRow> rows) {
     Map<Long, RoaringBitmap> bitmaps = new TreeMap<>();
     rows.forEach(
         row -> bitmaps.computeIfAbsent(row.fileId(), _ -> new RoaringBitmap()).add(row.position()));
-    Map<Long, DeletedSet> sets = new HashMap<>();
+    Map<Long, DeletionVector> sets = new HashMap<>();
     bitmaps.forEach(
         (fileId, bitmap) ->
             sets.put(
                 fileId,
-                bitmap.getCardinality() <= maxInlineMarkers
-                    ? DeletedSet.of(bitmap)
-                    : DeletedSet.of(writeVector(snapshot, tableId, bitmap))));
+                bitmap.getCardinality() <= maxInlineDeletes
+                    ? DeletionVector.of(bitmap)
+                    : DeletionVector.of(writeVector(snapshot, tableId, bitmap))));
     return sets;
   }
 
   private DeletionVectorReference writeVector(
       Snapshot snapshot, long tableId, RoaringBitmap positions) {
     try {
-      return DeletionVectors.write(
+      return PuffinFiles.write(
               environment.store(),
               createName(snapshot, tableId, ObjectNames.Kind.PUFFIN),
-              List.of(new DeletionVectors.Entry("data", positions)))
+              List.of(new PuffinFiles.Entry("data", positions)))
           .getFirst();
     } catch (IOException e) {
       throw WharfException.from(e);
@@ -251,7 +251,7 @@ public final class FakeEngine implements PredicateEvaluator {
 
   private RoaringBitmap readDeleted(FileVersion file) {
     try {
-      return DeletionVectors.read(environment.store(), file.deleted());
+      return PuffinFiles.read(environment.store(), file.deleted());
     } catch (IOException e) {
       throw WharfException.from(e);
     }

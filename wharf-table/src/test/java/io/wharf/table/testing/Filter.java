@@ -1,8 +1,8 @@
 package io.wharf.table.testing;
 
-import io.wharf.storage.DeletedSet;
-import io.wharf.table.ScanRead;
-import io.wharf.type.Domain;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.model.ScanRead;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.nio.ByteBuffer;
@@ -35,7 +35,7 @@ public record Filter(int fieldId, long low, long high) {
             Type.BIGINT, List.of(Domain.Range.between(Value.of(low), Value.of(high))), false));
   }
 
-  public ScanRead toRead(long tableId, boolean covered, Map<Long, DeletedSet> unchanged) {
+  public ScanRead toRead(long tableId, boolean covered, Map<Long, DeletionVector> unchanged) {
     byte[] predicate = ByteBuffer.allocate(20).putInt(fieldId).putLong(low).putLong(high).array();
     return new ScanRead(tableId, 1, toDomains(), predicate, List.of(), covered, unchanged);
   }

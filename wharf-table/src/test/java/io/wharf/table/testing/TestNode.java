@@ -8,8 +8,6 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.Change;
-import io.wharf.table.CommitOutcome;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -22,6 +20,8 @@ import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -39,7 +39,7 @@ public final class TestNode {
   public static final long TABLE_ID = 7;
   public static final int SEGMENT_ENTRIES = 16;
 
-  private static final int MAX_INLINE_MARKERS = 1000;
+  private static final int MAX_INLINE_POSITION_DELETES = 1000;
   private static final int MAX_COMMIT_ROUNDS = 10;
 
   public final InterceptingStore store;
@@ -65,7 +65,7 @@ public final class TestNode {
     log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
     summaries = new LogSummaries(log, SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, this::commitOrThrow);
-    engine = new FakeEngine(environment, MAX_INLINE_MARKERS);
+    engine = new FakeEngine(environment, MAX_INLINE_POSITION_DELETES);
     validator =
         new Validator(
             log,
@@ -199,7 +199,7 @@ public final class TestNode {
   public static void assertRefused(CommitOutcome outcome, SqlState expected) {
     assertThat(outcome)
         .isInstanceOfSatisfying(
-            CommitOutcome.Refused.class,
+            CommitOutcome.Aborted.class,
             refused -> assertThat(refused.sqlState()).isEqualTo(expected));
   }
 

@@ -15,7 +15,7 @@ import io.wharf.table.backup.Restore;
 import io.wharf.table.backup.Verifier;
 import io.wharf.table.gc.RetainedObjects;
 import io.wharf.table.log.CommitLog;
-import io.wharf.table.log.Damage;
+import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,8 +107,8 @@ class BackupTest {
     String expectedTotals = client.query(totalsQuery);
     client.execute("DELETE FROM shipments WHERE customer = 3");
     Files.delete(adoptedFile);
-    assertThat(Verifier.verify(source, false).damages())
-        .containsExactly(new Damage(adoptedFile.toString(), "missing"));
+    assertThat(Verifier.verify(source, false).corruptions())
+        .containsExactly(new Corruption(adoptedFile.toString(), "missing"));
 
     assertThatThrownBy(() -> Restore.run(backup, restored, null, false))
         .hasMessageContaining("[names, shipments, tokens]")
@@ -127,7 +127,7 @@ class BackupTest {
       SqlClient auditor = copy.connect(0, "user=auditor&password=correct");
       assertThat(auditor.queryLong("SELECT count(*) FROM names")).isEqualTo(2);
       assertThat(auditor.tryExecute("SELECT * FROM tokens")).isEqualTo("42501");
-      assertThat(Verifier.verify(restored, true).damages()).isEmpty();
+      assertThat(Verifier.verify(restored, true).corruptions()).isEmpty();
 
       copyClient.execute("OPTIMIZE shipments PURGE", "VACUUM");
       assertThat(
@@ -136,7 +136,7 @@ class BackupTest {
           .isEqualTo("purged");
       StoreAudit.assertCollectionLeavesReachableSet(copyClient, restored);
       assertThat(copyClient.query(totalsQuery)).isEqualTo(expectedTotals);
-      assertThat(Verifier.verify(restored, true).damages()).isEmpty();
+      assertThat(Verifier.verify(restored, true).corruptions()).isEmpty();
       copy.reset();
     }
   }
@@ -193,12 +193,12 @@ class BackupTest {
     assertThat(snapshot.findTable("public", "shipments").getLiveRowCount())
         .isEqualTo(client.queryLong("SELECT count(*) FROM shipments"));
     Verifier.Report report = Verifier.verify(backup, true);
-    assertThat(report.damages()).isEmpty();
+    assertThat(report.corruptions()).isEmpty();
     assertThat(backup.list("data/")).hasSize(report.objectCount());
 
     hasCollected.set(false);
     client.execute("INSERT INTO shipments VALUES (0, 1)");
-    assertThat(Verifier.verify(racingSource, true).damages()).isEmpty();
+    assertThat(Verifier.verify(racingSource, true).corruptions()).isEmpty();
   }
 
   @Test
@@ -258,7 +258,7 @@ class BackupTest {
         copy.putIfAbsent(object.name(), source.getExisting(object.name()));
       }
     }
-    assertThat(Verifier.verify(copy, true).damages()).isEmpty();
+    assertThat(Verifier.verify(copy, true).corruptions()).isEmpty();
     List<String> names = listCommittedNames(copy);
     assertThat(names)
         .map(name -> name.substring(name.indexOf('.')))
@@ -270,18 +270,18 @@ class BackupTest {
       byte[] corrupt = content.clone();
       corrupt[Math.min(content.length / 2, 5000)] ^= 1;
       copy.put(name, List.of(ByteBuffer.wrap(corrupt)));
-      assertThat(listDamagedNames(copy)).containsExactly(name);
+      assertThat(listCorruptNames(copy)).containsExactly(name);
       copy.put(name, List.of(ByteBuffer.wrap(content)));
     }
 
     for (String name : names) {
       copy.delete(name);
     }
-    assertThat(listDamagedNames(copy)).containsExactlyElementsOf(names);
+    assertThat(listCorruptNames(copy)).containsExactlyElementsOf(names);
     assertThatThrownBy(() -> Backup.run(copy, backup, false)).hasMessageContaining(": missing");
     String slotName = LogStore.getSlotName(StoreAudit.openLog(copy).getLatest().getSequence() - 1);
     copy.delete(slotName);
-    assertThat(listDamagedNames(copy)).contains(slotName);
+    assertThat(listCorruptNames(copy)).contains(slotName);
     assertThatThrownBy(() -> Backup.run(copy, backup, false)).hasMessageContaining(slotName);
   }
 
@@ -304,15 +304,15 @@ class BackupTest {
     RetainedObjects.visitHistory(
         log,
         latest,
-        latest.getWarehouseFence().snapshotSequence(),
+        latest.getWarehouseWatermark().snapshotSequence(),
         latest.getSequence(),
         names::add);
     return listNames(store, "data/").stream().filter(names::contains).toList();
   }
 
-  private static List<String> listDamagedNames(ObjectStore store) throws IOException {
-    return Verifier.verify(store, true).damages().stream()
-        .map(Damage::objectName)
+  private static List<String> listCorruptNames(ObjectStore store) throws IOException {
+    return Verifier.verify(store, true).corruptions().stream()
+        .map(Corruption::objectName)
         .filter(name -> !name.equals("log/"))
         .toList();
   }

@@ -23,7 +23,7 @@ final class StoreAudit {
   static void assertCollectionLeavesReachableSet(SqlClient client, ObjectStore store)
       throws IOException {
     CommitLog log = openLog(store);
-    // A reservation holds back the fence, and is released in the background.
+    // A reservation holds back the watermark, and is released in the background.
     Concurrency.waitUntil(
         "no reservation is live", () -> readToTail(log).getReservations().isEmpty());
     client.execute("VACUUM RETAIN '0 seconds'");

@@ -44,16 +44,16 @@ class StoreRelayTest {
   @Test
   void fileWriteInFlightIsRelayed(@TempDir Path directory) throws IOException {
     CompletableFuture<Void> healed = new CompletableFuture<>();
-    AtomicReference<String> cutOffNode = new AtomicReference<>();
+    AtomicReference<String> partitionedNode = new AtomicReference<>();
     try (InProcessCluster cluster = new InProcessCluster(directory, 400 << 20, 64 << 20)) {
       SqlClient client = cluster.connect(0);
       client.execute("CREATE TABLE t (id integer)");
       cluster.setInterceptor(
           call -> {
             if (call.writes(".parquet")) {
-              cutOffNode.compareAndSet(null, call.nodeName());
+              partitionedNode.compareAndSet(null, call.nodeName());
             }
-            if (call.nodeName().equals(cutOffNode.get())) {
+            if (call.nodeName().equals(partitionedNode.get())) {
               healed.join();
             }
             return call.action().call();
@@ -61,7 +61,7 @@ class StoreRelayTest {
 
       client.execute("INSERT INTO t VALUES (7)");
 
-      assertThat(cutOffNode).hasValue("coordinator-0");
+      assertThat(partitionedNode).hasValue("coordinator-0");
       assertThat(cluster.connect(1).query("SELECT id FROM t")).isEqualTo("7");
     } finally {
       healed.complete(null);

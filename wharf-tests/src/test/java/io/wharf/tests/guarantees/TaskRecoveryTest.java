@@ -183,7 +183,7 @@ class TaskRecoveryTest extends InProcessClusterTest {
   }
 
   @Test
-  void deletedSetsAreFoldedWhileRewriteIsStalled() {
+  void deletionVectorsAreCompactedWhileRewriteIsStalled() {
     Pause pause = cluster.pauseNextCall(call -> call.writes(".map"));
     first.execute("CREATE TABLE other AS SELECT 1 AS id", "INSERT INTO other VALUES (2)");
     pause.awaitCall();

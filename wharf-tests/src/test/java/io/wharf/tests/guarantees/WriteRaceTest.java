@@ -178,7 +178,7 @@ class WriteRaceTest extends InProcessClusterTest {
         "SELECT count(*), sum(v) FROM t", delete.join().equals(SUCCESS) ? "9 20" : "10 20");
   }
 
-  /** F6. A source of 20,000 rows makes the MERGE reserve, which holds back the fence. */
+  /** F6. A source of 20,000 rows makes the MERGE reserve, which holds back the watermark. */
   @ParameterizedTest
   @CsvSource({"100,72000,0", "20000,00000,20000"})
   void collectionRefusesPreparedMergeOrKeepsItsFiles(

@@ -1,0 +1,134 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.RenewReservations;
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Transport;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Reservation;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs, renews and expires reservations. Renewals are not logged: every coordinator hears them, and
+ * releases a reservation that it has not heard of for {@link #EXPIRY_TICKS} ticks.
+ */
+final class PredicateLockManager {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  private static final int EXPIRY_TICKS = 10;
+
+  private final CommitLog log;
+  private final Transport transport;
+  private final Clock clock;
+  private final LogFollower follower;
+  private final CommitRouter router;
+  private final ReservationWaiters waiters;
+  private final Set<UUID> renewedOwnerIds = ConcurrentHashMap.newKeySet();
+
+  /** The owners that were active since the last tick, which may have missed a short statement. */
+  private final Set<UUID> recentOwnerIds = ConcurrentHashMap.newKeySet();
+
+  private final Map<UUID, Integer> ticksSinceRenewal = new ConcurrentHashMap<>();
+
+  PredicateLockManager(
+      CommitLog log,
+      CommitRuntime runtime,
+      LogFollower follower,
+      CommitRouter router,
+      ReservationWaiters waiters) {
+    this.log = log;
+    this.transport = runtime.transport();
+    this.clock = runtime.clock();
+    this.follower = follower;
+    this.router = router;
+    this.waiters = waiters;
+  }
+
+  ReservationLease reserve(
+      Reservation reservation, Duration lockTimeout, Runnable cancellationCheck) {
+    UUID ownerId = reservation.ownerId();
+    setRenewed(ownerId, true);
+    try {
+      router.commit(
+          CommitRequest.of(
+              log.getLatest().getSequence(), "RESERVE", new Change.Reserve(reservation)));
+      Deadline deadline = Deadline.after(clock, lockTimeout);
+      // The overlap is only probable, so a timeout is no error: the commit checks rows.
+      UUID predecessorId = findPredecessor(reservation);
+      while (predecessorId != null
+          && waiters.awaitEnd(predecessorId, deadline, cancellationCheck)) {
+        predecessorId = findPredecessor(reservation);
+      }
+      return new ReservationLease(this, ownerId);
+    } catch (WharfException e) {
+      release(ownerId);
+      throw e.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+          ? new WharfException(SqlState.IO_ERROR, "cannot log a reservation: " + e.getMessage(), e)
+          : e;
+    }
+  }
+
+  void setRenewed(UUID ownerId, boolean renewed) {
+    if (renewed) {
+      renewedOwnerIds.add(ownerId);
+    } else if (renewedOwnerIds.remove(ownerId)) {
+      recentOwnerIds.add(ownerId);
+    }
+  }
+
+  void release(UUID ownerId) {
+    renewedOwnerIds.remove(ownerId);
+    router.releaseReservation(ownerId);
+  }
+
+  Acknowledgement handleRenewal(RenewReservations renewal) {
+    renewal.ownerIds().forEach(ticksSinceRenewal::remove);
+    return Acknowledgement.INSTANCE;
+  }
+
+  void renewAndExpire() {
+    Snapshot known = log.getLatest();
+    Set<UUID> activeOwnerIds = new HashSet<>(recentOwnerIds);
+    recentOwnerIds.removeAll(activeOwnerIds);
+    activeOwnerIds.addAll(renewedOwnerIds);
+    RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
+    if (!renewal.ownerIds().isEmpty()) {
+      handleRenewal(renewal);
+      follower.getPeers(known).forEach(peer -> transport.notify(NodeAddress.parse(peer), renewal));
+    }
+    Set<UUID> liveOwnerIds =
+        known.getReservations().stream().map(Reservation::ownerId).collect(Collectors.toSet());
+    ticksSinceRenewal.keySet().retainAll(liveOwnerIds);
+    for (UUID ownerId : liveOwnerIds) {
+      if (ticksSinceRenewal.merge(ownerId, 1, Integer::sum) % EXPIRY_TICKS == 0) {
+        release(ownerId);
+      }
+    }
+  }
+
+  /** Returns the owner of the youngest older reservation on the same keys, or null if none. */
+  private @Nullable UUID findPredecessor(Reservation reservation) {
+    boolean isOlder = false;
+    for (Reservation other : log.getLatest().getReservations().reversed()) {
+      if (isOlder && reservation.shouldQueueBehind(other)) {
+        return other.ownerId();
+      }
+      isOlder |= other.ownerId().equals(reservation.ownerId());
+    }
+    return null;
+  }
+}

@@ -1,0 +1,116 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.Clock;
+import io.wharf.table.Snapshot;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Coordinators;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Proves that the local log holds every acknowledged commit (P1): either all coordinators report
+ * their highest sequence, or a probe of the store, made here or by a peer, finds the next slot
+ * absent. Each later proof is a hedge for the earlier ones.
+ */
+final class ReadBarrier {
+  private static final long PEER_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10_000);
+
+  private final CommitLog log;
+  private final LogFollower follower;
+  private final Clock clock;
+  private final RequestCoalescer peerReports = new RequestCoalescer(this::collectPeerReports);
+  private final RequestCoalescer peerProbes = new RequestCoalescer(this::probeThroughPeers);
+
+  ReadBarrier(CommitLog log, LogFollower follower, Clock clock) {
+    this.clock = clock;
+    this.log = log;
+    this.follower = follower;
+  }
+
+  Snapshot getFreshSnapshot() {
+    Snapshot snapshot = catchUpWithLog();
+    // No proof asks a node that has left the list. Unless a listed one also has this snapshot, a
+    // later read could miss a commit that this one returns.
+    if (!snapshot.getCoordinators().active().contains(follower.getAddress())
+        && !awaitProof(new ArrayList<>(), peerProbes.requestRound(), PROOF_TIMEOUT_NANOS)) {
+      throw WharfException.format(
+          SqlState.CANNOT_CONNECT_NOW,
+          "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
+          follower.getAddress(),
+          follower.getPeers(snapshot),
+          snapshot.getSequence());
+    }
+    return snapshot;
+  }
+
+  private Snapshot catchUpWithLog() {
+    Snapshot known = log.getLatest();
+    List<String> peers = follower.getPeers(known);
+    List<CompletableFuture<Void>> proofs = new ArrayList<>();
+    boolean isListSettled = known.getCoordinators().proposed().isEmpty();
+    if (isListSettled && peers.isEmpty()) {
+      return known;
+    }
+    boolean asksPeersFirst = isListSettled && peers.stream().allMatch(follower::isResponsive);
+    if (asksPeersFirst && awaitProof(proofs, peerReports.requestRound(), PEER_HEDGE_NANOS)) {
+      return log.getLatest();
+    }
+    if (awaitProof(proofs, follower.probeStore(), STORE_HEDGE_NANOS)) {
+      return log.getLatest();
+    }
+    proofs.add(peerReports.requestRound());
+    if (awaitProof(proofs, peerProbes.requestRound(), PROOF_TIMEOUT_NANOS)) {
+      return log.getLatest();
+    }
+    throw WharfException.format(
+        SqlState.CANNOT_CONNECT_NOW,
+        "coordinator %s cannot learn the newest snapshot from the object store or from coordinators %s%s; its last known version is %d",
+        follower.getAddress(),
+        peers,
+        proofs.stream()
+            .filter(CompletableFuture::isCompletedExceptionally)
+            .map(proof -> WharfException.from(proof.exceptionNow()).getMessage())
+            .distinct()
+            .collect(Collectors.joining("; ", " (", ")")),
+        log.getLatest().getSequence());
+  }
+
+  private boolean awaitProof(
+      List<CompletableFuture<Void>> proofs, CompletableFuture<Void> added, long timeoutNanos) {
+    proofs.add(added);
+    CompletableFuture<Void> first = proofs.size() == 1 ? added : Futures.anySuccess(proofs);
+    return clock.awaitCompletion(first, timeoutNanos) && !first.isCompletedExceptionally();
+  }
+
+  /** The reports prove freshness only if the coordinator list is the same after catching up. */
+  private CompletableFuture<Void> collectPeerReports() {
+    Snapshot known = log.getLatest();
+    return CompletableFuture.allOf(
+            follower.getPeers(known).stream()
+                .map(follower::catchUpWith)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              Coordinators coordinators = log.getLatest().getCoordinators();
+              if (!coordinators.proposed().isEmpty()
+                  || !coordinators.equals(known.getCoordinators())) {
+                throw new WharfException(
+                    SqlState.CANNOT_CONNECT_NOW, "the coordinator list is changing");
+              }
+            });
+  }
+
+  private CompletableFuture<Void> probeThroughPeers() {
+    List<String> peers = follower.getPeers(log.getLatest());
+    return peers.isEmpty()
+        ? follower.probeStore()
+        : Futures.anySuccess(peers.stream().map(peer -> follower.fetchTail(peer, true)).toList());
+  }
+}

@@ -1,0 +1,137 @@
+package io.wharf.coordinator.commit;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.coordinator.simulation.EventLoop;
+import io.wharf.coordinator.simulation.SimulatedNetwork;
+import io.wharf.error.Completions;
+import io.wharf.error.SqlState;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.LogStore;
+import io.wharf.table.model.Change;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Fixes the interleavings that seeds seldom reach. */
+class ReadBarrierTest {
+  private static final NodeAddress FIRST = new NodeAddress("coordinator", 1);
+  private static final NodeAddress SECOND = new NodeAddress("coordinator", 2);
+  private static final NodeAddress THIRD = new NodeAddress("coordinator", 3);
+  private static final long STEP_NANOS = SECONDS.toNanos(5);
+
+  private final EventLoop loop = new EventLoop(0);
+  private final SimulatedNetwork network = new SimulatedNetwork(loop);
+  private final ObjectStore store = new MemoryObjectStore();
+
+  @Test
+  void refusesReportsOfOldListAfterChange() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator first = startNode(FIRST, List.of(FIRST, SECOND));
+          SimulatedCoordinator second = startNode(SECOND, List.of(FIRST, SECOND));
+          first.process.pause(2 * STEP_NANOS);
+          network.addPartition((_, receiver) -> receiver.equals(FIRST), 2 * STEP_NANOS);
+          SimulatedCoordinator third = startNode(THIRD, List.of(FIRST, SECOND, THIRD));
+          isolateNode(THIRD);
+          first.store.outageEndNanos = Long.MAX_VALUE;
+          second.store.outageEndNanos = Long.MAX_VALUE;
+          CompletableFuture<?> commit = startTableCreation(third);
+          loop.runFor(STEP_NANOS);
+          assertThat(commit).isCompleted();
+
+          assertReadIsRefused(first, "the coordinator list is changing");
+        });
+  }
+
+  @Test
+  void removedCoordinatorReadsOnlyWhatListedOneConfirms() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator removed = startNode(FIRST, List.of(FIRST));
+          startNode(SECOND, List.of(SECOND));
+          assertThat(readSnapshot(removed)).isCompleted();
+
+          isolateNode(SECOND);
+
+          assertReadIsRefused(removed, "was removed from the coordinator list");
+        });
+  }
+
+  @Test
+  void durableCommitWithUnknownOutcomeBecomesVisibleWithoutAnotherWrite() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
+          String slotName =
+              LogStore.getSlotName(node.service.getLastKnownSnapshot().getSequence() + 1);
+          CompletableFuture<?> commit = startTableCreation(node);
+          assertThat(loop.runUntil(() -> hasObject(slotName), STEP_NANOS)).isTrue();
+          node.store.outageEndNanos = loop.getNanos() + 3 * STEP_NANOS;
+
+          loop.runFor(4 * STEP_NANOS);
+
+          assertThat(commit.exceptionNow())
+              .hasFieldOrPropertyWithValue("sqlState", SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+          assertThat(readSnapshot(node).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+        });
+  }
+
+  private boolean hasObject(String name) {
+    try {
+      return store.get(name) != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static CompletableFuture<?> startTableCreation(SimulatedCoordinator node) {
+    CommitRequest request =
+        CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE));
+    return CompletableFuture.runAsync(
+        () -> node.service.commit(request, Duration.ZERO), node.process);
+  }
+
+  private SimulatedCoordinator startNode(NodeAddress address, List<NodeAddress> list) {
+    SimulatedCoordinator node =
+        new SimulatedCoordinator(
+            loop,
+            network.startProcess(address),
+            store,
+            new CommitOracle(loop),
+            CommitBug.NONE,
+            () -> 0);
+    node.process.execute(() -> node.start(list, _ -> false));
+    loop.runFor(STEP_NANOS);
+    return node;
+  }
+
+  private void isolateNode(NodeAddress address) {
+    network.addPartition(
+        (sender, receiver) -> sender.equals(address) || receiver.equals(address),
+        MINUTES.toNanos(10));
+  }
+
+  private CompletableFuture<Snapshot> readSnapshot(SimulatedCoordinator node) {
+    CompletableFuture<Snapshot> read =
+        CompletableFuture.supplyAsync(node.service::getFreshSnapshot, node.process);
+    assertThat(loop.runUntil(read::isDone, MINUTES.toNanos(1))).isTrue();
+    return read;
+  }
+
+  private void assertReadIsRefused(SimulatedCoordinator node, String reason) {
+    assertThatThrownBy(() -> Completions.join(readSnapshot(node)))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW)
+        .hasMessageContaining(reason);
+  }
+}

@@ -1,0 +1,58 @@
+package io.wharf.exec.morsel;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The CPU time that one statement has used on a node, which determines its queue level.
+ * Thread-safe.
+ */
+public final class CpuAccount {
+  /** The user of maintenance and validation. No role has this name. */
+  public static final String SYSTEM_USER = "";
+
+  static final int LEVEL_COUNT = 4;
+
+  private static final long[] LEVEL_LIMIT_NANOS = {80_000_000L, 500_000_000L, 3_000_000_000L};
+  private static final int FIRST_BACKGROUND_LEVEL = 2;
+
+  /** The threads that are blocked or preempted in a job of this account. */
+  final AtomicInteger suspendedThreadCount = new AtomicInteger();
+
+  private final String userName;
+  private volatile int firstLevel;
+  private final AtomicLong usedNanos = new AtomicLong();
+
+  public CpuAccount(String userName, Priority priority) {
+    this.userName = userName;
+    firstLevel = priority == Priority.INTERACTIVE ? 0 : FIRST_BACKGROUND_LEVEL;
+  }
+
+  String getUserName() {
+    return userName;
+  }
+
+  /** Moves a short statement to the first level of the long lane. */
+  public void demote() {
+    firstLevel = Math.max(getLevel(), 1);
+  }
+
+  /** Returns whether the statement has used more CPU time than a short one, whatever its level. */
+  public boolean isLong() {
+    return usedNanos.get() >= LEVEL_LIMIT_NANOS[0];
+  }
+
+  public void charge(long nanos) {
+    usedNanos.addAndGet(nanos);
+  }
+
+  /** Returns 0 for a short statement. The level never decreases. */
+  public int getLevel() {
+    long nanos = usedNanos.get();
+    int level = firstLevel;
+    while (level < LEVEL_LIMIT_NANOS.length && nanos >= LEVEL_LIMIT_NANOS[level]) {
+      level++;
+    }
+    return level;
+  }
+}

@@ -1,0 +1,455 @@
+package io.wharf.exec.morsel;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.memory.HeapGuard;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's CPU pool. Thread-safe.
+ *
+ * <p>Jobs of short statements and of long ones have separate slots, so a short query never waits
+ * for a long job, not even for one that is slow to reach {@link #yieldIfPreempted}. While short
+ * statements arrive beside long jobs, those get fewer slots, which leaves cores for the network
+ * threads, the JIT compiler and the short statements themselves. Each lane is shared fairly among
+ * users.
+ *
+ * <p>Invariant: at most {@code slotCount} threads of each lane compute at a time. A thread that
+ * blocks ({@link #callBlocking}) or is preempted passes its slot to another thread and queues to
+ * get one back.
+ */
+public final class MorselScheduler implements AutoCloseable {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final long TIME_SLICE_NANOS = 500_000;
+
+  /**
+   * Network threads, and other nodes on the machine, wake up to find every core busy. The kernel
+   * lets them wait for up to 4 ms each time, unless long jobs yield.
+   */
+  private static final long KERNEL_YIELD_INTERVAL_NANOS = 200_000;
+
+  /** After this time the queue chooses again, which may cost a thread switch. */
+  private static final long MAX_SLICE_NANOS = 4_000_000;
+
+  private static final long MAX_CHARGE_NANOS = 10_000_000;
+  private static final long CONTENTION_NANOS = 300_000_000;
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long STACK_BYTES = 8L << 20;
+  private static final int MAX_PREEMPTED_THREADS_PER_SLOT = 4;
+
+  private final int slotCount;
+  private final int contendedSlotCount;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Lane shortLane = new Lane();
+  private final Lane longLane = new Lane();
+  private final ArrayDeque<PoolThread> idleThreads = new ArrayDeque<>();
+
+  private int nextThreadId;
+  private volatile long contentionEndNanos = System.nanoTime();
+
+  /** The last one that ended beside long jobs; null before the first. */
+  private volatile @Nullable ShortStatement lastShortStatement;
+
+  private volatile boolean closed;
+
+  private record Job(CpuAccount account, Runnable action) {}
+
+  /** {@code thread} is null unless the job has started and is suspended. */
+  private record Entry(Job job, int level, @Nullable PoolThread thread) {}
+
+  private record ShortStatement(UUID id, long endNanos) {}
+
+  /** Changed only under the lock. */
+  private static final class Lane {
+    final FairShareQueue<Entry> queue = new FairShareQueue<>();
+    final AtomicInteger runningCount = new AtomicInteger();
+    volatile boolean hasEntries;
+  }
+
+  /**
+   * Creates a pool whose long jobs have {@code contendedSlotCount} slots beside short statements.
+   */
+  public MorselScheduler(int slotCount, int contendedSlotCount) {
+    if (slotCount < 1 || contendedSlotCount < 1) {
+      throw new IllegalArgumentException(
+          "slotCount (%d) and contendedSlotCount (%d) must be positive"
+              .formatted(slotCount, contendedSlotCount));
+    }
+    this.slotCount = slotCount;
+    this.contendedSlotCount = Math.min(slotCount, contendedSlotCount);
+  }
+
+  public int getSlotCount() {
+    return slotCount;
+  }
+
+  /** Returns false if all long statements are blocked, for example by a store outage. */
+  public boolean isRunningLongJobs() {
+    return longLane.runningCount.get() > 0;
+  }
+
+  /**
+   * Reports the end of a short task. It takes two statements to restrict long jobs, so that one
+   * client's statements never slow each other.
+   */
+  public void recordShortTask(UUID statementId) {
+    if (longLane.runningCount.get() == 0) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    ShortStatement previous = lastShortStatement;
+    lastShortStatement = new ShortStatement(statementId, nowNanos);
+    if (previous != null
+        && !previous.id().equals(statementId)
+        && nowNanos - previous.endNanos() < CONTENTION_NANOS) {
+      contentionEndNanos = nowNanos + CONTENTION_NANOS;
+    }
+  }
+
+  /** Runs a CPU-bound job. A long one calls {@link #yieldIfPreempted} about once per batch. */
+  public <T> CompletableFuture<T> submit(Priority priority, Supplier<T> job) {
+    return CompletableFuture.supplyAsync(job, createExecutor(priority));
+  }
+
+  /** Returns an executor whose jobs are charged to one new account of no user. */
+  public Executor createExecutor(Priority priority) {
+    return createExecutor(new CpuAccount(CpuAccount.SYSTEM_USER, priority));
+  }
+
+  public Executor createExecutor(CpuAccount account) {
+    return action -> schedule(account, action);
+  }
+
+  /**
+   * Runs {@code action}, which waits for I/O, a lock or a consumer, without occupying a CPU slot.
+   * On a thread outside any scheduler it only runs the action.
+   */
+  public static <T> T callBlocking(Supplier<T> action) {
+    if (!(Thread.currentThread() instanceof PoolThread thread) || thread.job == null) {
+      return action.get();
+    }
+    Job job = thread.suspend();
+    try {
+      return action.get();
+    } finally {
+      thread.resume(job, true);
+    }
+  }
+
+  /**
+   * Pauses the current job while jobs of a higher priority, or threads outside the pool, wait. It
+   * costs a clock reading when none does. The caller holds no lock.
+   */
+  public static void yieldIfPreempted() {
+    if (Thread.currentThread() instanceof PoolThread thread) {
+      thread.yieldIfPreempted();
+    }
+  }
+
+  /** Lets threads exit as they become idle. Jobs that are queued or scheduled later still run. */
+  @Override
+  public void close() {
+    closed = true;
+    lock.lock();
+    try {
+      idleThreads.forEach(LockSupport::unpark);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Returns whether the user of {@code account} has a job for every slot waiting, at its level or a
+   * lower one.
+   */
+  public boolean isSaturated(CpuAccount account) {
+    int level = account.getLevel();
+    Lane lane = getLane(level);
+    if (!lane.hasEntries) {
+      return false;
+    }
+    lock.lock();
+    try {
+      return lane.queue.countEntries(account.getUserName(), level) >= getSlotLimit(lane);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  public void schedule(CpuAccount account, Runnable action) {
+    enqueue(new Job(account, action), null, false);
+  }
+
+  /** Returns whether a job that has run since {@code startNanos} should return to the queue. */
+  public boolean shouldReschedule(long startNanos, long nowNanos) {
+    return nowNanos - startNanos >= TIME_SLICE_NANOS
+        && (!(Thread.currentThread() instanceof PoolThread thread) || thread.hasCompetitors());
+  }
+
+  private Lane getLane(int level) {
+    return level == 0 ? shortLane : longLane;
+  }
+
+  private int getSlotLimit(Lane lane) {
+    return lane.equals(longLane) && System.nanoTime() - contentionEndNanos < 0
+        ? contendedSlotCount
+        : slotCount;
+  }
+
+  private void enqueue(Job job, @Nullable PoolThread thread, boolean goesFirst) {
+    int level = job.account().getLevel();
+    Lane lane = getLane(level);
+    PoolThread assignee;
+    lock.lock();
+    try {
+      lane.queue.add(job.account().getUserName(), level, new Entry(job, level, thread), goesFirst);
+      assignee = assignSlot(lane);
+    } finally {
+      lock.unlock();
+    }
+    wakeThread(assignee);
+  }
+
+  private static void wakeThread(@Nullable PoolThread thread) {
+    if (!Thread.currentThread().equals(thread)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Gives a free slot to the next entry and returns the thread to wake, or else null. */
+  private @Nullable PoolThread assignSlot(Lane lane) {
+
+    Entry entry = lane.runningCount.get() < getSlotLimit(lane) ? lane.queue.poll() : null;
+    lane.hasEntries = !lane.queue.isEmpty();
+    if (entry == null) {
+      return null;
+    }
+    lane.runningCount.incrementAndGet();
+    // The most recently used thread has the warmest caches.
+    PoolThread thread = entry.thread() != null ? entry.thread() : idleThreads.pollFirst();
+    if (thread == null) {
+      thread = new PoolThread(nextThreadId++);
+      thread.start();
+    }
+    thread.assignJob(entry.job(), entry.level());
+    return thread;
+  }
+
+  private final class PoolThread extends Thread implements HeapGuard.SlotHolder {
+    /** The job that the thread holds a slot for, or null if it holds none. */
+    private volatile @Nullable Job job;
+
+    private int level;
+    private long startNanos;
+    private long checkpointNanos;
+    private long chargedNanos;
+    private long chargedCpuNanos;
+
+    /** The time that the job has run since it last queued behind the others of its level. */
+    private long turnNanos;
+
+    PoolThread(int id) {
+      super(null, null, "wharf-cpu-" + id, STACK_BYTES, false);
+      setDaemon(true);
+    }
+
+    @Override
+    public void run() {
+      for (Job next = awaitJob(); next != null; next = awaitJob()) {
+        turnNanos = 0;
+        startSlice();
+        try {
+          next.action().run();
+        } catch (RuntimeException | Error e) {
+          getUncaughtExceptionHandler().uncaughtException(this, e);
+        }
+        releaseSlot(true);
+      }
+    }
+
+    /**
+     * The thread may hold a lock, so it takes its slot back without queueing, and the lane exceeds
+     * its limit until the next checkpoint. A long job keeps its slot, since the others should pause
+     * too.
+     */
+    @Override
+    public void runWithoutSlot(Runnable wait) {
+      if (job == null || level > 0) {
+        wait.run();
+        return;
+      }
+      addShortLaneThreads(-1);
+      try {
+        wait.run();
+      } finally {
+        addShortLaneThreads(1);
+      }
+    }
+
+    private void addShortLaneThreads(int delta) {
+      PoolThread assignee;
+      lock.lock();
+      try {
+        shortLane.runningCount.addAndGet(delta);
+        assignee = assignSlot(shortLane);
+      } finally {
+        lock.unlock();
+      }
+      wakeThread(assignee);
+    }
+
+    /** Returns null if the thread should exit. */
+    private @Nullable Job awaitJob() {
+      long idleStartNanos = System.nanoTime();
+      while (job == null) {
+        if ((closed || System.nanoTime() - idleStartNanos >= IDLE_TIMEOUT_NANOS) && tryRetire()) {
+          return null;
+        }
+        boolean _ = interrupted();
+        LockSupport.parkNanos(this, IDLE_TIMEOUT_NANOS);
+      }
+      return job;
+    }
+
+    private boolean tryRetire() {
+      lock.lock();
+      try {
+        return idleThreads.remove(this);
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    void assignJob(Job assigned, int assignedLevel) {
+      level = assignedLevel;
+      job = assigned;
+    }
+
+    boolean hasCompetitors() {
+      Lane lane = getLane(level);
+      return lane.hasEntries || lane.runningCount.get() > getSlotLimit(lane);
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the kernel scheduler.
+    void yieldIfPreempted() {
+      long nowNanos = System.nanoTime();
+      Job current = job;
+      if (nowNanos - checkpointNanos < KERNEL_YIELD_INTERVAL_NANOS || current == null) {
+        return;
+      }
+      chargeAccount(current, nowNanos);
+      if (hasUsedItsTurn(current)) {
+        turnNanos = 0;
+        resume(suspend(), false);
+      } else if (isDisplaced(current, nowNanos - startNanos)) {
+        resume(suspend(), true);
+      } else if (level > 0) {
+        Thread.yield();
+      }
+      checkpointNanos = System.nanoTime();
+    }
+
+    /**
+     * Returns whether the job has left its lane, lost its slot, or delays another user or a shorter
+     * statement.
+     */
+    private boolean isDisplaced(Job current, long elapsedNanos) {
+      Lane lane = getLane(level);
+      if (!lane.equals(getLane(current.account().getLevel()))
+          || lane.runningCount.get() > getSlotLimit(lane)) {
+        return true;
+      }
+      if (!lane.hasEntries || elapsedNanos < TIME_SLICE_NANOS) {
+        return false;
+      }
+      lock.lock();
+      try {
+        return elapsedNanos >= MAX_SLICE_NANOS || lane.queue.hasPreemptingEntry(level);
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    /** Each job that takes turns needs a thread, so a statement's other jobs wait above a limit. */
+    private boolean hasUsedItsTurn(Job current) {
+      return getLane(level).hasEntries
+          && turnNanos >= MAX_CHARGE_NANOS
+          && current.account().suspendedThreadCount.get()
+              < MAX_PREEMPTED_THREADS_PER_SLOT * slotCount;
+    }
+
+    /** Time in which the kernel or the collector stops the thread makes no statement long. */
+    private void chargeAccount(Job current, long nowNanos) {
+      turnNanos += nowNanos - chargedNanos;
+      long cpuNanos = THREADS.getCurrentThreadCpuTime();
+      current.account().charge(cpuNanos - chargedCpuNanos);
+      chargedCpuNanos = cpuNanos;
+      chargedNanos = nowNanos;
+    }
+
+    Job suspend() {
+      Job current = requireNonNull(job);
+      current.account().suspendedThreadCount.incrementAndGet();
+      releaseSlot(false);
+      return current;
+    }
+
+    /**
+     * A job that goes first resumes before new ones of its level start. That bounds the suspended
+     * threads, and the wait of a query for a cache entry that the job is loading.
+     */
+    void resume(Job suspendedJob, boolean goesFirst) {
+      enqueue(suspendedJob, this, goesFirst);
+      while (job == null) {
+        LockSupport.park(this);
+      }
+      suspendedJob.account().suspendedThreadCount.decrementAndGet();
+      startSlice();
+    }
+
+    private void startSlice() {
+      startNanos = System.nanoTime();
+      checkpointNanos = startNanos;
+      chargedNanos = startNanos;
+    }
+
+    private void releaseSlot(boolean finished) {
+      long nowNanos = System.nanoTime();
+      Job current = requireNonNull(job);
+      chargeAccount(current, nowNanos);
+      job = null;
+      Lane lane = getLane(level);
+      PoolThread assignee;
+      PoolThread secondAssignee;
+      lock.lock();
+      try {
+        lane.queue.charge(
+            current.account().getUserName(),
+            level,
+            Math.min(nowNanos - startNanos, MAX_CHARGE_NANOS));
+        lane.runningCount.decrementAndGet();
+        if (finished) {
+          idleThreads.addFirst(this);
+        }
+        assignee = assignSlot(lane);
+        // The end of a contention frees slots without an event of its own.
+        secondAssignee = assignSlot(lane);
+      } finally {
+        lock.unlock();
+      }
+      wakeThread(assignee);
+      wakeThread(secondAssignee);
+    }
+  }
+}

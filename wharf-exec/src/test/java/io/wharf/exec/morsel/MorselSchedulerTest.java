@@ -1,0 +1,217 @@
+package io.wharf.exec.morsel;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+public class MorselSchedulerTest {
+  private final MorselScheduler scheduler = new MorselScheduler(1, 1);
+
+  public static boolean awaitLatch(CountDownLatch latch) {
+    try {
+      assertThat(latch.await(60, TimeUnit.SECONDS)).isTrue();
+      return true;
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @AfterEach
+  void closeScheduler() {
+    scheduler.close();
+  }
+
+  @Test
+  void blockedJobLendsItsSlot() {
+    CountDownLatch released = new CountDownLatch(1);
+    CompletableFuture<Boolean> blocked =
+        scheduler.submit(
+            Priority.INTERACTIVE, () -> MorselScheduler.callBlocking(() -> awaitLatch(released)));
+    scheduler.createExecutor(Priority.INTERACTIVE).execute(released::countDown);
+    assertThat(blocked.join()).isTrue();
+  }
+
+  @Test
+  void interactiveJobRunsBesideBackgroundJobThatNeverYields() {
+    CountDownLatch started = new CountDownLatch(1);
+    CountDownLatch interactiveRan = new CountDownLatch(1);
+    CompletableFuture<Boolean> background =
+        scheduler.submit(
+            Priority.BACKGROUND,
+            () -> {
+              started.countDown();
+              return awaitLatch(interactiveRan);
+            });
+    awaitLatch(started);
+    scheduler.createExecutor(Priority.INTERACTIVE).execute(interactiveRan::countDown);
+    assertThat(background.join()).isTrue();
+  }
+
+  @Test
+  void jobPreemptsLongerOneOfItsLane() {
+    AtomicBoolean secondRan = new AtomicBoolean();
+    Executor executor = scheduler.createExecutor(Priority.BACKGROUND);
+    CompletableFuture<Void> first =
+        CompletableFuture.runAsync(
+            () -> {
+              executor.execute(() -> secondRan.set(true));
+              while (!secondRan.get()) {
+                MorselScheduler.yieldIfPreempted();
+              }
+            },
+            executor);
+    first.join();
+    assertThat(secondRan).isTrue();
+  }
+
+  @Test
+  void restrictsLongJobsOnlyAfterShortTasksOfTwoStatements() {
+    try (MorselScheduler wide = new MorselScheduler(3, 1)) {
+      CountDownLatch released = new CountDownLatch(1);
+      CompletableFuture<Boolean> blocker =
+          wide.submit(Priority.BACKGROUND, () -> awaitLatch(released));
+      UUID statementId = UUID.randomUUID();
+      wide.recordShortTask(statementId);
+      wide.recordShortTask(statementId);
+      assertThat(wide.submit(Priority.BACKGROUND, () -> true).join()).isTrue();
+
+      // Each attempt holds only until the contention expires.
+      CpuAccount account = new CpuAccount(CpuAccount.SYSTEM_USER, Priority.BACKGROUND);
+      while (!wide.isSaturated(account)) {
+        wide.recordShortTask(UUID.randomUUID());
+        wide.recordShortTask(UUID.randomUUID());
+        wide.schedule(account, () -> {});
+      }
+      CompletableFuture<Boolean> queued = wide.submit(Priority.BACKGROUND, () -> true);
+      assertThat(wide.submit(Priority.INTERACTIVE, () -> true).join()).isTrue();
+      released.countDown();
+      assertThat(blocker.join() && queued.join()).isTrue();
+    }
+  }
+
+  @Test
+  void laneNeverComputesOnMoreThreadsThanSlots() {
+    AtomicInteger runningCount = new AtomicInteger();
+    IntSupplier measureConcurrency =
+        () -> {
+          int count = runningCount.incrementAndGet();
+          LockSupport.parkNanos(1);
+          runningCount.decrementAndGet();
+          return count;
+        };
+    List<CompletableFuture<Integer>> jobs = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      jobs.add(
+          scheduler.submit(
+              Priority.BACKGROUND,
+              () ->
+                  measureConcurrency.getAsInt()
+                      + MorselScheduler.callBlocking(() -> 0)
+                      + measureConcurrency.getAsInt()));
+    }
+    assertThat(jobs).allMatch(job -> job.join() == 2);
+  }
+
+  @Test
+  void blockedJobResumesBeforeQueuedJobsStart() {
+    Executor executor = scheduler.createExecutor(Priority.BACKGROUND);
+    CountDownLatch secondStarted = new CountDownLatch(1);
+    CountDownLatch unblocked = new CountDownLatch(1);
+    CompletableFuture<Thread> firstThread = new CompletableFuture<>();
+    CompletableFuture<Boolean> firstResumed = new CompletableFuture<>();
+    executor.execute(
+        () -> {
+          firstThread.complete(Thread.currentThread());
+          MorselScheduler.callBlocking(
+              () -> {
+                awaitLatch(secondStarted);
+                unblocked.countDown();
+                return true;
+              });
+          firstResumed.complete(true);
+        });
+    CountDownLatch thirdQueued = new CountDownLatch(1);
+    executor.execute(
+        () -> {
+          awaitLatch(thirdQueued);
+          secondStarted.countDown();
+          awaitLatch(unblocked);
+          // A pool thread that waits for a slot parks on itself.
+          while (!firstThread.join().equals(LockSupport.getBlocker(firstThread.join()))) {
+            Thread.onSpinWait();
+          }
+        });
+    CompletableFuture<Boolean> third =
+        CompletableFuture.supplyAsync(firstResumed::isDone, executor);
+    thirdQueued.countDown();
+    assertThat(third.join()).isTrue();
+  }
+
+  @Test
+  void queueGivesUsersEqualTimeWhateverTheirEntryCounts() {
+    FairShareQueue<String> queue = new FairShareQueue<>();
+    IntStream.range(0, 100).forEach(_ -> queue.add("analyst", 0, "analyst", false));
+    queue.add("dashboard", 0, "dashboard", false);
+    List<String> served = new ArrayList<>();
+
+    for (int i = 0; i < 20; i++) {
+      String userName = requireNonNull(queue.poll());
+      served.add(userName);
+      queue.charge(userName, 0, 1000);
+      queue.add(userName, 0, userName, false);
+    }
+
+    assertThat(served).filteredOn("dashboard"::equals).hasSize(10);
+  }
+
+  @Test
+  void statementGetsItsTurnBesideManyThatNeverEnd() {
+    AtomicBoolean lastRan = new AtomicBoolean();
+    List<CompletableFuture<Boolean>> jobs = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      jobs.add(
+          scheduler.submit(
+              Priority.BACKGROUND,
+              () -> {
+                while (!lastRan.get()) {
+                  MorselScheduler.yieldIfPreempted();
+                }
+                return true;
+              }));
+    }
+
+    scheduler.createExecutor(Priority.BACKGROUND).execute(() -> lastRan.set(true));
+
+    assertThat(jobs).allMatch(CompletableFuture::join);
+  }
+
+  @Test
+  void queueGivesEachLevelFourTimesTheShareOfTheNext() {
+    FeedbackQueue<Integer> queue = new FeedbackQueue<>();
+    int[] runCounts = new int[3];
+    IntStream.range(0, runCounts.length).forEach(level -> queue.add(level, level));
+    for (int i = 0; i < 2100; i++) {
+      int level = requireNonNull(queue.poll());
+      runCounts[level]++;
+      queue.add(level, level);
+      queue.charge(level, 1000);
+    }
+    assertThat(runCounts).containsExactly(1600, 400, 100);
+  }
+}

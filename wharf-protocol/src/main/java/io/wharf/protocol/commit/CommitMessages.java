@@ -1,0 +1,64 @@
+package io.wharf.protocol.commit;
+
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Request;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.model.CommitOutcome;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between coordinators. */
+public final class CommitMessages {
+  private CommitMessages() {}
+
+  /** A durable log entry, from its writer. */
+  public record PushLogEntry(long sequence, byte[] entry) implements Request<Acknowledgement> {}
+
+  /** Loads a change manifest before the entry that names it arrives. */
+  public record PrefetchManifest(String objectName) implements Request<Acknowledgement> {}
+
+  /** Asks for the peer's highest sequence. */
+  public record GetLogSequence() implements Request<Long> {}
+
+  /**
+   * Asks for the peer's highest sequence, and for its entries.
+   *
+   * @param probesStore whether the peer must first find the next slot absent
+   */
+  public record FetchLogTail(long afterSequence, boolean probesStore) implements Request<LogTail> {}
+
+  /**
+   * A peer's highest sequence.
+   *
+   * @param entries the first entries after the requested sequence; possibly not all of them
+   */
+  public record LogTail(long sequence, List<byte[]> entries) {}
+
+  /** Keeps reservations from expiring. */
+  public record RenewReservations(List<UUID> ownerIds) implements Request<Acknowledgement> {}
+
+  /**
+   * One submission of a statement.
+   *
+   * @param leaseSequence the sequence at which the sender chose the receiver
+   * @param takesLease whether the receiver commits although another node wrote the last entry
+   * @param abortRequest null to commit; otherwise the refusal to log unless the request has
+   *     committed
+   */
+  public record SubmitCommit(
+      CommitRequest request,
+      long leaseSequence,
+      boolean resubmitted,
+      boolean takesLease,
+      CommitOutcome.@Nullable Aborted abortRequest)
+      implements Request<SubmitReply> {}
+
+  /**
+   * The result of a submission.
+   *
+   * @param outcome null if the receiver does not hold the lease; this copy was not logged then
+   * @param sequence the receiver's highest sequence
+   */
+  public record SubmitReply(@Nullable CommitOutcome outcome, long sequence) {}
+}

@@ -1,0 +1,56 @@
+package io.wharf.server.protocol;
+
+import io.wharf.coordinator.client.StatementResult;
+import io.wharf.sql.binder.ResultColumn;
+import io.wharf.text.TextBuffer;
+import io.wharf.vector.Batch;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A position in a statement's result, which successive Execute messages advance. */
+final class PortalCursor implements AutoCloseable {
+  private static final Batch NO_ROWS = new Batch(0);
+
+  private final StatementResult result;
+  private final Formats formats;
+  private Batch batch = NO_ROWS;
+  private int nextRow;
+
+  PortalCursor(StatementResult result, Formats formats) {
+    this.result = result;
+    this.formats = formats;
+  }
+
+  /**
+   * Sends up to {@code rowLimit} rows. Returns the command tag, or null if the limit was reached.
+   */
+  @Nullable String sendRows(long rowLimit, RowCodec codec, MessageWriter writer) {
+    List<ResultColumn> columns = Objects.requireNonNullElse(result.getColumns(), List.of());
+    Consumer<TextBuffer> rowWriter =
+        body -> codec.encodeRow(columns, formats, batch, nextRow++, body);
+    for (long sentCount = 0; sentCount < rowLimit; sentCount++) {
+      while (nextRow == batch.rowCount()) {
+        Batch nextBatch = result.nextBatch();
+        if (nextBatch == null) {
+          return result.getCommandTag();
+        }
+        batch = nextBatch;
+        nextRow = 0;
+      }
+      writer.write('D', rowWriter);
+    }
+    result.suspend();
+    return null;
+  }
+
+  void resume() {
+    result.resume();
+  }
+
+  @Override
+  public void close() {
+    result.close();
+  }
+}

@@ -1,0 +1,204 @@
+package io.wharf.sql.distribution;
+
+import static io.wharf.sql.collection.Lists.mapAll;
+
+import io.wharf.sql.optimizer.CardinalityEstimator;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Fragment.DynamicFilterSource;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Barrier;
+import io.wharf.sql.plan.PlanNode.CteReference;
+import io.wharf.sql.plan.PlanNode.DynamicFilter;
+import io.wharf.sql.plan.PlanNode.ExchangeInput;
+import io.wharf.sql.plan.PlanNode.Expand;
+import io.wharf.sql.plan.PlanNode.ExternalInput;
+import io.wharf.sql.plan.PlanNode.Filter;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKey;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNode.Limit;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNode.Series;
+import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.TopKeys;
+import io.wharf.sql.plan.PlanNode.UnionAll;
+import io.wharf.sql.plan.PlanNode.Values;
+import io.wharf.sql.plan.PlanNode.Window;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/**
+ * Decides which scans under the probe side of a join are filtered by the keys of its build side.
+ *
+ * <p>Invariant: a row that a key filter drops could not have changed the join's result, so key
+ * filters also narrow the read set.
+ */
+final class DynamicFilterPlanner {
+  private static final Set<JoinKind> KINDS_THAT_DROP_UNMATCHED_PROBE_ROWS =
+      EnumSet.of(
+          JoinKind.INNER, JoinKind.SEMI, JoinKind.RIGHT, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI);
+
+  /** Below this, a scan costs less than waiting for a key set. */
+  private static final double MIN_SCANNED_ROW_COUNT = 1_000_000;
+
+  private static final double MAX_KEY_COUNT = 4_000_000;
+  private static final double MAX_MATCHED_FRACTION = 0.5;
+  private static final double MIN_SCANNED_ROWS_PER_KEY = 8;
+
+  private final CardinalityEstimator estimator;
+  private final OptionalInt targetScanId;
+  private final Map<Integer, List<DynamicFilter>> filtersByScanId = new HashMap<>();
+  private int nextFilterId;
+
+  /** {@code keys} pair columns of {@code scan}, on the left, with columns of the build side. */
+  private record Candidate(Scan scan, List<JoinKey> keys) {}
+
+  DynamicFilterPlanner(CardinalityEstimator estimator, OptionalInt targetScanId) {
+    this.estimator = estimator;
+    this.targetScanId = targetScanId;
+  }
+
+  /**
+   * Returns the key sets that the build side must produce. Call it before planning the probe side.
+   */
+  List<DynamicFilterSource> planDynamicFilterSources(Join join) {
+    if (!KINDS_THAT_DROP_UNMATCHED_PROBE_ROWS.contains(join.kind())) {
+      return List.of();
+    }
+    List<Candidate> candidates = new ArrayList<>();
+    findCandidates(
+        join.left(), join.keys().stream().filter(key -> !key.nullsEqual()).toList(), candidates);
+    Map<List<Variable>, DynamicFilterSource> sources = new LinkedHashMap<>();
+    // The target comes first, so that a key set that it shares with another scan may be stored.
+    candidates.sort(Comparator.comparing(candidate -> !isTarget(candidate.scan())));
+    for (Candidate candidate : candidates) {
+      if (isTarget(candidate.scan()) || isProfitable(join, candidate)) {
+        long tableId =
+            isTarget(candidate.scan()) ? candidate.scan().tableId() : DynamicFilterSource.NO_TABLE;
+        DynamicFilterSource source =
+            sources.computeIfAbsent(
+                mapAll(candidate.keys(), JoinKey::right),
+                keys -> new DynamicFilterSource(nextFilterId++, keys, tableId));
+        filtersByScanId
+            .computeIfAbsent(candidate.scan().scanId(), _ -> new ArrayList<>())
+            .add(new DynamicFilter(source.filterId(), mapAll(candidate.keys(), JoinKey::left)));
+      }
+    }
+    return List.copyOf(sources.values());
+  }
+
+  /** Returns {@code scan} with the key filters that the joins above it have planned. */
+  Scan finishScan(Scan scan, boolean replicated) {
+    List<DynamicFilter> filters =
+        List.copyOf(filtersByScanId.getOrDefault(scan.scanId(), List.of()));
+    return new Scan(
+        scan.scanId(),
+        scan.tableId(),
+        scan.tableName(),
+        scan.version(),
+        scan.columns(),
+        scan.filter(),
+        filters,
+        replicated,
+        scan.outputs());
+  }
+
+  boolean filtersAnyScan(PlanNode root) {
+    return PlanNodes.containsMatch(
+        root, node -> node instanceof Scan scan && filtersByScanId.containsKey(scan.scanId()));
+  }
+
+  private boolean isTarget(Scan scan) {
+    return targetScanId.equals(OptionalInt.of(scan.scanId()));
+  }
+
+  private boolean isProfitable(Join join, Candidate candidate) {
+    double keyCount = estimator.estimateRowCount(join.right());
+    double scannedRowCount = estimator.estimateScannedRowCount(candidate.scan());
+    return keyCount <= MAX_KEY_COUNT
+        && scannedRowCount >= Math.max(MIN_SCANNED_ROW_COUNT, keyCount * MIN_SCANNED_ROWS_PER_KEY)
+        && estimator.estimateMatchedFraction(candidate.scan(), join.right(), candidate.keys())
+            <= MAX_MATCHED_FRACTION;
+  }
+
+  /** Follows the left columns of {@code allKeys} down to the scans that they are copied from. */
+  private static void findCandidates(
+      PlanNode node, List<JoinKey> allKeys, List<Candidate> candidates) {
+    List<JoinKey> keys = retainKeys(allKeys, node.outputs());
+    if (keys.isEmpty()) {
+      return;
+    }
+    switch (node) {
+      case Scan scan -> candidates.add(new Candidate(scan, keys));
+      case Filter _, Sort _, Series _, Aggregate _ ->
+          findCandidates(PlanNodes.getChildren(node).getFirst(), keys, candidates);
+      case Window window ->
+          findCandidates(window.input(), retainKeys(keys, window.partitionKeys()), candidates);
+      case Project project ->
+          findCandidates(project.input(), renameKeys(keys, project.assignments()), candidates);
+      case UnionAll union ->
+          union
+              .inputs()
+              .forEach(
+                  input ->
+                      findCandidates(
+                          input,
+                          renameKeys(keys, Plans.assignAll(union.outputs(), input.outputs())),
+                          candidates));
+      case Join join -> {
+        boolean equatesKeys =
+            join.kind() == JoinKind.INNER
+                || join.kind() == JoinKind.SEMI
+                || join.kind() == JoinKind.RIGHT_SEMI;
+        List<JoinKey> equalities = equatesKeys ? join.keys() : List.of();
+        if (join.kind() != JoinKind.FULL && join.kind() != JoinKind.RIGHT) {
+          findCandidates(
+              join.left(),
+              renameKeys(keys, mapAll(equalities, key -> new Assignment(key.right(), key.left()))),
+              candidates);
+        }
+        if (equatesKeys || join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.RIGHT_ANTI) {
+          findCandidates(
+              join.right(),
+              renameKeys(keys, mapAll(equalities, key -> new Assignment(key.left(), key.right()))),
+              candidates);
+        }
+      }
+      case Barrier _,
+          TopKeys _,
+          Limit _,
+          Expand _,
+          Values _,
+          ExternalInput _,
+          CteReference _,
+          ExchangeInput _ -> {}
+    }
+  }
+
+  private static List<JoinKey> retainKeys(List<JoinKey> keys, List<Variable> columns) {
+    return keys.stream().filter(key -> columns.contains(key.left())).toList();
+  }
+
+  private static List<JoinKey> renameKeys(List<JoinKey> keys, List<Assignment> assignments) {
+    Map<Variable, Expression> definitions = Plans.indexByVariable(assignments);
+    return mapAll(
+        keys,
+        key ->
+            definitions.get(key.left()) instanceof Variable source
+                ? new JoinKey(source, key.right(), false)
+                : key);
+  }
+}

@@ -1,0 +1,11 @@
+package io.wharf.sql.plan;
+
+import io.wharf.type.Value;
+
+/**
+ * Evaluates expressions without variables with the executor's own kernels, in one statement's
+ * context.
+ */
+public interface ConstantEvaluator {
+  Value evaluate(Expression expression);
+}

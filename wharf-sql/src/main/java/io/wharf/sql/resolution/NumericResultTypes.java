@@ -1,0 +1,84 @@
+package io.wharf.sql.resolution;
+
+import static io.wharf.type.Decimals.createType;
+import static io.wharf.type.Decimals.getIntegerDigits;
+
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.text.TimeUnitName;
+import io.wharf.type.Decimals;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.util.List;
+
+/** The static precision and scale of each function that returns {@code numeric}. */
+final class NumericResultTypes {
+  /** A product that exceeds 38 digits is rounded, but to no fewer fractional digits than this. */
+  private static final int MINIMUM_ROUNDED_PRODUCT_SCALE = 20;
+
+  private NumericResultTypes() {}
+
+  static Type getResultType(ScalarFunction function, List<Expression> arguments) {
+    Type left = arguments.getFirst().type();
+    Type right = arguments.getLast().type();
+    int leftDigits = getIntegerDigits(left);
+    int rightDigits = getIntegerDigits(right);
+    int maxScale = Math.max(left.scale(), right.scale());
+    Type result =
+        switch (function) {
+          case ADD, SUBTRACT -> createType(Math.max(leftDigits, rightDigits) + 1, maxScale);
+          case MULTIPLY ->
+              createType(
+                  leftDigits + rightDigits,
+                  Math.min(
+                      left.scale() + right.scale(),
+                      Math.max(
+                          Math.max(maxScale, MINIMUM_ROUNDED_PRODUCT_SCALE),
+                          Type.MAX_DECIMAL_PRECISION - leftDigits - rightDigits)));
+          case DIVIDE -> Decimals.getQuotientType(left, right);
+          case MODULO -> createType(Math.min(leftDigits, rightDigits), maxScale);
+          case DIV -> createType(leftDigits + right.scale(), 0);
+          case NEGATE, ABS -> left;
+          case SIGN -> createType(1, 0);
+          case ROUND, TRUNC, CEIL, FLOOR ->
+              createType(
+                  leftDigits + 1,
+                  arguments.size() == 1 ? 0 : getRoundedScale(left, arguments.getLast()));
+          case EXTRACT -> getExtractType(arguments.getFirst(), right);
+          default -> Decimals.DEFAULT_TYPE;
+        };
+    boolean keepsAllDigits =
+        switch (function) {
+          case ADD, SUBTRACT, MODULO -> true;
+          case MULTIPLY -> result.scale() == left.scale() + right.scale();
+          default -> false;
+        };
+    return keepsAllDigits
+        ? Decimals.inheritVariant(Decimals.inheritVariant(result, left), right)
+        : Decimals.inheritInexactness(Decimals.inheritInexactness(result, left), right);
+  }
+
+  private static int getRoundedScale(Type operandType, Expression digitCount) {
+    return switch (digitCount) {
+      case Constant(_, Value.LongValue(long value)) ->
+          Math.clamp(value, 0, Type.MAX_DECIMAL_PRECISION);
+      case Expression.Cast cast when cast.operand().type().isInteger() ->
+          getRoundedScale(operandType, cast.operand());
+      default -> operandType.scale();
+    };
+  }
+
+  private static Type getExtractType(Expression field, Type sourceType) {
+    if (!(field instanceof Constant(_, Value.BytesValue name))) {
+      return createType(Type.MAX_DECIMAL_PRECISION, 6);
+    }
+    return switch (TimeUnitName.parse(name.toString())) {
+      case EPOCH -> sourceType.kind() == TypeKind.DATE ? createType(18, 0) : createType(18, 6);
+      case SECOND -> createType(2, 6);
+      case MILLISECOND -> createType(5, 3);
+      default -> createType(10, 0);
+    };
+  }
+}

@@ -1,5 +1,0 @@
-package io.wharf.storage;
-
-/** The location of one {@code deletion-vector-v1} blob in a Puffin object. */
-public record DeletionVectorReference(
-    String objectName, long offset, int length, int cardinality) {}

@@ -1,0 +1,47 @@
+package io.wharf.storage.file;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.type.Value;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read a data file that another writer produced. Wharf never deletes such a file.
+ *
+ * @param fieldIds for each top-level column of the file, the field that it holds, or {@link
+ *     NameMapping#NO_FIELD}
+ * @param constants by field id, the non-null value of each partition column that the file lacks
+ * @param widenedColumnIndexes the decimal columns of up to 18 digits whose field has more
+ */
+public record Adoption(
+    List<Integer> fieldIds,
+    Map<Integer, Value> constants,
+    List<Integer> widenedColumnIndexes,
+    Verification verification) {
+  /** The outcome of comparing the file's statistics with its values. */
+  public enum Verification {
+    PENDING,
+    PASSED,
+    FAILED
+  }
+
+  private static final Interner<Adoption> INSTANCES = Interner.newWeakInterner();
+
+  /** Returns the column of a file, adopted or not, that holds a field; null if there is none. */
+  public static @Nullable ParquetColumn findColumn(
+      @Nullable Adoption adoption, ParquetFooter footer, int fieldId) {
+    if (adoption == null) {
+      return footer.findColumn(fieldId);
+    }
+    int columnIndex = adoption.fieldIds().indexOf(fieldId);
+    return columnIndex < 0 ? null : footer.getColumns().get(columnIndex);
+  }
+
+  /** Returns an equal instance that the files of a table share. */
+  public Adoption intern() {
+    return INSTANCES.intern(this);
+  }
+}

@@ -1,0 +1,167 @@
+package io.wharf.table.model;
+
+import io.wharf.schema.Privilege;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.index.SpanningIndex;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a commit. A commit applies its changes in order, all or none. */
+public sealed interface Change {
+  /** A change to the definition or the files of one existing table. */
+  sealed interface TableChange extends Change {
+    long tableId();
+  }
+
+  /** Creates an empty schema. */
+  record CreateSchema(String schemaName) implements Change {}
+
+  /** Drops a schema, which must be empty. */
+  record DropSchema(String schemaName) implements Change {}
+
+  /** Creates an empty table, whose id is a random positive number. */
+  record CreateTable(TableDefinition definition) implements Change {}
+
+  /** Replaces a table's definition by one with a higher schema version. */
+  record AlterTable(TableDefinition definition) implements TableChange {
+    @Override
+    public long tableId() {
+      return definition.id();
+    }
+  }
+
+  /** Drops a table. */
+  record DropTable(long tableId) implements TableChange {}
+
+  /** Creates a view. */
+  record CreateView(ViewDefinition definition) implements Change {}
+
+  /** Replaces the view {@code name} of the definition's schema, and keeps its privileges. */
+  record ReplaceView(String name, ViewDefinition definition) implements Change {}
+
+  /** A change to roles, owners or privileges. */
+  sealed interface AccessChange extends Change {}
+
+  /** Creates a role whose version is 0, or replaces the version before that of {@code role}. */
+  record PutRole(Role role) implements AccessChange {}
+
+  /** Drops a role, which must have no objects and no privileges. */
+  record DropRole(String name) implements AccessChange {}
+
+  /** Sets the owner of an object. */
+  record SetOwner(Securable object, String ownerName) implements AccessChange {}
+
+  /** Grants privileges, or revokes them unless {@code isGranted}. */
+  record Grant(Securable object, String granteeName, Set<Privilege> privileges, boolean isGranted)
+      implements AccessChange {}
+
+  /** Drops a view. */
+  record DropView(String schemaName, String name) implements Change {}
+
+  /**
+   * Adds files and deletes rows. A file whose last row is deleted leaves the table.
+   *
+   * @param positionDeletes by file id, positions that are live in the statement's snapshot
+   */
+  record WriteRows(
+      long tableId,
+      int schemaVersion,
+      List<DataFile> addedFiles,
+      Map<Long, DeletionVector> positionDeletes)
+      implements TableChange {}
+
+  /** Drops every file that the table has when the change commits. */
+  record Truncate(long tableId) implements TableChange {}
+
+  /**
+   * Replaces files by others that hold the rows that were live in the statement's snapshot.
+   *
+   * @param positionMapName the object that holds the serialized {@code PositionMap}
+   * @param carriedDeletes by output file id, the rows deleted since; empty until validation
+   */
+  record Rewrite(
+      long tableId,
+      List<Long> inputFileIds,
+      List<DataFile> outputs,
+      String positionMapName,
+      Map<Long, DeletionVector> carriedDeletes)
+      implements TableChange {
+    public Rewrite {
+      inputFileIds = inputFileIds.stream().sorted().toList();
+    }
+
+    public boolean hasInput(Long fileId) {
+      return Collections.binarySearch(inputFileIds, fileId) >= 0;
+    }
+  }
+
+  /**
+   * Replaces the part {@code replaced} of a file's deletion vector by one vector of the same
+   * positions. It has no effect if the file is gone or another fold has replaced any of that part.
+   */
+  record Fold(long tableId, long fileId, DeletionVector replaced, DeletionVectorReference vector)
+      implements TableChange {}
+
+  /**
+   * Replaces the descriptors of adopted files by {@code files}, which differ only in their
+   * verification and statistics. It has no effect on a file that is gone.
+   */
+  record RecordVerification(long tableId, List<DataFile> files) implements TableChange {}
+
+  /**
+   * Removes spanning indexes and adds one. It has no effect if one of {@code removedIds} is gone,
+   * or if another index covers a live file of {@code added}.
+   *
+   * @param added null to only remove
+   */
+  record ReplaceIndexes(long tableId, List<Long> removedIds, @Nullable SpanningIndex added)
+      implements TableChange {}
+
+  /** Starts a reservation, or adds reads to the one that its owner has. */
+  record Reserve(Reservation reservation) implements Change {}
+
+  /** Ends a reservation, if it is live. */
+  record Release(UUID ownerId) implements Change {}
+
+  /**
+   * Raises the watermark as far as live reservations allow.
+   *
+   * @param tableId null for the whole warehouse
+   */
+  record RaiseWatermark(@Nullable Long tableId, GcWatermark watermark) implements Change {}
+
+  /**
+   * Declares that the statement has written tombstones of a table, and adds them to its open batch.
+   *
+   * @param keyCount 0 if they hide no row, as in a new table, so that no purge is needed
+   */
+  record Erase(long tableId, long keyCount) implements Change {}
+
+  /**
+   * Moves the table's erasure batches that end by {@code lastSequence} to {@code state}.
+   *
+   * @param expiryMillis for REWRITTEN: see {@link ErasureBatch}
+   * @param writtenBytes for REWRITTEN: the size of the files that the purge wrote
+   */
+  record AdvancePurge(
+      long tableId,
+      ErasureBatch.State state,
+      long lastSequence,
+      long expiryMillis,
+      long writtenBytes)
+      implements Change {}
+
+  /** Announces the next coordinator list, which suspends freshness proofs by peers. */
+  record ProposeCoordinators(List<String> proposed) implements Change {}
+
+  /** Makes the proposed list active, if the coordinators are still {@code expected}. */
+  record ActivateCoordinators(Coordinators expected) implements Change {}
+}

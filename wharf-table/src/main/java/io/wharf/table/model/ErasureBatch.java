@@ -1,0 +1,123 @@
+package io.wharf.table.model;
+
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive ERASE statements on one table, which are purged together. It holds no key.
+ *
+ * @param purgeSequence the first snapshot in which no file holds an erased row; 0 before REWRITTEN
+ * @param expiryMillis from when a collector gives up the history before {@code purgeSequence}
+ * @param stateMillis when the batch reached {@code state}
+ * @param writtenBytes the size of the files that its purge wrote
+ */
+public record ErasureBatch(
+    String tableName,
+    long firstSequence,
+    long lastSequence,
+    long firstMillis,
+    long keyCount,
+    State state,
+    long stateMillis,
+    long purgeSequence,
+    long expiryMillis,
+    long writtenBytes) {
+  /** The stages of a purge, in order. In all of them, queries do not return the erased rows. */
+  public enum State {
+    /** The next ERASE joins the batch. */
+    OPEN,
+    /** Files are being rewritten. */
+    CLOSED,
+    /** Only history and caches hold the rows. */
+    REWRITTEN,
+    /** Nothing holds the rows. */
+    PURGED
+  }
+
+  /** Returns {@code batches} with one more ERASE, which joins the last one if that is open. */
+  public static List<ErasureBatch> addErasure(
+      List<ErasureBatch> batches, String tableName, long sequence, long nowMillis, long keyCount) {
+    List<ErasureBatch> next = new ArrayList<>(batches);
+    ErasureBatch open =
+        !next.isEmpty() && next.getLast().state == State.OPEN ? next.removeLast() : null;
+    next.add(
+        new ErasureBatch(
+            tableName,
+            open == null ? sequence : open.firstSequence,
+            sequence,
+            open == null ? nowMillis : open.firstMillis,
+            keyCount + (open == null ? 0 : open.keyCount),
+            State.OPEN,
+            nowMillis,
+            0,
+            0,
+            0));
+    return List.copyOf(next);
+  }
+
+  /** Returns this batch after {@code step}, which is logged at {@code sequence}. */
+  public ErasureBatch advance(Change.AdvancePurge step, long sequence, long nowMillis) {
+    if (lastSequence > step.lastSequence()) {
+      return this;
+    }
+    if (state == State.REWRITTEN && step.state() == State.REWRITTEN) {
+      return new ErasureBatch(
+          tableName,
+          firstSequence,
+          lastSequence,
+          firstMillis,
+          keyCount,
+          state,
+          stateMillis,
+          purgeSequence,
+          Math.min(expiryMillis, step.expiryMillis()),
+          writtenBytes);
+    }
+    if (step.state().compareTo(state) <= 0
+        || (state == State.OPEN && step.state() != State.CLOSED)) {
+      return this;
+    }
+    boolean isRewrite = step.state() == State.REWRITTEN;
+    return new ErasureBatch(
+        tableName,
+        firstSequence,
+        lastSequence,
+        firstMillis,
+        keyCount,
+        step.state(),
+        nowMillis,
+        isRewrite ? sequence : purgeSequence,
+        isRewrite ? step.expiryMillis() : expiryMillis,
+        writtenBytes + step.writtenBytes());
+  }
+
+  /**
+   * Returns whether a collection behind the watermark {@code oldestSequence} completes the purge.
+   */
+  public boolean isRemovable(long oldestSequence) {
+    return state == State.REWRITTEN && purgeSequence <= oldestSequence;
+  }
+
+  /** Returns whether the table's current files may hold the erased rows, as deleted ones. */
+  public boolean isInLiveFiles() {
+    return state.compareTo(State.REWRITTEN) < 0;
+  }
+
+  /** A null {@code table} was dropped, and its purge is due a day after it was rewritten. */
+  public boolean isOverdue(@Nullable TableDefinition table, long nowMillis) {
+    return state != State.PURGED
+        && nowMillis
+            > (table == null
+                ? stateMillis + Duration.ofDays(1).toMillis()
+                : getDeadlineMillis(table));
+  }
+
+  public long getDeadlineMillis(TableDefinition table) {
+    return firstMillis
+        + Duration.ofDays(table.getProperty(TableProperty.PURGE_DEADLINE_DAYS)).toMillis();
+  }
+}

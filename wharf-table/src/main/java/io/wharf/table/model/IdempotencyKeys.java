@@ -1,0 +1,149 @@
+package io.wharf.table.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/**
+ * The retained idempotency keys of a snapshot. Immutable and thread-safe.
+ *
+ * <p>A key is retained for {@link #RETENTION} of log time, whatever garbage collection expires.
+ * Above {@link #MAX_COUNT} keys, the user with the most loses their oldest, but none that is
+ * younger than {@link #MIN_RETENTION}: that user's new keys are refused instead.
+ */
+public final class IdempotencyKeys {
+  static final Duration RETENTION = Duration.ofDays(7);
+  static final Duration MIN_RETENTION = Duration.ofHours(1);
+  static final int MAX_COUNT = 200_000;
+
+  public static final IdempotencyKeys EMPTY =
+      new IdempotencyKeys(TreePMap.empty(), TreePMap.empty());
+
+  private static final TreePSet<Entry> NO_ENTRIES =
+      TreePSet.empty(
+          Comparator.comparingLong(Entry::timestampMillis)
+              .thenComparingLong(entry -> entry.result().sequence())
+              .thenComparing(entry -> entry.key().name()));
+
+  /** A key, and the commit that stored it. */
+  public record Entry(IdempotencyKey key, CommitOutcome.Committed result, long timestampMillis) {
+    /**
+     * Returns whether a transaction with {@code digest} provably repeats this one, which it never
+     * does if the key was stored without a digest.
+     */
+    public boolean isRepeatedBy(String digest) {
+      return !key.digest().isEmpty() && key.digest().equals(digest);
+    }
+
+    /** Returns the error for a transaction that has this key, but does not repeat this one. */
+    public WharfException createReuseError() {
+      if (key.digest().isEmpty() && !key.aborted()) {
+        return WharfException.format(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "idempotency key \"%s\" was committed at version %d with result \"%s\", but without a digest"
+                + " of its statements: this transaction is not applied, and needs a new key unless it is a retry",
+            key.getUnqualifiedName(),
+            result.sequence(),
+            result.commandTag());
+      }
+      return WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "idempotency key \"%s\" was %s at version %d: this transaction is not applied, and needs a new key",
+          key.getUnqualifiedName(),
+          key.aborted()
+              ? "resolved as not committed"
+              : "committed with different statements, parameters or data",
+          result.sequence());
+    }
+  }
+
+  private final PMap<String, Entry> entriesByName;
+
+  /** No set is empty. */
+  private final PMap<String, TreePSet<Entry>> entriesByOwner;
+
+  private IdempotencyKeys(
+      PMap<String, Entry> entriesByName, PMap<String, TreePSet<Entry>> entriesByOwner) {
+    this.entriesByName = entriesByName;
+    this.entriesByOwner = entriesByOwner;
+  }
+
+  /** Returns null if no retained key has the qualified {@code name}. */
+  public @Nullable Entry findEntry(String name) {
+    return entriesByName.get(name);
+  }
+
+  public Collection<Entry> getEntries() {
+    return entriesByName.values();
+  }
+
+  /** Throws 53400 if the new {@code key} cannot be retained. */
+  public void requireCapacity(IdempotencyKey key, long nowMillis) {
+    if (entriesByName.size() >= MAX_COUNT) {
+      Entry candidate = getEvictionCandidate();
+      if (!isOlder(candidate, MIN_RETENTION, nowMillis)
+          && candidate.key().getOwnerPrefix().equals(key.getOwnerPrefix())) {
+        throw WharfException.format(
+            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+            "too many idempotency keys: the warehouse retains %d, and this user's are all younger than %d minutes",
+            entriesByName.size(),
+            MIN_RETENTION.toMinutes());
+      }
+    }
+  }
+
+  /** Adds {@code entry}, which replaces any of the same name. */
+  public IdempotencyKeys addEntry(Entry entry) {
+    Entry replaced = findEntry(entry.key().name());
+    if (replaced != null) {
+      return removeEntry(replaced).addEntry(entry);
+    }
+    String owner = entry.key().getOwnerPrefix();
+    return new IdempotencyKeys(
+        entriesByName.plus(entry.key().name(), entry),
+        entriesByOwner.plus(owner, entriesByOwner.getOrDefault(owner, NO_ENTRIES).plus(entry)));
+  }
+
+  public IdempotencyKeys removeExpired(long nowMillis) {
+    IdempotencyKeys keys = this;
+    for (TreePSet<Entry> entries : entriesByOwner.values()) {
+      for (Entry entry : entries) {
+        if (!isOlder(entry, RETENTION, nowMillis)) {
+          break;
+        }
+        keys = keys.removeEntry(entry);
+      }
+    }
+    while (keys.entriesByName.size() > MAX_COUNT
+        && isOlder(keys.getEvictionCandidate(), MIN_RETENTION, nowMillis)) {
+      keys = keys.removeEntry(keys.getEvictionCandidate());
+    }
+    return keys;
+  }
+
+  private Entry getEvictionCandidate() {
+    return Collections.max(entriesByOwner.values(), Comparator.comparingInt(TreePSet::size))
+        .first();
+  }
+
+  private IdempotencyKeys removeEntry(Entry entry) {
+    String owner = entry.key().getOwnerPrefix();
+    TreePSet<Entry> remaining = requireNonNull(entriesByOwner.get(owner)).minus(entry);
+    return new IdempotencyKeys(
+        entriesByName.minus(entry.key().name()),
+        remaining.isEmpty() ? entriesByOwner.minus(owner) : entriesByOwner.plus(owner, remaining));
+  }
+
+  private static boolean isOlder(Entry entry, Duration age, long nowMillis) {
+    return nowMillis - entry.timestampMillis() > age.toMillis();
+  }
+}

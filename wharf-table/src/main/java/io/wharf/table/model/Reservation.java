@@ -1,0 +1,35 @@
+package io.wharf.table.model;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The announced read set of a long or retried transaction. Younger writers whose rows fall inside
+ * it wait until it ends. It gives progress only: safety rests on validation.
+ *
+ * @param ownerId the statement id under which the owner commits, which ends the reservation
+ * @param startSequence the lowest sequence in the owner's object names; no watermark passes it
+ * @param targetTableId the table that the owner writes
+ */
+public record Reservation(
+    UUID ownerId, long startSequence, long targetTableId, List<ScanRead> reads) {
+  /**
+   * Returns whether the owner of {@code older} probably changes rows that this one reads: both
+   * constrain the same columns of its target table, to overlapping values. A key set that is large
+   * enough to be stored also meets most predicates on other columns.
+   */
+  public boolean shouldQueueBehind(Reservation older) {
+    for (ScanRead olderRead : older.reads) {
+      for (ScanRead read : reads) {
+        if (olderRead.tableId() == older.targetTableId
+            && read.tableId() == older.targetTableId
+            && (read.domains().keySet().equals(olderRead.domains().keySet())
+                || !read.objectNames().isEmpty())
+            && read.mayOverlap(olderRead)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

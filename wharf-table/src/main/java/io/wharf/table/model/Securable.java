@@ -1,0 +1,64 @@
+package io.wharf.table.model;
+
+import io.wharf.schema.Privilege;
+import io.wharf.schema.ViewDefinition;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** An object that has an owner and privileges. The components that its kind lacks are 0 or "". */
+public record Securable(Kind kind, long tableId, String schemaName, String name)
+    implements Comparable<Securable> {
+  public static final Securable DATABASE = new Securable(Kind.DATABASE, 0, "", "");
+
+  private static final Comparator<Securable> ORDER =
+      Comparator.comparing(Securable::kind)
+          .thenComparingLong(Securable::tableId)
+          .thenComparing(Securable::schemaName)
+          .thenComparing(Securable::name);
+
+  /** The names are stored. */
+  public enum Kind {
+    DATABASE,
+    SCHEMA,
+    TABLE,
+    VIEW,
+    /** The tables and views that one role will create: ALTER DEFAULT PRIVILEGES. */
+    FUTURE_RELATIONS;
+
+    /** Returns the privileges that GRANT ALL gives. */
+    public Set<Privilege> listPrivileges() {
+      return switch (this) {
+        case DATABASE -> EnumSet.of(Privilege.CREATE, Privilege.TEMPORARY, Privilege.CONNECT);
+        case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
+        case TABLE, VIEW, FUTURE_RELATIONS -> EnumSet.range(Privilege.INSERT, Privilege.ERASE);
+      };
+    }
+  }
+
+  public static Securable ofSchema(String schemaName) {
+    return new Securable(Kind.SCHEMA, 0, schemaName, "");
+  }
+
+  public static Securable ofTable(long tableId) {
+    return new Securable(Kind.TABLE, tableId, "", "");
+  }
+
+  public static Securable ofView(String schemaName, String name) {
+    return new Securable(Kind.VIEW, 0, schemaName, name);
+  }
+
+  public static Securable ofView(ViewDefinition view) {
+    return ofView(view.schemaName(), view.name());
+  }
+
+  /** An empty {@code schemaName} stands for all schemas. */
+  public static Securable ofFutureRelations(String schemaName, String creatorName) {
+    return new Securable(Kind.FUTURE_RELATIONS, 0, schemaName, creatorName);
+  }
+
+  @Override
+  public int compareTo(Securable other) {
+    return ORDER.compare(this, other);
+  }
+}

@@ -1,6 +1,0 @@
-package io.wharf.worker.protocol;
-
-import java.util.UUID;
-
-/** Identifies one task attempt. {@code number} is unique within the statement. */
-public record AttemptId(UUID statementId, int number) {}

@@ -1,6 +1,0 @@
-package io.wharf.worker.protocol;
-
-import io.wharf.rpc.Request;
-
-/** Waits for the next rows of an attempt that sends its rows to the client. */
-public record FetchResults(AttemptId attempt) implements Request<TaskOutput.Results> {}

@@ -10,12 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
@@ -138,6 +142,31 @@ public final class ExternalFiles implements AutoCloseable {
   /** As in shells, {@code **} followed by '/' also matches no directory at all. */
   private static PathMatcher compileGlob(String glob) {
     return FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
+  }
+
+  /**
+   * Returns the {@code locations} that are known to have no file. It lists each S3 directory once.
+   */
+  public List<String> listAbsentLocations(List<String> locations) throws IOException {
+    List<String> absent = new ArrayList<>();
+    for (Map.Entry<String, List<String>> directory :
+        locations.stream()
+            .collect(
+                Collectors.groupingBy(
+                    location -> location.substring(0, location.lastIndexOf('/') + 1)))
+            .entrySet()) {
+      Set<String> remaining = new HashSet<>(directory.getValue());
+      Matcher s3 = S3_LOCATION.matcher(directory.getKey());
+      if (s3.matches()) {
+        for (ObjectStore.ObjectInfo object : openBucket(s3.group(1)).list(s3.group(2))) {
+          remaining.remove("s3://" + s3.group(1) + "/" + object.name());
+        }
+      } else {
+        remaining.removeIf(location -> !Files.notExists(Path.of(location)));
+      }
+      absent.addAll(remaining);
+    }
+    return absent;
   }
 
   public RangeReader open(ExternalFile file) {

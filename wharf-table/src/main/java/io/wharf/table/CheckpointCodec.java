@@ -53,6 +53,10 @@ public final class CheckpointCodec {
     checkpoint.addAllResults(IdempotencyCodec.encodeKeys(snapshot.idempotencyKeys));
     snapshot.erasures.forEach(
         (tableId, batches) -> checkpoint.addErasures(ErasureCodec.encodeBatches(tableId, batches)));
+    for (Change.AddResidualCopies added : snapshot.residualCopies.describeAsChanges()) {
+      checkpoint.addResidualCopies(
+          ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
+    }
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
@@ -81,6 +85,10 @@ public final class CheckpointCodec {
     for (Stored.Checkpoint.Erasures stored : checkpoint.getErasuresList()) {
       editor.erasures =
           editor.erasures.plus(stored.getTableId(), ErasureCodec.decodeBatches(stored));
+    }
+    for (Stored.ResidualCopies stored : checkpoint.getResidualCopiesList()) {
+      editor.residualCopies =
+          editor.residualCopies.addCopies(ErasureCodec.decodeAddedCopies(stored));
     }
     for (Stored.Fence stored : checkpoint.getFencesList()) {
       GcWatermark watermark = ChangeCodec.decodeWatermark(stored).watermark();

@@ -50,8 +50,11 @@ public final class ErasureRetention {
   }
 
   static PMap<Long, List<ErasureBatch>> removeOldestDroppedTables(
-      PMap<Long, List<ErasureBatch>> erasures, Set<Long> liveTableIds) {
-    List<Long> tableIds = listPurgedDroppedTables(erasures, liveTableIds);
+      PMap<Long, List<ErasureBatch>> erasures, Set<Long> liveTableIds, ResidualCopies copies) {
+    List<Long> tableIds =
+        listPurgedDroppedTables(erasures, liveTableIds).stream()
+            .filter(tableId -> copies.getSequences(tableId).isEmpty())
+            .toList();
     return erasures.minusAll(
         tableIds.subList(0, Math.max(0, tableIds.size() - MAX_DROPPED_TABLES)));
   }

@@ -82,6 +82,8 @@ public final class ObjectReferences {
           Change.RaiseWatermark _,
           Change.Erase _,
           Change.AdvancePurge _,
+          Change.AddResidualCopies _,
+          Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,
           Change.ActivateCoordinators _ -> {}
     }

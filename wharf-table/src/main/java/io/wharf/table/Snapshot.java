@@ -38,6 +38,7 @@ public final class Snapshot {
   final PMap<Long, GcWatermark> tableWatermarks;
   final Coordinators coordinators;
   final PMap<Long, List<ErasureBatch>> erasures;
+  final ResidualCopies residualCopies;
   final IdempotencyKeys idempotencyKeys;
 
   /** Returns the state before entry 0. */
@@ -58,6 +59,7 @@ public final class Snapshot {
     tableWatermarks = TreePMap.empty();
     coordinators = Coordinators.NONE;
     erasures = TreePMap.empty();
+    residualCopies = ResidualCopies.EMPTY;
     idempotencyKeys = IdempotencyKeys.EMPTY;
   }
 
@@ -74,6 +76,7 @@ public final class Snapshot {
     tableWatermarks = editor.tableWatermarks;
     coordinators = editor.coordinators;
     erasures = editor.erasures;
+    residualCopies = editor.residualCopies;
     idempotencyKeys = editor.idempotencyKeys;
   }
 
@@ -158,6 +161,10 @@ public final class Snapshot {
 
   public List<ErasureBatch> getErasures(long tableId) {
     return erasures.getOrDefault(tableId, List.of());
+  }
+
+  public ResidualCopies getResidualCopies() {
+    return residualCopies;
   }
 
   public GcWatermark getWarehouseWatermark() {

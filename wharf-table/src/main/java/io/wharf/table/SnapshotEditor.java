@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.pcollections.PMap;
@@ -45,6 +48,7 @@ public final class SnapshotEditor {
   PMap<Long, GcWatermark> tableWatermarks;
   Coordinators coordinators;
   PMap<Long, List<ErasureBatch>> erasures;
+  ResidualCopies residualCopies;
   IdempotencyKeys idempotencyKeys;
 
   /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
@@ -61,6 +65,7 @@ public final class SnapshotEditor {
     tableWatermarks = base.tableWatermarks;
     coordinators = base.coordinators;
     erasures = base.erasures;
+    residualCopies = base.residualCopies;
     idempotencyKeys = base.idempotencyKeys;
   }
 
@@ -162,13 +167,21 @@ public final class SnapshotEditor {
         }
       }
       case Change.AdvancePurge step -> advancePurge(step);
+      case Change.AddResidualCopies added -> residualCopies = residualCopies.addCopies(added);
+      case Change.RemoveResidualCopies removed -> removeResidualCopies(removed);
       case Change.Truncate(long tableId) -> {
         TableState table = getTable(tableId);
+        addOriginals(tableId, table.getFiles().stream());
         putTable(new TableState(table.definition, FileIndex.EMPTY, table.nextRowId, Map.of()));
       }
-      case Change.WriteRows write ->
-          putTable(editTable(write, dataSequence).writeRows(write, markedFiles));
-      case Change.Rewrite rewrite -> putTable(editTable(rewrite, dataSequence).rewrite(rewrite));
+      case Change.WriteRows write -> writeRows(write, dataSequence, markedFiles);
+      case Change.Rewrite rewrite -> {
+        TableState table = getTable(rewrite.tableId());
+        putTable(editTable(rewrite, dataSequence).rewrite(rewrite));
+        addOriginals(
+            rewrite.tableId(),
+            rewrite.inputFileIds().stream().map(table::findFile).filter(Objects::nonNull));
+      }
       case Change.RecordVerification verification ->
           putTable(editTable(verification, dataSequence).recordVerification(verification));
       case Change.Fold fold -> putTable(editTable(fold, dataSequence).fold(fold));
@@ -185,6 +198,49 @@ public final class SnapshotEditor {
         }
       }
     }
+  }
+
+  private void writeRows(
+      Change.WriteRows write, long dataSequence, Map<Long, DataFile> markedFiles) {
+    TableState table = editTable(write, dataSequence).writeRows(write, markedFiles);
+    putTable(table);
+    residualCopies =
+        residualCopies
+            .removeOriginals(write.tableId(), write.addedFiles())
+            .addOriginals(
+                write.tableId(),
+                write.positionDeletes().keySet().stream()
+                    .map(fileId -> requireNonNull(markedFiles.get(fileId)))
+                    .filter(file -> file.adoption() != null && table.findFile(file.id()) == null),
+                sequence);
+  }
+
+  private void addOriginals(long tableId, Stream<FileVersion> removedFiles) {
+    residualCopies =
+        residualCopies.addOriginals(tableId, removedFiles.map(FileVersion::file), sequence);
+  }
+
+  /** A batch counts as purged from the removal of its last copy. */
+  private void removeResidualCopies(Change.RemoveResidualCopies change) {
+    long tableId = change.tableId();
+    List<ErasureBatch> batches = erasures.get(tableId);
+    if (batches == null) {
+      return;
+    }
+    long previousSequence = residualCopies.computeFirstSequence(tableId);
+    residualCopies =
+        residualCopies.removeCopies(change, ErasureBatch.getLastPurgeSequence(batches));
+    long nextSequence = residualCopies.computeFirstSequence(tableId);
+    erasures =
+        erasures.plus(
+            tableId,
+            batches.stream()
+                .map(
+                    batch ->
+                        batch.isComplete(nextSequence) && !batch.isComplete(previousSequence)
+                            ? batch.withStateMillis(timestampMillis)
+                            : batch)
+                .toList());
   }
 
   private boolean hasObject(Securable object) {
@@ -218,7 +274,8 @@ public final class SnapshotEditor {
 
   /** Without its tombstones, the history of a table with erased rows must not be readable. */
   private void dropTable(long tableId) {
-    TableDefinition definition = getTable(tableId).definition;
+    TableState table = getTable(tableId);
+    TableDefinition definition = table.definition;
     namespace = namespace.removeTable(definition);
     tables = tables.minus(tableId);
     access = access.removeObject(Securable.ofTable(tableId));
@@ -226,9 +283,12 @@ public final class SnapshotEditor {
       TableKind.TOMBSTONE_KINDS.forEach(kind -> tables = tables.minus(kind.getTableId(tableId)));
     }
     if (erasures.containsKey(tableId)) {
+      addOriginals(tableId, table.getFiles().stream());
       tableWatermarks = tableWatermarks.plus(tableId, new GcWatermark(sequence, sequence));
       advancePurge(new Change.AdvancePurge(tableId, ErasureBatch.State.CLOSED, sequence, 0, 0));
       advancePurge(new Change.AdvancePurge(tableId, ErasureBatch.State.REWRITTEN, sequence, 0, 0));
+    } else {
+      residualCopies = residualCopies.removeTable(tableId);
     }
   }
 
@@ -270,7 +330,8 @@ public final class SnapshotEditor {
                   batches.stream()
                       .map(batch -> batch.advance(step, sequence, timestampMillis))
                       .toList()));
-      erasures = ErasureRetention.removeOldestDroppedTables(erasures, tables.keySet());
+      erasures =
+          ErasureRetention.removeOldestDroppedTables(erasures, tables.keySet(), residualCopies);
     }
     if (step.state() == ErasureBatch.State.REWRITTEN && tables.containsKey(step.tableId())) {
       putTable(getTable(step.tableId()).forgetErasedRows(step.lastSequence()));

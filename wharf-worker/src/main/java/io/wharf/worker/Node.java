@@ -4,6 +4,7 @@ import io.wharf.exec.cache.DiskCache;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.protocol.cache.EvictCachedFiles;
 import io.wharf.protocol.cache.HasMissedPurge;
+import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.protocol.cache.RetainCachedFiles;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.RpcNode;
@@ -20,10 +21,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -47,7 +50,15 @@ public record Node(
   public static Node open(NodeConfiguration configuration, ObjectStore directStore)
       throws IOException {
     ObjectStores.verifyPutIfAbsent(directStore);
-    UUID warehouseId = readWarehouseId(configuration, directStore);
+    UUID storedId = findWarehouseId(configuration, directStore);
+    // A worker whose store has no warehouse gets an id that no other node has.
+    UUID warehouseId = storedId == null ? UUID.randomUUID() : storedId;
+    LocalDirectoryId directoryId =
+        LocalDirectoryId.of(configuration.address(), configuration.localDirectory());
+    // The check lets a registered node restart on a full store.
+    if (storedId != null && directStore.get(directoryId.getObjectName()) == null) {
+      directStore.put(directoryId.getObjectName(), List.of());
+    }
     RpcNode rpc =
         new RpcNode(
             configuration.address(), warehouseId, configuration.secret(), configuration.tls());
@@ -85,7 +96,7 @@ public record Node(
     TaskService tasks =
         new TaskService(
             configuration, rpc, scannedStore, storeReader, externalFiles, spillDirectory);
-    registerPurgeHandlers(rpc, tasks, storeReader);
+    registerPurgeHandlers(rpc, tasks, storeReader, directoryId);
     return new Node(
         store,
         storeReader,
@@ -95,8 +106,8 @@ public record Node(
         new NodeReporter(configuration, rpc, tasks, meteredStore));
   }
 
-  /** A worker whose store has no warehouse gets an id that no other node has. */
-  private static UUID readWarehouseId(NodeConfiguration configuration, ObjectStore store)
+  /** Returns null for a worker whose store has no warehouse. */
+  private static @Nullable UUID findWarehouseId(NodeConfiguration configuration, ObjectStore store)
       throws IOException {
     if (configuration.coordinators().contains(configuration.address())) {
       return WarehouseIds.getOrCreateId(
@@ -107,11 +118,11 @@ public record Node(
       LoggerFactory.getLogger(Node.class)
           .warn("--store holds no warehouse: waiting for a coordinator to create one");
     }
-    return warehouseId == null ? UUID.randomUUID() : warehouseId;
+    return warehouseId;
   }
 
   private static void registerPurgeHandlers(
-      RpcNode rpc, TaskService tasks, StoreReader storeReader) {
+      RpcNode rpc, TaskService tasks, StoreReader storeReader, LocalDirectoryId directoryId) {
     Map<Long, Long> purgeSequences = new ConcurrentHashMap<>();
     rpc.register(
         RetainCachedFiles.class,
@@ -121,7 +132,7 @@ public record Node(
           request
               .purgeSequences()
               .forEach((tableId, sequence) -> purgeSequences.merge(tableId, sequence, Math::max));
-          return Acknowledgement.INSTANCE;
+          return directoryId;
         });
     rpc.register(
         EvictCachedFiles.class,

@@ -7,6 +7,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.protocol.cache.HasMissedPurge;
+import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.protocol.cache.RetainCachedFiles;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Membership;
@@ -17,11 +18,11 @@ import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.ErasureBatch;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,22 +75,40 @@ final class CacheEvictor {
    * Evicts on every coordinator and every known worker, or throws 58030.
    *
    * @param purgeSequences of the purges that this completes, by table id
+   * @return the directories of those nodes
    */
-  void evictOnAllNodes(Map<Long, Long> purgeSequences) {
+  Set<LocalDirectoryId> evictOnAllNodes(Map<Long, Long> purgeSequences) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     Map<Long, Long> allSequences = getPurgeSequences(snapshot);
     purgeSequences.forEach((id, sequence) -> allSequences.merge(id, sequence, Math::max));
     RetainCachedFiles request = createRequest(snapshot, allSequences);
     ForgetHistory forgetHistory = new ForgetHistory(Collections.max(purgeSequences.values()));
-    List<CompletableFuture<Acknowledgement>> replies = new ArrayList<>();
-    for (String coordinator : snapshot.getCoordinators().active()) {
-      replies.add(callWithRetries(NodeAddress.parse(coordinator), forgetHistory));
-      replies.add(callWithRetries(NodeAddress.parse(coordinator), request));
+    List<NodeAddress> coordinators =
+        snapshot.getCoordinators().active().stream().map(NodeAddress::parse).toList();
+    awaitReplies(coordinators.stream().map(node -> callWithRetries(node, forgetHistory)).toList());
+    return awaitReplies(
+        Stream.concat(
+                coordinators.stream(),
+                membership.getStatuses().stream().map(status -> status.member().address()))
+            .map(node -> callWithRetries(node, request))
+            .toList());
+  }
+
+  /** Evicts on those of {@code nodes} that are in the cluster, and returns their directories. */
+  Set<LocalDirectoryId> evictOnPresentNodes(List<NodeAddress> nodes) {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    List<NodeAddress> presentNodes =
+        nodes.stream()
+            .filter(
+                node ->
+                    membership.isReachable(node)
+                        || snapshot.getCoordinators().active().contains(node.toString()))
+            .toList();
+    if (presentNodes.isEmpty()) {
+      return Set.of();
     }
-    membership
-        .getStatuses()
-        .forEach(status -> replies.add(callWithRetries(status.member().address(), request)));
-    awaitEvictions(replies);
+    RetainCachedFiles request = createRequest(snapshot, getPurgeSequences(snapshot));
+    return awaitReplies(presentNodes.stream().map(node -> callWithRetries(node, request)).toList());
   }
 
   /** Evicts on the workers that were unknown at a purge, or have restarted since. */
@@ -118,7 +138,7 @@ final class CacheEvictor {
                     .join());
     if (!answers.isEmpty()) {
       RetainCachedFiles request = createRequest(commits.getFreshSnapshot(), purgeSequences);
-      awaitEvictions(
+      awaitReplies(
           answers.keySet().stream().map(worker -> callWithRetries(worker, request)).toList());
     }
   }
@@ -166,9 +186,10 @@ final class CacheEvictor {
     return reply;
   }
 
-  private static void awaitEvictions(List<CompletableFuture<Acknowledgement>> replies) {
+  private static <R> Set<R> awaitReplies(List<CompletableFuture<R>> replies) {
     try {
       CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)).join();
+      return replies.stream().map(CompletableFuture::join).collect(Collectors.toSet());
 
     } catch (CompletionException e) {
       throw new WharfException(

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.erasure;
 
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.erasure.ResidualCopyTracker.PurgeRange;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.MaintenanceCommits;
 import io.wharf.coordinator.maintenance.TableJobs;
@@ -26,7 +27,6 @@ import io.wharf.table.model.ErasureBatch.State;
 import io.wharf.worker.Node;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,6 +61,8 @@ public final class Purger {
   private final Compactor compactor;
   private final ObjectStore store;
   private final CacheEvictor evictor;
+  private final ResidualCopyTracker residualCopies;
+  private final TableJobs recheckJobs = new TableJobs("residual copy check");
   private final TableJobs rewriteJobs = new TableJobs("purge");
 
   /** Apart from the rewrites, so that a failing batch does not delay an older one. */
@@ -77,6 +79,7 @@ public final class Purger {
     this.compactor = compactor;
     store = node.store();
     evictor = new CacheEvictor(commits, node.rpc(), membership, monitoring.registry(), rollups);
+    residualCopies = new ResidualCopyTracker(store, node.externalFiles(), evictor);
     monitoring
         .metrics()
         .addGauge(
@@ -112,10 +115,15 @@ public final class Purger {
     long batchCount = 0;
     for (long tableId : snapshot.getErasures().keySet()) {
       TableState table = snapshot.findTable(tableId);
+      long firstCopySequence = snapshot.getResidualCopies().computeFirstSequence(tableId);
       batchCount +=
           snapshot.getErasures(tableId).stream()
               .filter(
-                  batch -> batch.isOverdue(table == null ? null : table.getDefinition(), nowMillis))
+                  batch ->
+                      batch.isOverdue(
+                          table == null ? null : table.getDefinition(),
+                          firstCopySequence,
+                          nowMillis))
               .count();
     }
     return batchCount;
@@ -151,25 +159,53 @@ public final class Purger {
     Snapshot fenced = commits.getLastKnownSnapshot();
     CollectionReport report = commits.collectGarbage(tableId, retention, false);
     List<Change> steps = new ArrayList<>();
-    Map<Long, Long> purgeSequences = new HashMap<>();
-    for (Map.Entry<Long, List<ErasureBatch>> table : fenced.getErasures().entrySet()) {
-      long id = table.getKey();
-      for (ErasureBatch batch : table.getValue()) {
-        if (tableId.orElse(id) == id
-            && batch.isRemovable(fenced.getWatermark(id).snapshotSequence())) {
-          steps.add(new Change.AdvancePurge(id, State.PURGED, batch.lastSequence(), 0, 0));
-          purgeSequences.merge(id, batch.purgeSequence(), Math::max);
-        }
+    List<PurgeRange> ranges = new ArrayList<>();
+    for (long id : fenced.getErasures().keySet()) {
+      if (tableId.orElse(id) != id) {
+        continue;
+      }
+      recheckCopies(id);
+      List<ErasureBatch> batches =
+          fenced.getErasures(id).stream()
+              .filter(batch -> batch.isRemovable(fenced.getWatermark(id).snapshotSequence()))
+              .toList();
+      if (!batches.isEmpty()) {
+        steps.add(
+            new Change.AdvancePurge(id, State.PURGED, batches.getLast().lastSequence(), 0, 0));
+        ranges.add(
+            new PurgeRange(
+                id, batches.getFirst().purgeSequence(), batches.getLast().purgeSequence()));
       }
     }
     if (!steps.isEmpty()) {
       commits.redactLog();
-      UntrackedCopies.deleteAll(store, fenced, purgeSequences.keySet());
-      evictor.evictOnAllNodes(purgeSequences);
+      UntrackedCopies.deleteAll(
+          store, fenced, ranges.stream().map(PurgeRange::tableId).collect(Collectors.toSet()));
+      steps.addAll(0, residualCopies.evictRows(fenced, ranges));
       commit(steps.toArray(Change[]::new));
-      purgeSequences.keySet().forEach(this::deleteExpiredRowTombstones);
+      ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
     }
     return report;
+  }
+
+  private void recheckCopies(long tableId) {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    PurgeRange range = ResidualCopyTracker.findIncompleteRange(snapshot, tableId);
+    List<Change> changes =
+        range == null ? List.of() : residualCopies.recheckCopies(snapshot, range);
+    if (!changes.isEmpty()) {
+      commit(changes.toArray(Change[]::new));
+    }
+  }
+
+  /** Throws 55000 if a copy remains, so that the next check backs off. */
+  private void requireNoResidualCopy(long tableId) {
+    recheckCopies(tableId);
+    if (ResidualCopyTracker.findIncompleteRange(commits.getLastKnownSnapshot(), tableId) != null) {
+      throw new WharfException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the purge waits for the deletion of the copies that system.residual_copies lists");
+    }
   }
 
   /**
@@ -195,6 +231,11 @@ public final class Purger {
                         tableName,
                         nowMillis,
                         () -> rewriteIfDue(table.getDefinition(), batches, nowMillis)));
+              }
+              if (ResidualCopyTracker.findIncompleteRange(snapshot, tableId) != null) {
+                jobs.add(
+                    recheckJobs.startJob(
+                        tableId, tableName, nowMillis, () -> requireNoResidualCopy(tableId)));
               }
               long oldestSequence = snapshot.getWatermark(tableId).snapshotSequence();
               if (batches.stream()

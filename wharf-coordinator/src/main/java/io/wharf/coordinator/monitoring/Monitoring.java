@@ -105,6 +105,8 @@ public record Monitoring(
           Change.Release _,
           Change.RaiseWatermark _,
           Change.AdvancePurge _,
+          Change.AddResidualCopies _,
+          Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,
           Change.ActivateCoordinators _ ->
           false;

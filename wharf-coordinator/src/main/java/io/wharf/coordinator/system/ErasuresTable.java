@@ -2,22 +2,53 @@ package io.wharf.coordinator.system;
 
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.SystemTable.Column;
+import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ResidualCopy;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** {@code system.erasures}: one row for each batch of ERASE statements. */
+/**
+ * {@code system.erasures} has the batches of ERASE statements, and {@code system.residual_copies}
+ * what may still hold their rows.
+ */
 final class ErasuresTable {
   /** {@code table} is null if it was dropped. */
-  private record Row(ErasureBatch batch, @Nullable TableDefinition table) {}
+  private record Row(
+      long tableId, ErasureBatch batch, @Nullable TableDefinition table, boolean isComplete) {
+    @Nullable String getSchemaName() {
+      return table == null ? null : table.schemaName();
+    }
+
+    String getTableName() {
+      return table == null ? batch.tableName() : table.name();
+    }
+
+    boolean hasResidualCopies() {
+      return batch.state() == ErasureBatch.State.PURGED && !isComplete;
+    }
+  }
+
+  /** {@code owner} is the last PURGED batch of the copy's table. */
+  private record CopyRow(Row owner, ResidualCopy copy) {
+    String formatLocation() {
+      return switch (copy.kind()) {
+        case ADOPTED_FILE -> copy.location();
+        case LOCAL_DIRECTORY ->
+            LocalDirectoryId.parseObjectName(copy.location()).address().toString();
+      };
+    }
+  }
 
   private ErasuresTable() {}
 
@@ -26,15 +57,17 @@ final class ErasuresTable {
         "system.erasures",
         session -> listRows(session.getSnapshot(), session.getAccessPolicy()),
         List.of(
-            Column.ofText(
-                "schema_name", row -> row.table() == null ? null : row.table().schemaName()),
-            Column.ofText(
-                "table_name",
-                row -> row.table() == null ? row.batch().tableName() : row.table().name()),
+            Column.ofText("schema_name", Row::getSchemaName),
+            Column.ofText("table_name", Row::getTableName),
             Column.ofBigint("first_sequence", row -> row.batch().firstSequence()),
             Column.ofBigint("last_sequence", row -> row.batch().lastSequence()),
             Column.ofBigint("key_count", row -> row.batch().keyCount()),
-            Column.ofText("state", row -> row.batch().state().name().toLowerCase(Locale.ROOT)),
+            Column.ofText(
+                "state",
+                row ->
+                    row.hasResidualCopies()
+                        ? "residual"
+                        : row.batch().state().name().toLowerCase(Locale.ROOT)),
             Column.ofTimestamp("first_erased_at", row -> row.batch().firstMillis()),
             new Column<>(
                 "purge_deadline",
@@ -46,11 +79,36 @@ final class ErasuresTable {
             new Column<>(
                 "purged_at",
                 Type.TIMESTAMPTZ,
-                row ->
-                    row.batch().state() == ErasureBatch.State.PURGED
-                        ? toTimestamp(row.batch().stateMillis())
-                        : Value.NULL),
+                row -> row.isComplete() ? toTimestamp(row.batch().stateMillis()) : Value.NULL),
             Column.ofBigint("written_bytes", row -> row.batch().writtenBytes())));
+  }
+
+  static SystemTable<?> createResidualCopies() {
+    return new SystemTable<CopyRow>(
+        "system.residual_copies",
+        session -> listCopyRows(session.getSnapshot(), session.getAccessPolicy()),
+        List.of(
+            Column.ofText("schema_name", row -> row.owner().getSchemaName()),
+            Column.ofText("table_name", row -> row.owner().getTableName()),
+            Column.ofText("kind", row -> row.copy().kind().name().toLowerCase(Locale.ROOT)),
+            Column.ofText("location", CopyRow::formatLocation)));
+  }
+
+  /** A location can hold partition values, so only administrators see it. */
+  private static List<CopyRow> listCopyRows(Snapshot snapshot, Authorizer user) {
+    Map<Long, Row> ownersByTable = new TreeMap<>();
+    if (user.role().isAdministrator()) {
+      listRows(snapshot, user).stream()
+          .filter(Row::hasResidualCopies)
+          .forEachOrdered(row -> ownersByTable.put(row.tableId(), row));
+    }
+    return ownersByTable.values().stream()
+        .flatMap(
+            owner ->
+                snapshot.getResidualCopies().getSequences(owner.tableId()).entrySet().stream()
+                    .filter(copy -> copy.getValue() <= owner.batch().purgeSequence())
+                    .map(copy -> new CopyRow(owner, copy.getKey())))
+        .toList();
   }
 
   private static List<Row> listRows(Snapshot snapshot, Authorizer user) {
@@ -60,8 +118,15 @@ final class ErasuresTable {
         .forEach(
             (tableId, batches) -> {
               TableState table = snapshot.findTable(tableId);
+              long firstCopySequence = snapshot.getResidualCopies().computeFirstSequence(tableId);
               batches.forEach(
-                  batch -> rows.add(new Row(batch, table == null ? null : table.getDefinition())));
+                  batch ->
+                      rows.add(
+                          new Row(
+                              tableId,
+                              batch,
+                              table == null ? null : table.getDefinition(),
+                              batch.isComplete(firstCopySequence))));
             });
     rows.removeIf(
         row ->

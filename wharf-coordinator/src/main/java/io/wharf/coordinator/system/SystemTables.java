@@ -49,6 +49,7 @@ public final class SystemTables {
                 createFiles(),
                 SpanningIndexesTable.create(),
                 ErasuresTable.create(),
+                ErasuresTable.createResidualCopies(),
                 createRejectedRows(),
                 createCompactions(commits)));
     tablesByName =

@@ -2,6 +2,8 @@ package io.wharf.server.cli;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
@@ -17,15 +19,17 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** The commands that work on a store without a node: verify, backup and restore. */
+/** The commands that work on a store without a node. */
 abstract class StoreCommand implements Callable<Integer> {
   @Option(
       names = "--store",
@@ -110,6 +114,47 @@ abstract class StoreCommand implements Callable<Integer> {
             report.objectCount(), report.byteCount(), report.corruptions().size());
         return report.corruptions().isEmpty() ? 0 : CORRUPTION_EXIT_CODE;
       }
+    }
+  }
+
+  @Command(
+      name = "forget-node",
+      description =
+          "Declares that a retired node's local directory is wiped, so that purges no longer wait for it.")
+  static final class ForgetNodeCommand extends StoreCommand {
+    @Parameters(paramLabel = "HOST:PORT", description = "The node's --address.")
+    String address = "";
+
+    @Option(
+        names = "--keep-directory",
+        paramLabel = "DIR",
+        description = "The absolute --local-directory of a node that now runs at that address.")
+    Optional<Path> keptDirectory = Optional.empty();
+
+    @Override
+    public Integer call() throws IOException {
+      NodeAddress node = NodeAddress.parse(address);
+      try (ObjectStore store = openExisting(storeUri, s3Options.toS3Options())) {
+        List<LocalDirectoryId> directories =
+            LocalDirectoryId.listRegistered(store).stream()
+                .filter(directory -> directory.address().equals(node))
+                .filter(
+                    directory ->
+                        keptDirectory.isEmpty()
+                            || !directory.equals(LocalDirectoryId.of(node, keptDirectory.get())))
+                .toList();
+        if (directories.isEmpty()) {
+          throw WharfException.format(
+              SqlState.UNDEFINED_OBJECT,
+              "no node with address %s is registered in %s",
+              address,
+              storeUri);
+        }
+        for (LocalDirectoryId directory : directories) {
+          store.delete(directory.getObjectName());
+        }
+      }
+      return 0;
     }
   }
 

@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       WorkerCommand.class,
       DrainCommand.Group.class,
       StoreCommand.VerifyCommand.class,
+      StoreCommand.ForgetNodeCommand.class,
       StoreCommand.BackupCommand.class,
       StoreCommand.RestoreCommand.class
     },

@@ -49,6 +49,8 @@ final class NameConflicts {
           Change.RaiseWatermark _,
           Change.Erase _,
           Change.AdvancePurge _,
+          Change.AddResidualCopies _,
+          Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,
           Change.ActivateCoordinators _ ->
           false;
@@ -80,6 +82,8 @@ final class NameConflicts {
           Change.RaiseWatermark _,
           Change.Erase _,
           Change.AdvancePurge _,
+          Change.AddResidualCopies _,
+          Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,
           Change.ActivateCoordinators _ ->
           null;

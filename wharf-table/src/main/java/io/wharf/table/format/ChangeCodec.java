@@ -77,6 +77,13 @@ public final class ChangeCodec {
                       .setTableId(erase.tableId())
                       .setKeyCount(erase.keyCount()));
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
+          case Change.AddResidualCopies added ->
+              stored.setAddResidualCopies(
+                  ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
+          case Change.RemoveResidualCopies removed ->
+              stored.setRemoveResidualCopies(
+                  ErasureCodec.encodeCopies(
+                      removed.tableId(), removed.sequence(), removed.copies()));
           case Change.RaiseWatermark raise -> stored.setRaiseFence(encodeWatermark(raise));
           case Change.ProposeCoordinators(List<String> proposed) ->
               stored.setProposeCoordinators(
@@ -141,6 +148,9 @@ public final class ChangeCodec {
       case ERASE ->
           new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
       case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
+      case ADD_RESIDUAL_COPIES -> ErasureCodec.decodeAddedCopies(stored.getAddResidualCopies());
+      case REMOVE_RESIDUAL_COPIES ->
+          ErasureCodec.decodeRemovedCopies(stored.getRemoveResidualCopies());
       case RAISE_FENCE -> decodeWatermark(stored.getRaiseFence());
       case PROPOSE_COORDINATORS ->
           new Change.ProposeCoordinators(

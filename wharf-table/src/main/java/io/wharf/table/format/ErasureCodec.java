@@ -2,6 +2,7 @@ package io.wharf.table.format;
 
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ResidualCopy;
 import java.util.List;
 
 /** The stored form of erasure batches, and of the steps of their purges. */
@@ -43,6 +44,33 @@ public final class ErasureCodec {
                     batch.getPurgeSequence(),
                     batch.getExpiryMillis(),
                     batch.getWrittenBytes()))
+        .toList();
+  }
+
+  public static Stored.ResidualCopies encodeCopies(
+      long tableId, long sequence, List<ResidualCopy> copies) {
+    Stored.ResidualCopies.Builder stored =
+        Stored.ResidualCopies.newBuilder().setTableId(tableId).setSequence(sequence);
+    for (ResidualCopy copy : copies) {
+      stored.addCopiesBuilder().setKind(copy.kind().name()).setLocation(copy.location());
+    }
+    return stored.build();
+  }
+
+  public static Change.AddResidualCopies decodeAddedCopies(Stored.ResidualCopies stored) {
+    return new Change.AddResidualCopies(
+        stored.getTableId(), stored.getSequence(), decodeCopies(stored));
+  }
+
+  static Change.RemoveResidualCopies decodeRemovedCopies(Stored.ResidualCopies stored) {
+    return new Change.RemoveResidualCopies(
+        stored.getTableId(), stored.getSequence(), decodeCopies(stored));
+  }
+
+  private static List<ResidualCopy> decodeCopies(Stored.ResidualCopies stored) {
+    return stored.getCopiesList().stream()
+        .map(
+            copy -> new ResidualCopy(ResidualCopy.Kind.valueOf(copy.getKind()), copy.getLocation()))
         .toList();
   }
 

@@ -159,6 +159,20 @@ public sealed interface Change {
       long writtenBytes)
       implements Change {}
 
+  /**
+   * Records that {@code copies} may hold rows of the batches whose purge sequence is at least
+   * {@code sequence}.
+   */
+  record AddResidualCopies(long tableId, long sequence, List<ResidualCopy> copies)
+      implements Change {}
+
+  /**
+   * Records that {@code copies} hold no row of the batches whose purge sequence is at most {@code
+   * sequence}.
+   */
+  record RemoveResidualCopies(long tableId, long sequence, List<ResidualCopy> copies)
+      implements Change {}
+
   /** Announces the next coordinator list, which suspends freshness proofs by peers. */
   record ProposeCoordinators(List<String> proposed) implements Change {}
 

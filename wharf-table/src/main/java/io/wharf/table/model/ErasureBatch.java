@@ -34,7 +34,7 @@ public record ErasureBatch(
     CLOSED,
     /** Only history and caches hold the rows. */
     REWRITTEN,
-    /** Nothing holds the rows. */
+    /** Nothing holds the rows, except for the table's {@link ResidualCopy}s. */
     PURGED
   }
 
@@ -107,9 +107,37 @@ public record ErasureBatch(
     return state.compareTo(State.REWRITTEN) < 0;
   }
 
+  /** Returns the purge sequence of the last PURGED batch, or 0 if there is none. */
+  public static long getLastPurgeSequence(List<ErasureBatch> batches) {
+    return batches.stream()
+        .filter(batch -> batch.state == State.PURGED)
+        .mapToLong(ErasureBatch::purgeSequence)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns whether nothing holds the rows, given {@code ResidualCopies.computeFirstSequence}. */
+  public boolean isComplete(long firstCopySequence) {
+    return state == State.PURGED && purgeSequence < firstCopySequence;
+  }
+
+  public ErasureBatch withStateMillis(long nowMillis) {
+    return new ErasureBatch(
+        tableName,
+        firstSequence,
+        lastSequence,
+        firstMillis,
+        keyCount,
+        state,
+        nowMillis,
+        purgeSequence,
+        expiryMillis,
+        writtenBytes);
+  }
+
   /** A null {@code table} was dropped, and its purge is due a day after it was rewritten. */
-  public boolean isOverdue(@Nullable TableDefinition table, long nowMillis) {
-    return state != State.PURGED
+  public boolean isOverdue(
+      @Nullable TableDefinition table, long firstCopySequence, long nowMillis) {
+    return !isComplete(firstCopySequence)
         && nowMillis
             > (table == null
                 ? stateMillis + Duration.ofDays(1).toMillis()

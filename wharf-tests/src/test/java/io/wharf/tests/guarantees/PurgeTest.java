@@ -10,6 +10,8 @@ import com.google.protobuf.CodedOutputStream;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.iceberg.RestCatalog;
+import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.server.cli.WharfCommand;
 import io.wharf.storage.DirectoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
@@ -185,7 +187,11 @@ class PurgeTest {
     cluster.restartCoordinators();
     client = cluster.connect(0);
     client.execute("VACUUM t");
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(client.query("SELECT state, purged_at FROM system.erasures"))
+        .isEqualTo("residual null");
+    assertThat(client.query("SELECT kind, location FROM system.residual_copies").split(", ", -1))
+        .hasSize(InProcessCluster.WORKER_COUNT)
+        .contains("local_directory " + cluster.getAddress("worker-0"));
     List<String> traces = findTraces();
     assertThat(traces).isNotEmpty().allMatch(trace -> trace.contains("worker-"));
 
@@ -195,6 +201,90 @@ class PurgeTest {
         "the workers have deleted " + traces,
         () -> traces.stream().map(Path::of).noneMatch(Files::exists));
     assertThat(findTraces()).isEmpty();
+    client.execute("VACUUM t");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+  }
+
+  @Test
+  void purgeWaitsForRetiredNodeUntilItIsForgotten() throws IOException {
+    Path store = directory.resolve("store");
+    try (InProcessCluster onDirectory =
+        new InProcessCluster(directory.resolve("nodes"), new DirectoryObjectStore(store))) {
+      IntStream.range(0, InProcessCluster.WORKER_COUNT)
+          .forEach(index -> onDirectory.killNode("worker-" + index));
+      onDirectory.restartCoordinators();
+      SqlClient session = onDirectory.connect(0);
+      session.execute(
+          "CREATE TABLE t WITH (erase_key = 'id') AS SELECT 1 AS id",
+          "ERASE FROM t WHERE id = 1",
+          "OPTIMIZE t PURGE");
+
+      for (int index = 0; index < InProcessCluster.WORKER_COUNT; index++) {
+        session.execute("VACUUM t");
+        assertThat(session.query("SELECT state FROM system.erasures")).isEqualTo("residual");
+        String address = onDirectory.getAddress("worker-" + index).toString();
+        assertThat(
+                WharfCommand.createCommandLine()
+                    .execute("forget-node", address, "--store", store.toString()))
+            .isZero();
+      }
+      onDirectory
+          .getPurger()
+          .purgeIfDue(System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+
+      Concurrency.waitUntil(
+          "the batch is purged",
+          () -> session.query("SELECT state FROM system.erasures").equals("purged"));
+    }
+  }
+
+  /** Each list of statements removes the adopted file from its table in another way. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ERASE FROM a WHERE id = 1; OPTIMIZE a PURGE",
+        "ERASE FROM a WHERE id IN (1, 2); OPTIMIZE a PURGE",
+        "DELETE FROM a WHERE id = 2; OPTIMIZE a PURGE; ERASE FROM a WHERE id = 1; OPTIMIZE a PURGE",
+        "TRUNCATE a; ERASE FROM a WHERE id = 1; OPTIMIZE a PURGE",
+        "ERASE FROM a WHERE id = 1; DROP TABLE a"
+      })
+  void purgeIsNotReportedWhileAdoptedOriginalExists(String statements, @TempDir Path lake)
+      throws IOException {
+    Path original = lake.resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT * FROM range(1, 3) r(id)) TO '%s'".formatted(original));
+    }
+    client.execute(
+        "CREATE TABLE a (id bigint) WITH (erase_key = 'id')",
+        "ALTER TABLE a ADD FILES '%s'".formatted(original));
+    client.execute(statements.split("; "));
+    client.execute("VACUUM RETAIN '0 seconds'", "VACUUM RETAIN '0 seconds'");
+    cluster.restartCoordinators();
+    client = cluster.connect(0);
+    long lateMillis = System.currentTimeMillis() + Duration.ofDays(31).toMillis();
+
+    assertThat(client.query("SELECT state, purged_at FROM system.erasures"))
+        .isEqualTo("residual null");
+    assertThat(client.query("SELECT table_name, kind, location FROM system.residual_copies"))
+        .isEqualTo("a adopted_file " + original);
+    assertThat(cluster.getPurger().countOverdueBatches(lateMillis)).isOne();
+
+    Files.delete(original);
+    Concurrency.waitUntil(
+        "all workers have joined",
+        () ->
+            client.queryLong("SELECT count(*) FROM system.nodes WHERE role = 'worker'")
+                == InProcessCluster.WORKER_COUNT);
+    cluster.killNode("worker-0");
+    assertThat(client.tryExecute("VACUUM"))
+        .as("a statement may have cached the original since the first eviction")
+        .isEqualTo("58030");
+    cluster.restartNodes();
+    client.execute("VACUUM");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(client.query("SELECT * FROM system.residual_copies")).isEmpty();
+    assertThat(cluster.getPurger().countOverdueBatches(lateMillis)).isZero();
   }
 
   @Test
@@ -208,6 +298,9 @@ class PurgeTest {
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER);
     cluster.close();
     cluster.store.delete(getTable().getFiles().getFirst().file().objectName());
+    for (LocalDirectoryId retired : LocalDirectoryId.listRegistered(cluster.store)) {
+      cluster.store.delete(retired.getObjectName());
+    }
     cluster = new InProcessCluster(directory.resolve("restarted"), cluster.store);
     client = cluster.connect(0);
     Purger purger = cluster.getPurger();

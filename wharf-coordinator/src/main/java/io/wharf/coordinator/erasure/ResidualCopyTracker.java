@@ -1,0 +1,151 @@
+package io.wharf.coordinator.erasure;
+
+import io.wharf.error.WharfException;
+import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Snapshot;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ResidualCopy;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the {@link ResidualCopy}s that a purge leaves, and those that are gone since. Thread-safe.
+ *
+ * <p>Invariant: an adopted file's original is removed from the list only after an eviction that
+ * followed its deletion, because until then an old statement can read it into the caches again.
+ */
+final class ResidualCopyTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResidualCopyTracker.class);
+
+  /** The lowest and the highest purge sequence of some batches of a table. */
+  record PurgeRange(long tableId, long firstSequence, long lastSequence) {}
+
+  private final ObjectStore store;
+  private final ExternalFiles externalFiles;
+  private final CacheEvictor evictor;
+
+  ResidualCopyTracker(ObjectStore store, ExternalFiles externalFiles, CacheEvictor evictor) {
+    this.store = store;
+    this.externalFiles = externalFiles;
+    this.evictor = evictor;
+  }
+
+  /** Returns the PURGED batches whose rows a copy may hold, or null if there are none. */
+  static @Nullable PurgeRange findIncompleteRange(Snapshot snapshot, long tableId) {
+    long lastSequence = ErasureBatch.getLastPurgeSequence(snapshot.getErasures(tableId));
+    long firstSequence = snapshot.getResidualCopies().computeFirstSequence(tableId);
+    return firstSequence <= lastSequence
+        ? new PurgeRange(tableId, firstSequence, lastSequence)
+        : null;
+  }
+
+  /**
+   * Evicts the rows of {@code ranges} on all nodes, and returns the changes to the list of copies.
+   */
+  List<Change> evictRows(Snapshot snapshot, List<PurgeRange> ranges) {
+    return evictAfterDeletions(
+        ranges, ranges.stream().map(range -> findDeletedOriginals(snapshot, range)).toList());
+  }
+
+  /**
+   * Returns the changes for the copies of {@code range} that were deleted or can be evicted now.
+   */
+  List<Change> recheckCopies(Snapshot snapshot, PurgeRange range) {
+    List<Change> changes = new ArrayList<>();
+    Change.RemoveResidualCopies cleared = clearDirectories(snapshot, range);
+    if (!cleared.copies().isEmpty()) {
+      changes.add(cleared);
+    }
+    Change.RemoveResidualCopies deleted = findDeletedOriginals(snapshot, range);
+    if (!deleted.copies().isEmpty()) {
+      changes.addAll(evictAfterDeletions(List.of(range), List.of(deleted)));
+    }
+    return changes;
+  }
+
+  private List<Change> evictAfterDeletions(
+      List<PurgeRange> ranges, List<Change.RemoveResidualCopies> deletions) {
+    Set<LocalDirectoryId> missed = listRegisteredDirectories();
+    missed.removeAll(
+        evictor.evictOnAllNodes(
+            ranges.stream()
+                .collect(Collectors.toMap(PurgeRange::tableId, PurgeRange::lastSequence))));
+    List<Change> changes = new ArrayList<>(deletions);
+    for (PurgeRange range : ranges) {
+      changes.add(
+          new Change.AddResidualCopies(
+              range.tableId(), range.firstSequence(), toCopies(missed.stream())));
+    }
+    return changes;
+  }
+
+  /** A directory is also clear once an administrator has deleted its registration. */
+  private Change.RemoveResidualCopies clearDirectories(Snapshot snapshot, PurgeRange range) {
+    List<LocalDirectoryId> directories =
+        listLocations(snapshot, range, ResidualCopy.Kind.LOCAL_DIRECTORY).stream()
+            .map(LocalDirectoryId::parseObjectName)
+            .toList();
+    Set<LocalDirectoryId> remaining = listRegisteredDirectories();
+    remaining.retainAll(directories);
+    remaining.removeAll(
+        evictor.evictOnPresentNodes(remaining.stream().map(LocalDirectoryId::address).toList()));
+    return new Change.RemoveResidualCopies(
+        range.tableId(),
+        range.lastSequence(),
+        toCopies(directories.stream().filter(directory -> !remaining.contains(directory))));
+  }
+
+  /** Logs a failure, after which the originals count as present. */
+  private Change.RemoveResidualCopies findDeletedOriginals(Snapshot snapshot, PurgeRange range) {
+    List<ResidualCopy> deleted = new ArrayList<>();
+    try {
+      for (String location :
+          externalFiles.listAbsentLocations(
+              listLocations(snapshot, range, ResidualCopy.Kind.ADOPTED_FILE))) {
+        deleted.add(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location));
+      }
+    } catch (IOException | UncheckedIOException | WharfException e) {
+      LOGGER.warn(
+          "could not list the adopted files of the table with id {}: {}",
+          range.tableId(),
+          e.toString());
+    }
+    return new Change.RemoveResidualCopies(range.tableId(), range.lastSequence(), deleted);
+  }
+
+  private Set<LocalDirectoryId> listRegisteredDirectories() {
+    try {
+      return new HashSet<>(LocalDirectoryId.listRegistered(store));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<String> listLocations(
+      Snapshot snapshot, PurgeRange range, ResidualCopy.Kind kind) {
+    return snapshot.getResidualCopies().getSequences(range.tableId()).entrySet().stream()
+        .filter(copy -> copy.getKey().kind() == kind && copy.getValue() <= range.lastSequence())
+        .map(copy -> copy.getKey().location())
+        .toList();
+  }
+
+  private static List<ResidualCopy> toCopies(Stream<LocalDirectoryId> directories) {
+    return directories
+        .map(
+            directory ->
+                new ResidualCopy(ResidualCopy.Kind.LOCAL_DIRECTORY, directory.getObjectName()))
+        .toList();
+  }
+}

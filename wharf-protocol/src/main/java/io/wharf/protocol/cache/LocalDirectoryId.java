@@ -1,0 +1,48 @@
+package io.wharf.protocol.cache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.rpc.NodeAddress;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Identifies a node's local directory. A node registers it in the store before it reads a row, so
+ * that a purge also knows the directories of nodes that are down.
+ *
+ * @param pathDigest distinguishes the directories that were used at one address
+ */
+public record LocalDirectoryId(NodeAddress address, UUID pathDigest) {
+  private static final String OBJECT_PREFIX = "nodes/";
+
+  public static LocalDirectoryId of(NodeAddress address, Path directory) {
+    return new LocalDirectoryId(
+        address,
+        UUID.nameUUIDFromBytes(directory.toAbsolutePath().normalize().toString().getBytes(UTF_8)));
+  }
+
+  /** The inverse of {@link #getObjectName}. */
+  public static LocalDirectoryId parseObjectName(String name) {
+    int separatorIndex = name.lastIndexOf('_');
+    return new LocalDirectoryId(
+        NodeAddress.parse(
+            URLDecoder.decode(name.substring(OBJECT_PREFIX.length(), separatorIndex), UTF_8)),
+        UUID.fromString(name.substring(separatorIndex + 1)));
+  }
+
+  public static List<LocalDirectoryId> listRegistered(ObjectStore store) throws IOException {
+    return store.list(OBJECT_PREFIX).stream()
+        .map(object -> parseObjectName(object.name()))
+        .toList();
+  }
+
+  /** Returns the name of the empty object that registers the directory. */
+  public String getObjectName() {
+    return OBJECT_PREFIX + URLEncoder.encode(address.toString(), UTF_8) + "_" + pathDigest;
+  }
+}

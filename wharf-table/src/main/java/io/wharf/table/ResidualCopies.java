@@ -1,0 +1,109 @@
+package io.wharf.table;
+
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.file.DataFile;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ResidualCopy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The {@link ResidualCopy}s of all tables. Immutable.
+ *
+ * @param sequencesByTable for each copy, the lowest {@link ErasureBatch#purgeSequence} of a batch
+ *     whose rows it may hold
+ */
+public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTable) {
+  static final ResidualCopies EMPTY = new ResidualCopies(TreePMap.empty());
+
+  public Map<ResidualCopy, Long> getSequences(long tableId) {
+    return getCopies(tableId);
+  }
+
+  /** Returns the lowest sequence of the table's copies, or {@link Long#MAX_VALUE} without one. */
+  public long computeFirstSequence(long tableId) {
+    return getCopies(tableId).values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  ResidualCopies addCopies(Change.AddResidualCopies change) {
+    PMap<ResidualCopy, Long> copies = getCopies(change.tableId());
+    for (ResidualCopy copy : change.copies()) {
+      copies =
+          copies.plus(copy, Math.min(change.sequence(), copies.getOrDefault(copy, Long.MAX_VALUE)));
+    }
+    return withCopies(change.tableId(), copies);
+  }
+
+  /** A copy stays for the batches that were purged after those which {@code change} covers. */
+  ResidualCopies removeCopies(Change.RemoveResidualCopies change, long lastPurgeSequence) {
+    PMap<ResidualCopy, Long> copies = getCopies(change.tableId());
+    for (ResidualCopy copy : change.copies()) {
+      if (copies.getOrDefault(copy, Long.MAX_VALUE) <= change.sequence()) {
+        copies =
+            lastPurgeSequence > change.sequence()
+                ? copies.plus(copy, change.sequence() + 1)
+                : copies.minus(copy);
+      }
+    }
+    return withCopies(change.tableId(), copies);
+  }
+
+  /** Adds the adopted ones among {@code removedFiles}, which left the table at {@code sequence}. */
+  ResidualCopies addOriginals(long tableId, Stream<DataFile> removedFiles, long sequence) {
+    List<ResidualCopy> originals = listOriginals(removedFiles);
+    return originals.isEmpty()
+        ? this
+        : addCopies(new Change.AddResidualCopies(tableId, sequence, originals));
+  }
+
+  /** Removes the locations that {@code addedFiles} adopt again. */
+  ResidualCopies removeOriginals(long tableId, List<DataFile> addedFiles) {
+    return sequencesByTable.containsKey(tableId)
+        ? withCopies(tableId, getCopies(tableId).minusAll(listOriginals(addedFiles.stream())))
+        : this;
+  }
+
+  ResidualCopies removeTable(long tableId) {
+    return new ResidualCopies(sequencesByTable.minus(tableId));
+  }
+
+  /** Returns the changes that lead from {@link #EMPTY} to this state. */
+  List<Change.AddResidualCopies> describeAsChanges() {
+    List<Change.AddResidualCopies> changes = new ArrayList<>();
+    sequencesByTable.forEach(
+        (tableId, copies) -> {
+          Map<Long, List<ResidualCopy>> groups = new TreeMap<>();
+          copies.forEach(
+              (copy, sequence) ->
+                  groups.computeIfAbsent(sequence, _ -> new ArrayList<>()).add(copy));
+          groups.forEach(
+              (sequence, group) ->
+                  changes.add(new Change.AddResidualCopies(tableId, sequence, group)));
+        });
+    return changes;
+  }
+
+  private static List<ResidualCopy> listOriginals(Stream<DataFile> files) {
+    return files
+        .map(DataFile::objectName)
+        .filter(ExternalFiles::isLocation)
+        .map(location -> new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location))
+        .toList();
+  }
+
+  private PMap<ResidualCopy, Long> getCopies(long tableId) {
+    return sequencesByTable.getOrDefault(tableId, TreePMap.empty());
+  }
+
+  private ResidualCopies withCopies(long tableId, PMap<ResidualCopy, Long> copies) {
+    return copies.isEmpty()
+        ? removeTable(tableId)
+        : new ResidualCopies(sequencesByTable.plus(tableId, copies));
+  }
+}

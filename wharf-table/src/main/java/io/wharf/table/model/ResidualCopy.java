@@ -1,0 +1,22 @@
+package io.wharf.table.model;
+
+import java.util.Comparator;
+
+/** Storage outside the warehouse that may hold a table's erased rows, and that no purge reached. */
+public record ResidualCopy(Kind kind, String location) implements Comparable<ResidualCopy> {
+  private static final Comparator<ResidualCopy> ORDER =
+      Comparator.comparing(ResidualCopy::kind).thenComparing(ResidualCopy::location);
+
+  /** What {@code location} names. */
+  public enum Kind {
+    /** The original of an adopted file that has left its table. */
+    ADOPTED_FILE,
+    /** The local directory of a node that did not confirm an eviction. */
+    LOCAL_DIRECTORY
+  }
+
+  @Override
+  public int compareTo(ResidualCopy other) {
+    return ORDER.compare(this, other);
+  }
+}

@@ -32,8 +32,7 @@ public final class DashboardWorkload {
     String fileName = name.name().toLowerCase(Locale.ROOT);
     script =
         new SqlScript(
-            (readScript("macros") + readScript(fileName))
-                .replace("$rows", Long.toString(rowCount)));
+            (readScript("macros") + readScript(fileName)).replace("$rows", rowCount + "::bigint"));
     // Files of an earlier definition of the tables must not be reused.
     int definitionHash = List.of(script.findTexts("macro"), script.findTexts("table")).hashCode();
     directory = dataDirectory.resolve("%s-%d-%08x".formatted(fileName, rowCount, definitionHash));

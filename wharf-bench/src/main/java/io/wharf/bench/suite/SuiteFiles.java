@@ -67,7 +67,7 @@ public final class SuiteFiles {
           "COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd)".formatted(query, quotePath(file)));
     } catch (IOException | SQLException e) {
       throw new IllegalStateException(
-          "could not write part %d of table %s".formatted(part, table), e);
+          "could not write part %d of table %s: %s".formatted(part, table, e.getMessage()), e);
     }
   }
 

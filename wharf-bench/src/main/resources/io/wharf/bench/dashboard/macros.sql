@@ -1,7 +1,7 @@
 -- The DuckDB macros of every workload. A draw is a function of its seed and salt, and draws with different salts are independent.
 
 -- macro get_initial_row_count
-() AS $rows::bigint;
+() AS $rows;
 
 -- macro draw_uniform
 (seed, salt) AS (hash(hash(seed::bigint, salt)) >> 11)::double / 9007199254740992;

@@ -18,6 +18,13 @@
     <dependency>
       <groupId>io.wharf</groupId>
       <artifactId>wharf-bench</artifactId>
+      <exclusions>
+        <!-- 80 MB that neither a node nor `wharf demo` needs. -->
+        <exclusion>
+          <groupId>org.duckdb</groupId>
+          <artifactId>duckdb_jdbc</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 

@@ -166,6 +166,11 @@ final class Options {
   boolean adoptsFiles;
 
   @Option(
+      names = "--stream-rows",
+      description = "Loads Wharf with COPY FROM STDIN, which needs no files and no DuckDB driver.")
+  boolean streamsRows;
+
+  @Option(
       names = "--store",
       description =
           "For history's orphan check: the store's directory, or the URL of a simulated store's bucket.")

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The scenarios. Each trial within one starts from freshly loaded tables and is verified. */
 final class Scenarios {
@@ -334,23 +335,34 @@ final class Scenarios {
       tableOptions.add("auto_compaction = false");
     }
     try (Statement statement = adminSession.getConnection().createStatement()) {
-      System.out.printf(
-          "preparing %d rows in %s%n", options.getDataset().rowCount(), options.dataDirectory);
-      String directory =
-          options.dataUri.isPresent()
-              ? options.dataUri.get()
-                  + "/"
-                  + ParquetGenerator.getDirectoryName(options.getDataset())
-              : ParquetGenerator.generate(options.getDataset(), options.dataDirectory).toString();
+      String directory = prepareFiles();
       long startNanos = System.nanoTime();
       for (Table table : Table.values()) {
         System.out.println("loading " + table.getName());
+        if (directory == null) {
+          dialect.streamTable(statement, table, options.getDataset(), tableOptions);
+        } else {
         dialect.loadTable(statement, table, directory, tableOptions, options.adoptsFiles);
+        }
       }
       report.metrics.put("load_seconds", getSecondsSince(startNanos));
       if (options.vacuums && dialect == Dialect.WHARF) {
         statement.execute("VACUUM RETAIN '0 seconds'");
       }
     }
+  }
+
+  /** Returns the directory or URI of the dataset's files, or null if its rows are streamed. */
+  private @Nullable String prepareFiles() throws IOException {
+    if (options.streamsRows) {
+      if (options.adoptsFiles || options.dataUri.isPresent()) {
+        throw new IllegalArgumentException("--stream-rows excludes --adopt and --data-uri");
+      }
+      return null;
+    }
+    System.out.printf("preparing %d rows in %s%n", options.getDataset().rowCount(), options.dataDirectory);
+    return options.dataUri.isPresent()
+        ? options.dataUri.get() + "/" + ParquetGenerator.getDirectoryName(options.getDataset())
+        : ParquetGenerator.generate(options.getDataset(), options.dataDirectory).toString();
   }
 }

@@ -4,6 +4,7 @@ import io.wharf.bench.driver.Session;
 import io.wharf.bench.suite.SqlScript;
 import io.wharf.bench.suite.Suite;
 import io.wharf.bench.suite.SuiteFiles;
+import io.wharf.bench.workload.DuckDb;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -40,7 +41,7 @@ public final class DashboardWorkload {
 
   /** Generates the Parquet files unless they exist. */
   public SuiteFiles generateFiles() throws IOException, SQLException {
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+    try (Connection duckDb = DuckDb.connect("")) {
       createMacros(duckDb);
       return SuiteFiles.generateIfAbsent(
           files ->

@@ -2,6 +2,7 @@ package io.wharf.bench.dashboard;
 
 import io.wharf.bench.dashboard.Request.Kind;
 import io.wharf.bench.suite.SqlScript.Section;
+import io.wharf.bench.workload.DuckDb;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -35,7 +36,7 @@ public record ScheduleGenerator(
     SplittableRandom random = new SplittableRandom(seed);
     List<Arrival> arrivals = drawArrivals(random);
     List<Request> requests = new ArrayList<>();
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+    try (Connection duckDb = DuckDb.connect("");
         Statement statement = duckDb.createStatement()) {
       workload.createMacros(duckDb);
       List<String> texts = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.wharf.bench.driver;
 
+import io.wharf.bench.workload.Dataset;
+import io.wharf.bench.workload.RowStreamer;
 import io.wharf.bench.workload.Table;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -33,7 +35,7 @@ public enum Dialect {
       throws SQLException {
     String name = table.getName();
     String files = (directory + "/" + name).replace("'", "''") + "/*.parquet";
-    String create = "CREATE TABLE %s (%s)".formatted(name, table.getColumnDefinitions());
+    String create = formatCreateTable(table);
     if (this == DUCKDB && adoptsFiles) {
       statement.execute("SET GLOBAL parquet_metadata_cache = true");
       statement.execute(
@@ -43,11 +45,7 @@ public enum Dialect {
     statement.execute("DROP TABLE IF EXISTS " + name);
     switch (this) {
       case WHARF -> {
-        statement.execute(
-            table == Table.SHIPMENTS
-                ? create + " WITH (" + String.join(", ", shipmentOptions) + ")"
-                // Merging a large source's adopted files would leave most workers none to scan.
-                : create + (adoptsFiles ? " WITH (auto_compaction = false)" : ""));
+        statement.execute(create + formatOptions(table, shipmentOptions, adoptsFiles));
         statement.execute(
             adoptsFiles
                 ? "ALTER TABLE %s ADD FILES '%s'".formatted(name, files)
@@ -60,6 +58,28 @@ public enum Dialect {
       }
       case TRINO -> loadIcebergTable(statement, table);
     }
+  }
+
+  /** Replaces {@code table} with rows that are sent through the connection. */
+  public void streamTable(Statement statement, Table table, Dataset dataset, List<String> shipmentOptions) throws SQLException {
+    if (this != WHARF) {
+      throw new IllegalArgumentException("--stream-rows needs the --url of a Wharf cluster");
+    }
+    statement.execute("DROP TABLE IF EXISTS " + table.getName());
+    statement.execute(formatCreateTable(table) + formatOptions(table, shipmentOptions, false));
+    RowStreamer.copyRows(statement.getConnection(), dataset, table);
+  }
+
+  private static String formatCreateTable(Table table) {
+    return "CREATE TABLE %s (%s)".formatted(table.getName(), table.getColumnDefinitions());
+  }
+
+  private static String formatOptions(Table table, List<String> shipmentOptions, boolean adoptsFiles) {
+    if (table == Table.SHIPMENTS) {
+      return " WITH (" + String.join(", ", shipmentOptions) + ")";
+    }
+    // Merging a large source's adopted files would leave most workers none to scan.
+    return adoptsFiles ? " WITH (auto_compaction = false)" : "";
   }
 
   /** Dropping the imported table would delete the generated files, so it is created only once. */

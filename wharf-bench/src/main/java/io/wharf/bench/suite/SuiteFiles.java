@@ -3,6 +3,7 @@ package io.wharf.bench.suite;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.bench.driver.Dialect;
+import io.wharf.bench.workload.DuckDb;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -50,7 +51,7 @@ public final class SuiteFiles {
 
   /** Writes the result of a DuckDB query as one part of {@code table}. */
   public void writeQuery(String table, int part, String query) {
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+    try (Connection duckDb = DuckDb.connect("")) {
       writeQuery(duckDb, table, part, query);
     } catch (SQLException e) {
       throw new IllegalStateException("could not open DuckDB to write table " + table, e);
@@ -137,7 +138,7 @@ public final class SuiteFiles {
   }
 
   private static String describeColumns(String files) throws SQLException {
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+    try (Connection duckDb = DuckDb.connect("");
         Statement statement = duckDb.createStatement()) {
       return Rows.read(statement, "DESCRIBE FROM read_parquet(" + files + ")").stream()
           .map(row -> row.get(0) + " " + row.get(1))

@@ -26,19 +26,13 @@ public final class ParquetGenerator {
   /** Increase this when a generated value changes. */
   private static final int FORMAT_VERSION = 1;
 
-  /** Up to this many shipments, each other table has one file. */
-  private static final long MAX_UNSPLIT_ROW_COUNT = 400_000_000;
-
-  /** Beyond that, it has one file for each this many shipments. */
-  private static final long SHIPMENTS_PER_SIDE_FILE = 20_000_000;
-
-  private final Dataset dataset;
+  private final RowGenerator generator;
   private final Path directory;
 
   private record OutputFile(Table table, int index) {}
 
   private ParquetGenerator(Dataset dataset, Path dataDirectory) {
-    this.dataset = dataset;
+    this.generator = new RowGenerator(dataset);
     this.directory = dataDirectory.toAbsolutePath().normalize().resolve(getDirectoryName(dataset));
   }
 
@@ -77,7 +71,7 @@ public final class ParquetGenerator {
     // The other tables' files take longest, so they start first.
     for (Table table : List.of(Table.values()).reversed()) {
       Files.createDirectories(directory.resolve(table.getName()));
-      for (int index = shardIndex; index < getFileCount(table); index += shardCount) {
+      for (int index = shardIndex; index < generator.getFileCount(table); index += shardCount) {
         files.add(new OutputFile(table, index));
       }
     }
@@ -87,20 +81,9 @@ public final class ParquetGenerator {
         .forEach(_ -> writeFiles(queue, consumer));
   }
 
-  private int getFileCount(Table table) {
-    return switch (table) {
-      case SHIPMENTS -> dataset.fileCount();
-      case HUBS -> 1;
-      case CUSTOMERS, CORRECTIONS, SCATTERED_CORRECTIONS ->
-          dataset.rowCount() <= MAX_UNSPLIT_ROW_COUNT
-              ? 1
-              : Math.toIntExact(dataset.rowCount() / SHIPMENTS_PER_SIDE_FILE);
-    };
-  }
-
   private void writeFiles(Queue<OutputFile> queue, Consumer<Path> consumer) {
     try (DuckDBConnection connection =
-        (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:;threads=1")) {
+        (DuckDBConnection) DuckDb.connect(";threads=1")) {
       for (OutputFile file = queue.poll(); file != null; file = queue.poll()) {
         consumer.accept(writeFile(connection, file.table(), file.index()));
       }
@@ -116,13 +99,7 @@ public final class ParquetGenerator {
     try (Statement statement = connection.createStatement()) {
       statement.execute("CREATE OR REPLACE TABLE staged (" + table.getColumnDefinitions() + ")");
       try (DuckDBAppender appender = connection.createAppender("main", "staged")) {
-        switch (table) {
-          case SHIPMENTS -> appendShipments(index, appender);
-          case HUBS -> appendHubs(appender);
-          case CUSTOMERS -> appendCustomers(index, appender);
-          case CORRECTIONS -> appendCorrections(Corrections.RECENT, index, appender);
-          case SCATTERED_CORRECTIONS -> appendCorrections(Corrections.SCATTERED, index, appender);
-        }
+        generator.generateRows(table, index, values -> appendRow(appender, values));
         appender.flush();
       }
       statement.execute(
@@ -132,59 +109,6 @@ public final class ParquetGenerator {
                   file.toString().replace("'", "''")));
     }
     return file;
-  }
-
-  /** Given at least one file per day, no file spans two days. */
-  private long getFirstIdOfFile(int fileIndex) {
-    long fileCount = dataset.fileCount();
-    if (fileCount < Dataset.DAY_COUNT || fileIndex == fileCount) {
-      return fileIndex * dataset.rowCount() / fileCount + 1;
-    }
-    int day = (int) ((long) fileIndex * Dataset.DAY_COUNT / fileCount);
-    long firstFile = Math.ceilDiv(day * fileCount, Dataset.DAY_COUNT);
-    long endFile = Math.ceilDiv((day + 1) * fileCount, Dataset.DAY_COUNT);
-    long dayRowCount = dataset.getFirstId(day + 1) - dataset.getFirstId(day);
-    return dataset.getFirstId(day) + (fileIndex - firstFile) * dayRowCount / (endFile - firstFile);
-  }
-
-  private void appendShipments(int fileIndex, DuckDBAppender appender) throws SQLException {
-    Shipment row = new Shipment(dataset);
-    long endId = getFirstIdOfFile(fileIndex + 1);
-    for (long id = getFirstIdOfFile(fileIndex); id < endId; id++) {
-      appendRow(appender, row.reset(id).getValues());
-    }
-  }
-
-  private void appendCorrections(Corrections corrections, int fileIndex, DuckDBAppender appender)
-      throws SQLException {
-    Shipment row = new Shipment(dataset);
-    int fileCount = getFileCount(Table.CORRECTIONS);
-    for (long id = fileIndex + 1L; id <= 2 * dataset.rowCount(); id += fileCount) {
-      Action action = dataset.getAction(id, corrections);
-      if (action != Action.NONE) {
-        row.reset(id).applyCorrection();
-        List<@Nullable Object> values = new ArrayList<>(row.getValues());
-        values.add(action.name().substring(0, 1));
-        appendRow(appender, values);
-      }
-    }
-  }
-
-  private static void appendHubs(DuckDBAppender appender) throws SQLException {
-    for (int hub = 1; hub <= Dataset.HUB_COUNT; hub++) {
-      appendRow(appender, List.of(hub, "Hub " + hub, "REGION_" + Dataset.getRegion(hub)));
-    }
-  }
-
-  private void appendCustomers(int fileIndex, DuckDBAppender appender) throws SQLException {
-    int fileCount = getFileCount(Table.CUSTOMERS);
-    long first = fileIndex * dataset.getCustomerCount() / fileCount + 1;
-    long last = (fileIndex + 1L) * dataset.getCustomerCount() / fileCount;
-    for (long customer = first; customer <= last; customer++) {
-      appendRow(
-          appender,
-          List.of(customer, "Customer " + customer, "SEGMENT_" + dataset.getSegment(customer)));
-    }
   }
 
   private static void appendRow(DuckDBAppender appender, List<? extends @Nullable Object> values)

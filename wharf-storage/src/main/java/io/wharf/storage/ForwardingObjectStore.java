@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Passes every call to another store. All range reads go through {@link #readRange}. */
+/** Passes every call to another store. {@link #getRange} calls {@link #readRange}. */
 public abstract class ForwardingObjectStore implements ObjectStore {
   private final ObjectStore delegate;
 
@@ -35,7 +35,7 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
-  public final byte[] getRange(String name, long offset, int length) throws IOException {
+  public byte[] getRange(String name, long offset, int length) throws IOException {
     byte[] range = new byte[length];
     readRange(name, offset, length, range);
     return range;

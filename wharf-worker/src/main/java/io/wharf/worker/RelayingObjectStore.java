@@ -7,6 +7,7 @@ import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
+import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
@@ -31,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a call is relayed only after the store has answered no call of this node for {@link
  * #HEARTBEAT_TIMEOUT_MILLIS}, so a store that is merely slow or throttles requests sends no traffic
  * to the coordinators. Only reads, put-if-absent and puts of objects that are never replaced may
- * run twice, and none of them uses a caller's buffer.
+ * run twice, and none of them uses a caller's buffer. Deletions and replacements are not relayed, because maintenance repeats them.
  */
-final class RelayingObjectStore implements ObjectStore {
+final class RelayingObjectStore extends ForwardingObjectStore {
   private static final long HEARTBEAT_TIMEOUT_MILLIS = 1000;
   private static final long POLL_MILLIS = 50;
 
@@ -104,6 +105,7 @@ final class RelayingObjectStore implements ObjectStore {
 
   /** Also serves the calls that other nodes relay to {@code rpc}. */
   RelayingObjectStore(ObjectStore delegate, RpcNode rpc, List<NodeAddress> coordinators) {
+    super(delegate);
     this.delegate = delegate;
     this.rpc = rpc;
     peers = coordinators.stream().filter(address -> !address.equals(rpc.getAddress())).toList();
@@ -127,14 +129,13 @@ final class RelayingObjectStore implements ObjectStore {
   }
 
   @Override
-  public List<ObjectInfo> list(String prefix) throws IOException {
-    return execute(new RelayStoreCall(Operation.LIST, prefix, 0, 0, new byte[0])).objects();
+  public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+    System.arraycopy(getRange(name, offset, length), 0, target, 0, length);
   }
 
-  /** Not relayed: only a purge needs it, which is retried later. */
   @Override
-  public boolean replaceIfEqual(String name, byte[] expected, byte[] content) throws IOException {
-    return delegate.replaceIfEqual(name, expected, content);
+  public List<ObjectInfo> list(String prefix) throws IOException {
+    return execute(new RelayStoreCall(Operation.LIST, prefix, 0, 0, new byte[0])).objects();
   }
 
   @Override
@@ -163,31 +164,6 @@ final class RelayingObjectStore implements ObjectStore {
       delegate.put(name, parts);
       recordAnswer();
     }
-  }
-
-  @Override
-  public void delete(String name) throws IOException {
-    delegate.delete(name);
-  }
-
-  @Override
-  public void removeAbandonedWrites(Duration minimumAge) throws IOException {
-    delegate.removeAbandonedWrites(minimumAge);
-  }
-
-  @Override
-  public void deleteNoncurrentVersions(String prefix) throws IOException {
-    delegate.deleteNoncurrentVersions(prefix);
-  }
-
-  @Override
-  public boolean isThrottled() {
-    return delegate.isThrottled();
-  }
-
-  @Override
-  public void close() {
-    delegate.close();
   }
 
   private static RelayStoreCall createPut(String name, List<ByteBuffer> parts, long size) {

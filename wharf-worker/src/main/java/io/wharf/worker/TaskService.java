@@ -76,7 +76,7 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the requests of {@code io.wharf.worker.protocol} on one node. Thread-safe. */
+/** Serves the requests of {@code io.wharf.protocol} on one node. Thread-safe. */
 public final class TaskService implements AutoCloseable {
   /** File descriptors may take one in this many bytes of the heap. */
   private static final int FILE_DIRECTORY_HEAP_RATIO = 12;

@@ -342,7 +342,7 @@ final class Scenarios {
         if (directory == null) {
           dialect.streamTable(statement, table, options.getDataset(), tableOptions);
         } else {
-        dialect.loadTable(statement, table, directory, tableOptions, options.adoptsFiles);
+          dialect.loadTable(statement, table, directory, tableOptions, options.adoptsFiles);
         }
       }
       report.metrics.put("load_seconds", getSecondsSince(startNanos));
@@ -360,7 +360,8 @@ final class Scenarios {
       }
       return null;
     }
-    System.out.printf("preparing %d rows in %s%n", options.getDataset().rowCount(), options.dataDirectory);
+    System.out.printf(
+        "preparing %d rows in %s%n", options.getDataset().rowCount(), options.dataDirectory);
     return options.dataUri.isPresent()
         ? options.dataUri.get() + "/" + ParquetGenerator.getDirectoryName(options.getDataset())
         : ParquetGenerator.generate(options.getDataset(), options.dataDirectory).toString();

@@ -15,7 +15,6 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -32,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a call is relayed only after the store has answered no call of this node for {@link
  * #HEARTBEAT_TIMEOUT_MILLIS}, so a store that is merely slow or throttles requests sends no traffic
  * to the coordinators. Only reads, put-if-absent and puts of objects that are never replaced may
- * run twice, and none of them uses a caller's buffer. Deletions and replacements are not relayed, because maintenance repeats them.
+ * run twice, and none of them uses a caller's buffer. Deletions and replacements are not relayed,
+ * because maintenance repeats them.
  */
 final class RelayingObjectStore extends ForwardingObjectStore {
   private static final long HEARTBEAT_TIMEOUT_MILLIS = 1000;

@@ -4,7 +4,6 @@ import io.wharf.bench.dashboard.Request.Kind;
 import io.wharf.bench.suite.SqlScript.Section;
 import io.wharf.bench.workload.DuckDb;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;

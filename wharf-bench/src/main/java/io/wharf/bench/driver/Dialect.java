@@ -61,7 +61,9 @@ public enum Dialect {
   }
 
   /** Replaces {@code table} with rows that are sent through the connection. */
-  public void streamTable(Statement statement, Table table, Dataset dataset, List<String> shipmentOptions) throws SQLException {
+  public void streamTable(
+      Statement statement, Table table, Dataset dataset, List<String> shipmentOptions)
+      throws SQLException {
     if (this != WHARF) {
       throw new IllegalArgumentException("--stream-rows needs the --url of a Wharf cluster");
     }
@@ -74,7 +76,8 @@ public enum Dialect {
     return "CREATE TABLE %s (%s)".formatted(table.getName(), table.getColumnDefinitions());
   }
 
-  private static String formatOptions(Table table, List<String> shipmentOptions, boolean adoptsFiles) {
+  private static String formatOptions(
+      Table table, List<String> shipmentOptions, boolean adoptsFiles) {
     if (table == Table.SHIPMENTS) {
       return " WITH (" + String.join(", ", shipmentOptions) + ")";
     }

@@ -1,12 +1,9 @@
 package io.wharf.bench.workload;
 
-import io.wharf.bench.workload.Dataset.Action;
-import io.wharf.bench.workload.Dataset.Corrections;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
@@ -82,8 +79,7 @@ public final class ParquetGenerator {
   }
 
   private void writeFiles(Queue<OutputFile> queue, Consumer<Path> consumer) {
-    try (DuckDBConnection connection =
-        (DuckDBConnection) DuckDb.connect(";threads=1")) {
+    try (DuckDBConnection connection = (DuckDBConnection) DuckDb.connect(";threads=1")) {
       for (OutputFile file = queue.poll(); file != null; file = queue.poll()) {
         consumer.accept(writeFile(connection, file.table(), file.index()));
       }

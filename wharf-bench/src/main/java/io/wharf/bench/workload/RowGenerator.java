@@ -57,7 +57,7 @@ record RowGenerator(Dataset dataset) {
     Shipment row = new Shipment(dataset);
     long endId = getFirstIdOfFile(fileIndex + 1);
     for (long id = getFirstIdOfFile(fileIndex); id < endId; id++) {
-      sink.acceptRow( row.reset(id).getValues());
+      sink.acceptRow(row.reset(id).getValues());
     }
   }
 
@@ -71,14 +71,14 @@ record RowGenerator(Dataset dataset) {
         row.reset(id).applyCorrection();
         List<@Nullable Object> values = new ArrayList<>(row.getValues());
         values.add(action.name().substring(0, 1));
-        sink.acceptRow( values);
+        sink.acceptRow(values);
       }
     }
   }
 
   private static void generateHubs(RowSink sink) throws SQLException {
     for (int hub = 1; hub <= Dataset.HUB_COUNT; hub++) {
-      sink.acceptRow( List.of(hub, "Hub " + hub, "REGION_" + Dataset.getRegion(hub)));
+      sink.acceptRow(List.of(hub, "Hub " + hub, "REGION_" + Dataset.getRegion(hub)));
     }
   }
 

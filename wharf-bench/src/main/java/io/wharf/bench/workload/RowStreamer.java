@@ -23,7 +23,10 @@ public final class RowStreamer {
   public static void copyRows(Connection connection, Dataset dataset, Table table)
       throws SQLException {
     CopyIn copy =
-        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY %s FROM STDIN (FORMAT csv)".formatted(table.getName()));
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY %s FROM STDIN (FORMAT csv)".formatted(table.getName()));
     RowStreamer streamer = new RowStreamer(copy);
     RowGenerator generator = new RowGenerator(dataset);
     for (int fileIndex = 0; fileIndex < generator.getFileCount(table); fileIndex++) {

@@ -1,13 +1,13 @@
 package io.wharf.storage.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.wharf.storage.RangeReader;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -33,11 +33,18 @@ class ParquetSampleFilesTest {
   List<DynamicTest> everyFlatColumnEqualsTheReference() throws IOException {
     String tools =
         System.getenv().getOrDefault("WHARF_TOOLS", System.getProperty("wharf.root") + "/.tools");
-    List<Path> files =
-        new ArrayList<>(listFiles(Path.of(tools, "parquet-samples"), Integer.MAX_VALUE));
-    if (Files.isDirectory(SAMPLE_DIRECTORY)) {
-      files.addAll(listFiles(SAMPLE_DIRECTORY, 1));
-    }
+    return createTests(listFiles(Path.of(tools, "parquet-samples"), Integer.MAX_VALUE));
+  }
+
+  @TestFactory
+  List<DynamicTest> everyFlatColumnOfParquetTestingEqualsTheReference() throws IOException {
+    assumeTrue(
+        Files.isDirectory(SAMPLE_DIRECTORY),
+        "copy the data directory of apache/parquet-testing to " + SAMPLE_DIRECTORY);
+    return createTests(listFiles(SAMPLE_DIRECTORY, 1));
+  }
+
+  private static List<DynamicTest> createTests(List<Path> files) {
     return files.stream()
         .map(path -> DynamicTest.dynamicTest(path.getFileName().toString(), () -> assertFile(path)))
         .toList();

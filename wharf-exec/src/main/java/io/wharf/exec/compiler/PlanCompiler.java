@@ -67,12 +67,12 @@ final class PlanCompiler {
       case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _ ->
           compileRowOperator(node, compile(PlanNodes.getChildren(node).getFirst()));
       case PlanNode.Aggregate aggregate ->
-          aggregate.step() == PlanNode.Step.PARTIAL
-              ? compilePartialAggregation(aggregate)
-              : new CompleteAggregation(
-                  runtime,
-                  aggregate,
+          switch (aggregate.step()) {
+ case PARTIAL -> compilePartialAggregation(aggregate);
+ case INTERMEDIATE -> PartialAggregation.createMerger(runtime, aggregate, compile(aggregate.input()));
+ case SINGLE, FINAL -> new CompleteAggregation(runtime, aggregate,
                   compileInput(aggregate.input(), ThresholdPushdown.findSelector(aggregate)));
+};
       case PlanNode.TopKeys top ->
           new TopKeysOperator(
               runtime, top, compile(top.input()), top.step() == PlanNode.Step.FINAL);

@@ -181,15 +181,7 @@ final class Fragmenter {
               call.output().name() + "_state",
               call.function().getStateType(call.argumentTypes(), call.distinct()));
       partialCalls.add(call.withOutput(state));
-      finalCalls.add(
-          new AggregateCall(
-              call.output(),
-              call.function(),
-              List.of(state),
-              call.argumentTypes(),
-              call.distinct(),
-              null,
-              call.ordering()));
+      finalCalls.add(call.withState(state));
     }
     List<Branch> partials = new ArrayList<>();
     for (Branch input : inputs) {

@@ -27,4 +27,10 @@ public record AggregateCall(
     return new AggregateCall(
         newOutput, function, arguments, argumentTypes, distinct, filter, ordering);
   }
+
+  /** Returns the call of a step that reads the column {@code state} instead of the arguments. */
+  public AggregateCall withState(Variable state) {
+    return new AggregateCall(
+        output, function, List.of(state), argumentTypes, distinct, null, ordering);
+  }
 }

@@ -135,10 +135,14 @@ public sealed interface PlanNode {
     }
   }
 
-  /** The role of an aggregation. PARTIAL may emit a group any number of times. */
+  /**
+   * The role of an aggregation. PARTIAL turns rows into states, and INTERMEDIATE merges states. Both
+   * may emit a group any number of times.
+   */
   enum Step {
     SINGLE,
     PARTIAL,
+    INTERMEDIATE,
     FINAL
   }
 
@@ -150,6 +154,12 @@ public sealed interface PlanNode {
     @Override
     public List<Variable> outputs() {
       return concatenate(keys, mapAll(calls, AggregateCall::output));
+    }
+
+    /** Returns a step that merges {@code states}, which has the outputs of this PARTIAL step. */
+    public Aggregate toIntermediate(PlanNode states) {
+      return new Aggregate(
+          states, keys, mapAll(calls, call -> call.withState(call.output())), Step.INTERMEDIATE);
     }
   }
 

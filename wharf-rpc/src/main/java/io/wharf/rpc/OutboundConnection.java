@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calling end of a connection. When it closes, every pending call fails. */
 final class OutboundConnection extends FrameHandler {
+  /** Notifications are dropped while a peer has this much unread, since no timeout watches them. */
+  private static final int MAX_UNSENT_BYTES = 4 << 20;
+
   private final NodeAddress peer;
   private final CompletableFuture<Channel> authenticatedChannel = new CompletableFuture<>();
   private final Map<Long, CompletableFuture<Frame>> pendingCalls = new ConcurrentHashMap<>();
@@ -44,13 +47,18 @@ final class OutboundConnection extends FrameHandler {
     return reply;
   }
 
-  /** Queues a request that gets no reply. It is sent with the next call. */
-  void enqueueNotification(String requestName, byte[] payload) {
+  /** Sends a request that gets no reply: at once if {@code flushes}, else with the next call. */
+  void sendNotification(String requestName, byte[] payload, boolean flushes) {
     ByteBuf request = new Frame(Frame.Kind.NOTIFICATION, 0, requestName, payload).toBuffer();
     var _ =
         authenticatedChannel.thenAccept(
             channel -> {
-              var _ = channel.write(request, channel.voidPromise());
+              if (channel.bytesBeforeWritable() < MAX_UNSENT_BYTES) {
+                var _ = channel.write(request, channel.voidPromise());
+              }
+              if (flushes) {
+                channel.flush();
+              }
             });
   }
 
@@ -61,7 +69,8 @@ final class OutboundConnection extends FrameHandler {
 
   @Override
   void handleIdleSecond(ChannelHandlerContext context, boolean isFirst) {
-    unresponsiveSeconds = pendingCalls.isEmpty() ? 0 : isFirst ? 1 : unresponsiveSeconds + 1;
+    boolean awaitsPeer = !pendingCalls.isEmpty() || !authenticatedChannel.isDone();
+    unresponsiveSeconds = !awaitsPeer ? 0 : isFirst ? 1 : unresponsiveSeconds + 1;
     if (unresponsiveSeconds >= HEARTBEAT_TIMEOUT_SECONDS) {
       fail(context, "no data for " + HEARTBEAT_TIMEOUT_SECONDS + " s");
     }

@@ -178,13 +178,22 @@ public final class RpcNode implements Transport, AutoCloseable {
   }
 
   @Override
+  public void notify(NodeAddress target, Request<?> request) {
+    sendNotification(target, request, true);
+  }
+
+  @Override
   public void notifyLater(NodeAddress target, Request<?> request) {
+    sendNotification(target, request, false);
+  }
+
+  private void sendNotification(NodeAddress target, Request<?> request, boolean flushes) {
     if (target.equals(address)) {
-      notify(target, request);
+      var _ = callNonBlocking(target, request);
     } else {
-      getConnection(target, false)
-          .enqueueNotification(
-              MessageSchema.getLabel(request.getClass()), MessageCodec.encode(request));
+      getConnection(target, request.isBulk())
+          .sendNotification(
+              MessageSchema.getLabel(request.getClass()), MessageCodec.encode(request), flushes);
     }
   }
 

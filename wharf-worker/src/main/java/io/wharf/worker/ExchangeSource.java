@@ -13,6 +13,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSource;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -82,13 +83,19 @@ final class ExchangeSource implements BatchSource {
   private long readAheadBytes;
 
   ExchangeSource(
-      RunTask task, int exchangeId, RpcNode rpc, ProducerLosses losses, FetchBudget budget) {
+      RunTask task,
+      int exchangeId,
+      RpcNode rpc,
+      ProducerLosses losses,
+      FetchBudget budget,
+      PushedPages pushedPages) {
     this.budget = budget;
     this.rpc = rpc;
     this.losses = losses;
     ExchangePages input = requireNonNull(task.inputs().get(exchangeId));
     boolean isBulk = Arrays.stream(input.byteCounts()).sum() > READ_AHEAD_BYTES;
     this.maxReadAheadBytes = isBulk ? BULK_READ_AHEAD_BYTES : READ_AHEAD_BYTES;
+    List<byte[]> inlinePages = new ArrayList<>(input.inlinePages());
     int producerCount = input.nodes().size();
     for (int i = 0; i < producerCount; i++) {
       // Each task starts at another producer, so that no producer serves all of them at once.
@@ -96,6 +103,13 @@ final class ExchangeSource implements BatchSource {
       AttemptId attempt =
           new AttemptId(task.statement().statementId(), input.attemptNumbers()[index]);
       int endPage = input.endPages()[index];
+      List<byte[]> pushed =
+          pushedPages.takePages(
+              new FetchPages(attempt, exchangeId, input.firstPages()[index], endPage, false));
+      if (pushed != null) {
+        inlinePages.addAll(pushed);
+        continue;
+      }
       int pageCount = endPage - input.firstPages()[index];
       int step = computePagesPerMorsel(pageCount, input.byteCounts()[index]);
       for (int first = input.firstPages()[index]; first < endPage; first += step) {
@@ -107,7 +121,7 @@ final class ExchangeSource implements BatchSource {
                 Math.max(MIN_FETCH_BYTES, input.byteCounts()[index] * (end - first) / pageCount)));
       }
     }
-    List<byte[]> inlinePages = input.inlinePages();
+
     int step =
         computePagesPerMorsel(
             inlinePages.size(), inlinePages.stream().mapToLong(page -> page.length).sum());

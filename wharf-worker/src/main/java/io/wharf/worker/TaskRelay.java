@@ -100,8 +100,7 @@ public final class TaskRelay {
   }
 
   private CompletableFuture<TaskReply> startMember(RunTask template, RunTaskGroup.Member member) {
-    RunTask task =
-        template.withAssignment(member.attemptNumber(), member.taskIndex(), member.files());
+    RunTask task = template.withMember(member);
     return transport
         .callNonBlocking(member.node(), task)
         .exceptionally(

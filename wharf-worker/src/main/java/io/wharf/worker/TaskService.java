@@ -93,6 +93,7 @@ public final class TaskService implements AutoCloseable {
   private final MemoryPool operatorMemory;
   private final TaskMemory taskMemory;
   private final FetchBudget fetchBudget;
+  private final PushedPages pushedPages;
   private final MemoryPool exchangeMemory;
   private final FileDirectory fileDirectory;
   private final StoredKeySets storedKeySets;
@@ -131,6 +132,7 @@ public final class TaskService implements AutoCloseable {
     this.operatorMemory =
         new MemoryPool("node", configuration.queryMemoryBytes() - exchangeMemory.getLimitBytes());
     this.fetchBudget = new FetchBudget(configuration.queryMemoryBytes() / 8);
+    this.pushedPages = new PushedPages(rpc, configuration.queryMemoryBytes() / 32);
     this.taskMemory = new TaskMemory(operatorMemory, rpc.getAddress());
     this.fileDirectory =
         new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
@@ -287,7 +289,12 @@ public final class TaskService implements AutoCloseable {
                           task, scan, requireNonNull(files.get(scan.scanId())), keySets, context);
                   case PlanNode.ExchangeInput input ->
                       new ExchangeSource(
-                          task, input.exchangeId(), rpc, context.getProducerLosses(), fetchBudget);
+                          task,
+                          input.exchangeId(),
+                          rpc,
+                          context.getProducerLosses(),
+                          fetchBudget,
+                          pushedPages);
                   case PlanNode.ExternalInput input ->
                       selectColumns(
                           input.distributed()
@@ -309,6 +316,9 @@ public final class TaskService implements AutoCloseable {
               .run(createWriteContext(attempt));
       if (!attempt.tryForbidPreemption()) {
         throw new TaskPreemptedException();
+      }
+      if (output instanceof TaskOutput.Exchanged exchanged) {
+        pushedPages.pushOutput(task, exchanged, attempt.getPageStore());
       }
       retainsOutput = output.isRetained();
       return new TaskReply.Succeeded(

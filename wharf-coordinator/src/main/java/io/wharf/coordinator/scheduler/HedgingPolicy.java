@@ -173,7 +173,8 @@ final class HedgingPolicy {
         ? worker.hasWarmReplicas()
         : stage.fragment.distribution() == Fragment.Distribution.EXCHANGE
             && task.getInputSize() <= MAX_WARM_INPUT_BYTES
-            && stage.initialTaskCount < nodes.listWorkers().size();
+            && (stage.initialTaskCount < nodes.listWorkers().size()
+                || stage.findTwoLevelProducer() != null);
   }
 
   private LatencyHistory getHistory(Task task) {

@@ -5,6 +5,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.vector.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,10 @@ final class NodeSelector {
 
   Router getRouter() {
     return router;
+  }
+
+  WorkerGrid getGrid() {
+    return new WorkerGrid(membership.getRoster().listAddresses());
   }
 
   List<Membership.Member> listWorkers() {
@@ -93,8 +98,13 @@ final class NodeSelector {
     }
     PlanNode.Scan scan = stage.partitionedScan;
     if (scan == null) {
-      WorkerState worker =
-          router.findSubstitute(31L * assignment.node().hashCode() + stage.startNanos, excluded);
+      long key = 31L * assignment.node().hashCode() + stage.startNanos;
+      List<NodeAddress> peers = listTwoLevelPeers(stage, assignment, excluded);
+      if (!peers.isEmpty()) {
+        return List.of(
+            assignment.withNode(peers.get(Hashing.toBucket(Hashing.mix(key), peers.size()))));
+      }
+      WorkerState worker = router.findSubstitute(key, excluded);
       return worker == null ? List.of() : List.of(assignment.withNode(worker.getAddress()));
     }
     List<SplitAssignment> assignments = new ArrayList<>();
@@ -103,5 +113,18 @@ final class NodeSelector {
         .forEach(
             (node, files) -> assignments.add(assignment.withNode(node).withFiles(scan, files)));
     return assignments;
+  }
+
+  /** The producers of a share of a two-level exchange already have connections to each other. */
+  private List<NodeAddress> listTwoLevelPeers(
+      Stage stage, SplitAssignment assignment, Set<NodeAddress> excluded) {
+    Stage producer = stage.findTwoLevelProducer();
+    return producer == null
+        ? List.of()
+        : stage.listDividedInputIds().stream()
+            .flatMap(exchangeId -> producer.selectPages(exchangeId, assignment).nodes().stream())
+            .filter(
+                node -> !node.equals(coordinator) && !excluded.contains(node) && isAvailable(node))
+            .toList();
   }
 }

@@ -136,6 +136,12 @@ final class QueryStateMachine {
       return false;
     }
     if (stage.tasks.isEmpty()) {
+      if (TaskFactory.needsIntermediateStage(stage)) {
+        Stage intermediate =
+            stage.insertIntermediateStage(requireNonNull(stage.findTwoLevelProducer()));
+        stages.add(stages.indexOf(stage), intermediate);
+        return advanceStage(intermediate, visited);
+      }
       if (runningStageCount >= MAX_RUNNING_STAGE_COUNT) {
         return false;
       }

@@ -30,6 +30,8 @@ final class SkewedPartitionSplitter {
       Stage stage, List<SplitAssignment> assignments, List<Membership.Member> workers) {
     PlanNode.ExchangeInput input = findDivisibleInput(stage.fragment.root());
     if (input == null
+        // The shares of an intermediate stage are slices already.
+        || stage.twoLevelExchange != null
         || stage.fragment.destination() instanceof Fragment.ToPositionDeletes
         || assignments.isEmpty()
         || workers.isEmpty()) {
@@ -60,9 +62,12 @@ final class SkewedPartitionSplitter {
               producer.initialTaskCount);
       isSkewed |= sliceCount > 1;
       for (int index = 0; index < sliceCount; index++) {
+        int remainder = index;
         slices.add(
             new SizedAssignment(
-                assignment.withSlice(new SplitAssignment.Slice(exchangeId, index, sliceCount)),
+                assignment.withSlice(
+                    new SplitAssignment.Slice(
+                        exchangeId, sliceCount, taskIndex -> taskIndex % sliceCount == remainder)),
                 dividedBytes / sliceCount + repeatedBytes));
       }
     }

@@ -10,6 +10,7 @@ import io.wharf.storage.file.FileVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +31,15 @@ record SplitAssignment(
     @Nullable FileImport fileImport,
     SplitAssignment.Slice slice) {
   /**
-   * Of one exchange, a task reads the producers whose index modulo {@code count} is {@code index}.
+   * One of {@code count} parts of the producers of an exchange.
+   *
+   * @param producers accepts the task indexes of the part
    */
-  record Slice(int exchangeId, int index, int count) {
-    static final Slice WHOLE = new Slice(-1, 0, 1);
+  record Slice(int exchangeId, int count, IntPredicate producers) {
+    static final Slice WHOLE = new Slice(-1, 1, _ -> true);
 
     boolean contains(int inputExchangeId, int producerIndex) {
-      return inputExchangeId != exchangeId || producerIndex % count == index;
+      return inputExchangeId != exchangeId || producers.test(producerIndex);
     }
   }
 

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One fragment of a running plan. Confined to the statement's thread. */
@@ -55,6 +57,9 @@ final class Stage {
 
   /** The buckets of each output exchange that is not a broadcast. It is set with the tasks. */
   int bucketCount;
+
+  /** Null unless this stage writes one of the levels of such an exchange. */
+  @Nullable TwoLevelExchange twoLevelExchange;
 
   private final Map<Integer, MergedKeySet> keySets = new HashMap<>();
   private final IdentityHashMap<ExchangeOutput, List<List<byte[]>>> dividedOutputs =
@@ -99,7 +104,38 @@ final class Stage {
       }
       stages.add(stage);
     }
-    return stages;
+    // An intermediate stage may be inserted while the list is traversed.
+    return new CopyOnWriteArrayList<>(stages);
+  }
+
+  /** Returns the stage's only producer if that has a {@link #twoLevelExchange}, or else null. */
+  @Nullable Stage findTwoLevelProducer() {
+    Stage producer = producers.size() == 1 ? producers.iterator().next() : null;
+    return producer != null && producer.twoLevelExchange != null ? producer : null;
+  }
+
+  /** Links and returns a new stage, which runs between {@code scan} and this one. */
+  Stage insertIntermediateStage(Stage scan) {
+    Stage intermediate =
+        new Stage(requireNonNull(scan.twoLevelExchange).createIntermediateFragment());
+    intermediate.twoLevelExchange = scan.twoLevelExchange;
+    intermediate.exchangeProducers.putAll(exchangeProducers);
+    intermediate.producers.add(scan);
+    intermediate.consumers.add(this);
+    scan.consumers.clear();
+    scan.consumers.add(intermediate);
+    exchangeProducers.replaceAll((_, _) -> intermediate);
+    producers.clear();
+    producers.add(intermediate);
+    return intermediate;
+  }
+
+  /** Returns the ids of the exchanges that the stage reads, other than broadcasts. */
+  Set<Integer> listDividedInputIds() {
+    return exchangeProducers.entrySet().stream()
+        .filter(input -> !input.getValue().isBroadcast(input.getKey()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   boolean isComplete() {

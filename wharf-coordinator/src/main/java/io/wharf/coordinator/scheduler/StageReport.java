@@ -41,6 +41,11 @@ final class StageReport {
       return PlanPrinter.RuntimeStatistics.NONE;
     }
     List<String> lines = describeTasks(stage);
+    for (Stage consumer : stage.consumers) {
+      if (consumer.fragment.id() == stage.fragment.id() && !listResults(consumer).isEmpty()) {
+        lines.add("intermediate " + describeTasks(consumer).getFirst());
+      }
+    }
     int destinationIndex = results.getFirst().reply().operatorStatistics().size() - 1;
     List<String> operatorSuffixes = new ArrayList<>();
     for (int index = 0; index < destinationIndex; index++) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.AbandonProducer;
 import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.ExchangePages;
+import io.wharf.protocol.task.PushTargets;
 import io.wharf.protocol.task.ReleaseAttempts;
 import io.wharf.protocol.task.ReleaseSplits;
 import io.wharf.protocol.task.RunTask;
@@ -22,9 +24,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,12 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the commands of one execution to the nodes, and turns their replies into events. A wide
- * scan of a query goes through a tree: one worker of each group starts the group's attempts and
+ * stage of a query goes through a tree: one worker of each group starts the group's attempts and
  * merges their outputs. Commands come from the statement's thread, and events from any.
  */
 final class TaskDispatcher implements TaskCommands {
-  /** The most nodes that a coordinator or a relay addresses for one stage, up to 1,024 workers. */
-  private static final int MAX_FAN_OUT = 32;
 
   private final Transport transport;
   private final Membership membership;
@@ -99,21 +101,19 @@ final class TaskDispatcher implements TaskCommands {
   /** Retries go directly, and so do the tasks of a change, whose work a relay must not risk. */
   private static boolean usesTree(List<Attempt> attempts) {
     Attempt first = attempts.getFirst();
-    return attempts.size() > MAX_FAN_OUT
+    return attempts.size() > WorkerGrid.MAX_FAN_OUT
         && first.task.stage.attemptCount == attempts.size()
-        && first.task.stage.partitionedScan != null
+        && (first.task.stage.partitionedScan != null
+            || first.task.stage.findTwoLevelProducer() != null)
         && !first.request.statement().modifiesRows()
         && first.task.stage.fragment.destination() instanceof Fragment.ToExchanges;
   }
 
-  /** Groups are ranges of the roster, so that each worker keeps talking to the same few others. */
   private Collection<List<Call>> groupCalls(List<Call> calls) {
-    List<NodeAddress> roster = membership.getRoster().listAddresses();
-    int groupSize = Math.clamp((long) Math.ceil(Math.sqrt(roster.size())), 1, MAX_FAN_OUT);
+    WorkerGrid grid = new WorkerGrid(membership.getRoster().listAddresses());
     Map<Integer, List<Call>> groups = new LinkedHashMap<>();
     for (Call call : calls) {
-      int index = Math.abs(Collections.binarySearch(roster, call.attempt.node));
-      groups.computeIfAbsent(index / groupSize, _ -> new ArrayList<>()).add(call);
+      groups.computeIfAbsent(grid.findRow(call.attempt.node), _ -> new ArrayList<>()).add(call);
     }
     return groups.values();
   }
@@ -133,17 +133,35 @@ final class TaskDispatcher implements TaskCommands {
       return;
     }
     Call relay = chooseRelay(calls);
+    Set<Integer> dividedIds = relay.attempt.task.stage.listDividedInputIds();
     List<RunTaskGroup.Member> members = new ArrayList<>();
     for (Call call : calls) {
       call.attempt.relay = relay.attempt.node;
       RunTask request = call.attempt.request;
+      Map<Integer, ExchangePages> inputs = new HashMap<>(request.inputs());
+      inputs.keySet().retainAll(dividedIds);
       members.add(
           new RunTaskGroup.Member(
-              call.attempt.node, request.attemptNumber(), request.taskIndex(), request.files()));
+              call.attempt.node,
+              request.attemptNumber(),
+              request.taskIndex(),
+              request.files(),
+              inputs,
+              request.pushTargets()));
     }
     RunTask relayed = relay.attempt.request;
+    Map<Integer, ExchangePages> noInputs = new HashMap<>();
+    dividedIds.forEach(exchangeId -> noInputs.put(exchangeId, ExchangePages.EMPTY));
     // The merge is an attempt too, with a number that no task has.
-    RunTask template = relayed.withAssignment(~relayed.attemptNumber(), 0, Map.of());
+    RunTask template =
+        relayed.withMember(
+            new RunTaskGroup.Member(
+                relay.attempt.node,
+                ~relayed.attemptNumber(),
+                0,
+                Map.of(),
+                noInputs,
+                PushTargets.NONE));
     var _ =
         send(relay.worker, relay.attempt.node, new RunTaskGroup(template, members))
             .whenComplete(

@@ -1,8 +1,11 @@
 package io.wharf.coordinator.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.exec.scan.KeySet;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.FileImport;
+import io.wharf.protocol.task.PushTargets;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.rpc.Membership;
@@ -106,7 +109,13 @@ final class TaskFactory {
     assignments.forEach(
         assignment -> stage.tasks.add(new Task(stage, stage.tasks.size(), assignment)));
     stage.initialTaskCount = assignments.size();
-    stage.bucketCount = chooseBucketCount(stage, stage.tasks);
+    if (stage.twoLevelExchange == null && !context.modifiesRows()) {
+      stage.twoLevelExchange = TwoLevelExchange.tryCreate(stage, scheduler.getNodes());
+    }
+    stage.bucketCount =
+        stage.twoLevelExchange == null
+            ? chooseBucketCount(stage, stage.tasks)
+            : stage.twoLevelExchange.startStage(stage);
     stage.startNanos = scheduler.getClock().getNanos();
     stage.stealingRoundNanos = stage.startNanos;
   }
@@ -147,6 +156,9 @@ final class TaskFactory {
         scheduler.getFileLists().encodeFiles(assignment),
         assignment.rowRanges(),
         pages,
+        stage.twoLevelExchange == null
+            ? PushTargets.NONE
+            : stage.twoLevelExchange.getPushTargets(task),
         keySets,
         keySetObjectNames,
         assignment.fileImport());
@@ -290,18 +302,43 @@ final class TaskFactory {
     return Math.ceilDiv(bucketCount, Math.max(1, Math.round((float) bucketCount / count)));
   }
 
+  /** Returns whether the complete input of {@code stage} has yet to pass its first level. */
+  static boolean needsIntermediateStage(Stage stage) {
+    Stage producer = stage.findTwoLevelProducer();
+    return producer != null
+        && stage.twoLevelExchange == null
+        && requireNonNull(producer.twoLevelExchange).isScan(producer)
+        && stage.fragment.distribution() == Fragment.Distribution.EXCHANGE
+        && !suitsCoordinator(stage);
+  }
+
+  /** Returns whether the complete input of an EXCHANGE stage is too small to be sent to workers. */
+  private static boolean suitsCoordinator(Stage stage) {
+    long inputBytes = stage.sumInputBytes(0, getInputBucketCount(stage));
+    return (inputBytes <= MAX_LOCAL_INLINE_BYTES && finishesInlineInput(stage))
+        || inputBytes
+            < Math.max(MIN_TASK_BYTES, countProducerTasks(stage) * LOCAL_BYTES_PER_PRODUCER);
+  }
+
+  private static long countProducerTasks(Stage stage) {
+    return stage.exchangeProducers.values().stream().mapToLong(input -> input.tasks.size()).sum();
+  }
+
   private List<SplitAssignment> divideBuckets(Stage stage, Map<Integer, List<FileVersion>> files) {
+    if (suitsCoordinator(stage)) {
+      return List.of();
+    }
     int bucketCount = getInputBucketCount(stage);
+    SplitAssignment whole =
+        SplitAssignment.createWhole(
+            scheduler.getNodes().getCoordinator(), files, bucketCount, null);
+    Stage producer = stage.findTwoLevelProducer();
+    if (producer != null) {
+      return requireNonNull(producer.twoLevelExchange).divideOutput(producer, whole);
+    }
     long inputBytes = stage.sumInputBytes(0, bucketCount);
-    if (inputBytes <= MAX_LOCAL_INLINE_BYTES && finishesInlineInput(stage)) {
-      return List.of();
-    }
-    long producerCount =
-        stage.exchangeProducers.values().stream().mapToLong(input -> input.tasks.size()).sum();
+    long producerCount = countProducerTasks(stage);
     List<Membership.Member> workers = scheduler.getNodes().listWorkers();
-    if (inputBytes < Math.max(MIN_TASK_BYTES, producerCount * LOCAL_BYTES_PER_PRODUCER)) {
-      return List.of();
-    }
     int assignmentCount =
         Math.min(chooseConsumerCount(inputBytes, producerCount, bucketCount), workers.size());
     List<Membership.Member> consumers = scheduler.getNodes().listFastWorkers(assignmentCount);
@@ -312,7 +349,8 @@ final class TaskFactory {
               .get(Math.floorMod((long) context.statementId().hashCode() + index, consumers.size()))
               .address();
       assignments.add(
-          SplitAssignment.createWhole(worker, files, bucketCount, null)
+          whole
+              .withNode(worker)
               .withBuckets(
                   index * bucketCount / assignmentCount,
                   (index + 1) * bucketCount / assignmentCount));

@@ -93,8 +93,12 @@ final class PlanGenerator {
 
   private List<PlanNode> addShuffle(PlanNode node, int exchangeCount) {
     boolean isArbitrary = loop.drawBoolean(unrepeatableProbability / 2);
+    PlanNode root =
+        loop.drawBoolean(0.5)
+            ? new PlanNode.Aggregate(node, List.of(), List.of(), PlanNode.Step.PARTIAL)
+            : node;
     return addExchanges(
-        node, isArbitrary ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH, exchangeCount);
+        root, isArbitrary ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH, exchangeCount);
   }
 
   /** Ends a fragment at {@code node}, and returns the readers of its exchanges. */

@@ -24,6 +24,7 @@ class SchedulerSimulationTest {
         "InputLost",
         "RetainedOutput",
         "RelayMerge",
+        "IntermediateTask",
         "SplitReleased",
         "AttemptExpired",
         "PermanentCrash",

@@ -116,6 +116,9 @@ final class SimulatedTaskService {
               refusesAttempts ? SqlState.CANNOT_CONNECT_NOW : SqlState.QUERY_CANCELED,
               "the attempt was refused"));
     }
+    if (task.files().isEmpty() && !task.pushTargets().nodes().isEmpty()) {
+      loop.countEvent("IntermediateTask");
+    }
     Attempt attempt = new Attempt(task);
     loop.checkInvariant(
         attempts.put(task.getAttemptId(), attempt) == null,

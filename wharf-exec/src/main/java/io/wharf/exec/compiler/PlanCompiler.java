@@ -68,11 +68,15 @@ final class PlanCompiler {
           compileRowOperator(node, compile(PlanNodes.getChildren(node).getFirst()));
       case PlanNode.Aggregate aggregate ->
           switch (aggregate.step()) {
- case PARTIAL -> compilePartialAggregation(aggregate);
- case INTERMEDIATE -> PartialAggregation.createMerger(runtime, aggregate, compile(aggregate.input()));
- case SINGLE, FINAL -> new CompleteAggregation(runtime, aggregate,
-                  compileInput(aggregate.input(), ThresholdPushdown.findSelector(aggregate)));
-};
+            case PARTIAL -> compilePartialAggregation(aggregate);
+            case INTERMEDIATE ->
+                PartialAggregation.createMerger(runtime, aggregate, compile(aggregate.input()));
+            case SINGLE, FINAL ->
+                new CompleteAggregation(
+                    runtime,
+                    aggregate,
+                    compileInput(aggregate.input(), ThresholdPushdown.findSelector(aggregate)));
+          };
       case PlanNode.TopKeys top ->
           new TopKeysOperator(
               runtime, top, compile(top.input()), top.step() == PlanNode.Step.FINAL);

@@ -14,4 +14,7 @@ public record ExchangePages(
     int[] attemptNumbers,
     int[] firstPages,
     int[] endPages,
-    long[] byteCounts) {}
+    long[] byteCounts) {
+  public static final ExchangePages EMPTY =
+      new ExchangePages(List.of(), List.of(), new int[0], new int[0], new int[0], new long[0]);
+}

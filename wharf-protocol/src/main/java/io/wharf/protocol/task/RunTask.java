@@ -4,6 +4,7 @@ import io.wharf.exec.scan.RowRange;
 import io.wharf.rpc.Encoded;
 import io.wharf.rpc.Request;
 import io.wharf.sql.plan.Fragment;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public record RunTask(
     Map<Integer, FileList> files,
     Map<Long, RowRange> rowRanges,
     Map<Integer, ExchangePages> inputs,
+    PushTargets pushTargets,
     Map<Integer, byte[]> keySets,
     Map<Integer, String> keySetObjectNames,
     @Nullable FileImport fileImport)
@@ -38,20 +40,22 @@ public record RunTask(
     return encodedFragment.getValue(Fragment.class);
   }
 
-  /** Returns the request of another attempt of the same scanning stage, on whole files. */
-  public RunTask withAssignment(
-      int newAttemptNumber, int newTaskIndex, Map<Integer, FileList> newFiles) {
+  /** Returns the request of another attempt of the same stage, which reads only whole files. */
+  public RunTask withMember(RunTaskGroup.Member member) {
+    Map<Integer, ExchangePages> allInputs = new HashMap<>(inputs);
+    allInputs.putAll(member.inputs());
     return new RunTask(
         statement,
-        newAttemptNumber,
+        member.attemptNumber(),
         encodedFragment,
-        newTaskIndex,
+        member.taskIndex(),
         taskCount,
         bucketCount,
         inlineBytes,
-        newFiles,
+        member.files(),
         Map.of(),
-        inputs,
+        allInputs,
+        member.pushTargets(),
         keySets,
         keySetObjectNames,
         fileImport);
@@ -70,6 +74,7 @@ public record RunTask(
         files,
         rowRanges,
         inputs,
+        pushTargets,
         keySets,
         keySetObjectNames,
         fileImport);

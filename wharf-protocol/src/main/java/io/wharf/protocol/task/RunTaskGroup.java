@@ -6,16 +6,25 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Makes a worker start attempts of one scanning stage on other workers, and merge their outputs. So
- * a coordinator exchanges messages with few nodes, however many run the stage.
+ * Makes a worker start attempts of one stage on other workers, and merge their outputs. So a
+ * coordinator exchanges messages with few nodes, however many run the stage.
  *
  * @param template the request of every member, but for the member's components
  */
 public record RunTaskGroup(RunTask template, List<RunTaskGroup.Member> members)
     implements Request<RunTaskGroup.Reply> {
-  /** One attempt, and the node that runs it. */
+  /**
+   * One attempt, and the node that runs it.
+   *
+   * @param inputs by exchange id, those that are not broadcasts
+   */
   public record Member(
-      NodeAddress node, int attemptNumber, int taskIndex, Map<Integer, FileList> files) {}
+      NodeAddress node,
+      int attemptNumber,
+      int taskIndex,
+      Map<Integer, FileList> files,
+      Map<Integer, ExchangePages> inputs,
+      PushTargets pushTargets) {}
 
   /**
    * The attempts that succeeded promptly. {@link AwaitTask} returns the outcomes of the others.

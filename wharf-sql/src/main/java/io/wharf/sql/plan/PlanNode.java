@@ -136,8 +136,8 @@ public sealed interface PlanNode {
   }
 
   /**
-   * The role of an aggregation. PARTIAL turns rows into states, and INTERMEDIATE merges states. Both
-   * may emit a group any number of times.
+   * The role of an aggregation. PARTIAL turns rows into states, and INTERMEDIATE merges states.
+   * Both may emit a group any number of times.
    */
   enum Step {
     SINGLE,

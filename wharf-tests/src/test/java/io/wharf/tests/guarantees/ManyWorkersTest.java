@@ -63,6 +63,35 @@ class ManyWorkersTest {
   }
 
   @Test
+  void exchangesInTwoLevelsWhileWorkersAreKilled() throws IOException {
+    SqlClient client = cluster.connect(0);
+    client.execute("SET wharf.result_cache = off");
+    Map<String, String> expectedByQuery =
+        Map.of(
+            "SELECT count(*), min(n), max(n), sum(total) FROM"
+                + " (SELECT count(*) AS n, sum(id) AS total FROM t GROUP BY id % 300000) g",
+            "300000 3 3 404999550000",
+            "SELECT count(*), sum(id) FROM (SELECT id, row_number() OVER"
+                + " (PARTITION BY id % 300000 ORDER BY id) % 3 AS n FROM t) w WHERE n = 1",
+            "300000 44999850000");
+    int workerIndex = 0;
+    for (Map.Entry<String, String> entry : expectedByQuery.entrySet()) {
+      String query = entry.getKey();
+      Concurrency.waitUntil(
+          "the files are spread over enough workers for two levels",
+          () -> client.query("EXPLAIN ANALYZE " + query).contains("intermediate tasks: 36"));
+      assertThat(client.query(query)).isEqualTo(entry.getValue());
+      for (int round = 0; round < 3; round++) {
+        CompletableFuture<String> result =
+            CompletableFuture.supplyAsync(() -> client.query(query), Thread::startVirtualThread);
+        cluster.killNode("worker-" + 5 * workerIndex++);
+        assertThat(result.join()).isEqualTo(entry.getValue());
+        cluster.restartNodes();
+      }
+    }
+  }
+
+  @Test
   void deadWorkerCausesNoStoreRead() throws IOException {
     SqlClient client = cluster.connect(0);
     Map<String, Set<String>> readersByObject = new ConcurrentHashMap<>();

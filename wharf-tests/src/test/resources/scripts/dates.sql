@@ -55,3 +55,7 @@ SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::
 -- case: a zone has local mean time before its first transition
 SET TIME ZONE 'Europe/Berlin';
 SELECT to_char(TIMESTAMPTZ '1880-01-01', 'TZ'), to_char(TIMESTAMPTZ '1900-01-01', 'TZ'); -- rows: LMT|CET
+
+-- case: the session zone CET has the history of Europe/Brussels
+SET TIME ZONE 'CET';
+SELECT TIMESTAMPTZ '1900-07-01 12:00Z'::text, TIMESTAMPTZ '1915-07-01 12:00Z'::text, TIMESTAMPTZ '1900-07-01 12:00 CET'::text; -- rows: 1900-07-01 12:00:00+00|1915-07-01 13:00:00+01|1900-07-01 11:00:00+00

@@ -71,3 +71,50 @@ CREATE TABLE t AS WITH c AS (SELECT n, max(n) AS a, max(s) AS s FROM source GROU
   SELECT n, a, -n AS b, abs(n) AS c, lag(n) OVER () AS d, (SELECT min(n) FROM source) AS e, s FROM c;
 UPDATE t SET n = 1.25, a = 1.25, b = 1.25, c = 1.25, d = 1.25, e = 1.25, s = 'long';
 TABLE t; -- rows: 1.3|1.25|1.25|1.25|1.25|1.25|long
+
+-- case: a small quotient of constants keeps 16 significant digits
+SELECT round(1e-20 / 3 * 1e20, 15), 1e-20 / 3 > 0, round(1 / 3e12 * 1e12, 15); -- rows: 0.333333333333333|t|0.333333333333333
+
+-- case: a wide operand does not reduce the scale of a quotient or a mean
+CREATE TABLE t (wide numeric(36,0), plain numeric, big bigint);
+INSERT INTO t VALUES (1, 1, 1), (0, 0, 0), (0, 0, 0);
+SELECT round(max(wide / 3000), 15), round(avg(wide), 15), round(avg(plain), 15), round(var_samp(big), 15) FROM t; -- rows: 0.000333333333333|0.333333333333333|0.333333333333333|0.333333333333333
+
+-- Wharf-only case: an inexact result that loses its significant digits is refused
+CREATE TABLE t (tiny numeric(30,20), big bigint, f float8, n numeric);
+INSERT INTO t VALUES (1e-20, 3e15, 1e-20, 1), (0, 1, 0, 1), (0, 1, 0, 1);
+SELECT tiny / 3 FROM t; -- error: 22003
+SELECT 1.0 / big FROM t; -- error: 22003
+SELECT tiny * tiny FROM t; -- error: 22003
+SELECT avg(tiny) FROM t; -- error: 22003
+SELECT avg(tiny) OVER () FROM t; -- error: 22003
+SELECT stddev(tiny) FROM t; -- error: 22003
+SELECT f::numeric FROM t; -- error: 22003
+SELECT ln(1 + tiny) FROM t; -- error: 22003
+SELECT power(n / 10, 20) FROM t; -- error: 22003
+SELECT exp(-200 * n) FROM t; -- error: 22003
+UPDATE t SET n = n / 3e9; -- error: 22003
+SELECT sum(n) FROM t; -- rows: 3
+
+-- case: a small result that is exact or explicitly rounded is not refused
+CREATE TABLE t AS SELECT 1e15::bigint AS big, 1e-20::float8 AS f;
+SELECT (1.0 / big)::float8, (0.0 / big)::float8, power(0.0, big)::float8 FROM t; -- rows: 1e-15|0|0
+SELECT round(f::numeric, 2), trunc(0.01 / big, 2), (0.01 / big)::numeric(5,2), (0.01 / big)::integer, round(exp(-200.0), 2) FROM t; -- rows: 0.00|0.00|0.00|0|0.00
+
+-- Wharf-only case: a plain numeric keeps the digits of a float or refuses them
+CREATE TABLE t (n numeric);
+INSERT INTO t VALUES (0.1::float8 + 0.2::float8), (0.1::real), (123456.123456789::float8);
+INSERT INTO t VALUES (0.0000123456789::float8); -- error: 22003
+INSERT INTO t VALUES (4e-30::float8); -- error: 22003
+INSERT INTO t SELECT (n::float8 / 7)::numeric FROM t; -- error: 22003
+SELECT n FROM t ORDER BY n; -- rows: 0.1 0.3 123456.123456789
+
+-- case: a literal of more than 38 digits converts to a float
+CREATE TABLE t (f float8);
+INSERT INTO t VALUES (1e40), (-1e-300);
+SELECT f, f < 1e300, f * 1e40, f IN (1e40, 1e41), coalesce(f, -1e308) FROM t ORDER BY f; -- rows: -1e-300|t|-1e-260|f|-1e-300 1e+40|t|1e+80|t|1e+40
+
+-- Wharf-only case: a literal of more than 38 digits is not computed as a float
+SELECT 1e40 + 1; -- error: 22003
+SELECT 1e40 + 1 = 1e40; -- error: 22003
+SELECT 1 + 1e-40 > 1; -- error: 22003

@@ -20,7 +20,9 @@ public final class Decimals {
   public static final Type COLUMN_TYPE =
       Type.decimal(Type.MAX_DECIMAL_PRECISION, 9).withVariant(Type.Variant.UNCONSTRAINED);
 
-  private static final int MINIMUM_QUOTIENT_SCALE = 6;
+  /** The significant digits that a rounded quotient, mean, root, logarithm or float must keep. */
+  public static final int MIN_SIGNIFICANT_DIGITS = 6;
+
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10)
           .limit(Type.MAX_LONG_DECIMAL_PRECISION + 1)
@@ -96,19 +98,11 @@ public final class Decimals {
 
   /**
    * Returns the type of a quotient of decimals. Its scale is 16, or an operand's if that is larger,
-   * up to 20. Only a dividend that declares a precision below 38 and more than 22 integer digits
-   * reduces it, because a precision of 38 usually is a capped estimate.
+   * up to 20.
    */
   public static Type getQuotientType(Type dividend, Type divisor) {
     int integerDigits = getIntegerDigits(dividend) + divisor.scale();
     int scale = Math.clamp(Math.max(dividend.scale(), divisor.scale()), DEFAULT_TYPE.scale(), 20);
-    if (dividend.precision() < Type.MAX_DECIMAL_PRECISION) {
-      scale =
-          Math.clamp(
-              Type.MAX_DECIMAL_PRECISION - getIntegerDigits(dividend),
-              MINIMUM_QUOTIENT_SCALE,
-              scale);
-    }
     return createType(integerDigits, scale).withVariant(Type.Variant.INEXACT);
   }
 
@@ -164,6 +158,25 @@ public final class Decimals {
           value,
           type.scale());
     }
+  }
+
+  /**
+   * Throws 22003 if {@code type} is inexact, and rounding {@code value} to its scale changes it and
+   * keeps fewer than {@code digitCount} significant digits.
+   */
+  public static void checkUnderflow(BigDecimal value, Type type, int digitCount) {
+    if (type.isInexact()
+        && (long) value.precision() - value.scale() + type.scale() < digitCount
+        && value.stripTrailingZeros().scale() > type.scale()) {
+      throw createUnderflowError(type);
+    }
+  }
+
+  public static WharfException createUnderflowError(Type type) {
+    return WharfException.format(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "numeric underflow: the value is too small for %d fractional digits: compute it in double precision, or round it explicitly",
+        type.scale());
   }
 
   /** Returns {@code result}, as an inexact type if {@code operand} is one. */

@@ -19,6 +19,8 @@ public final class Int128 {
   private static final double[] POWER_DOUBLES = new double[Type.MAX_DECIMAL_PRECISION + 1];
   private static final int MAX_EXACT_DOUBLE_EXPONENT = 22;
   private static final int MIN_USES_FOR_RECIPROCAL = 4;
+  private static final MathContext QUOTIENT_PRECISION =
+      new MathContext(2 * Type.MAX_DECIMAL_PRECISION);
   private static final int MAX_LONG_EXPONENT = Type.MAX_LONG_DECIMAL_PRECISION;
 
   static {
@@ -192,6 +194,30 @@ public final class Int128 {
     return negative ? negate() : this;
   }
 
+  /**
+   * Like {@link #divide}, but throws 22003 if the quotient overflows or underflows {@code type}.
+   */
+  @CanIgnoreReturnValue
+  public Int128 divideChecked(int exponent, long divisorHigh, long divisorLow, Type type) {
+    long dividendHigh = high;
+    long dividendLow = low;
+    divide(exponent, divisorHigh, divisorLow);
+    if (mayUnderflow() && (dividendHigh | dividendLow) != 0) {
+      Decimals.checkUnderflow(
+          new BigDecimal(toBigInteger(dividendHigh, dividendLow), type.scale() - exponent)
+              .divide(new BigDecimal(toBigInteger(divisorHigh, divisorLow)), QUOTIENT_PRECISION),
+          type,
+          Decimals.MIN_SIGNIFICANT_DIGITS);
+    }
+    return requirePrecision(type);
+  }
+
+  /** Returns whether the value has fewer than {@link Decimals#MIN_SIGNIFICANT_DIGITS} digits. */
+  public boolean mayUnderflow() {
+    long limit = POWER_LOWS[Decimals.MIN_SIGNIFICANT_DIGITS - 1];
+    return Long.compareUnsigned(low + limit - 1, 2 * limit - 1) < 0 && fitsLong();
+  }
+
   /** Like {@link #divide}, for a divisor of more than 64 bits or a product of more than 128. */
   private Int128 divideWide(int exponent, long divisorHigh, long divisorLow) {
     double dividendEstimate =
@@ -288,7 +314,8 @@ public final class Int128 {
 
   /**
    * Sets the unscaled value of the finite {@code value}, rounded half to even to {@code digits}, at
-   * most 15, and then half away from zero to the scale of the decimal {@code type}.
+   * most 15, and then half away from zero to the scale of the decimal {@code type}. Throws 22003 if
+   * a plain {@code numeric} would lose one of those digits, or an inexact type underflows.
    */
   @CanIgnoreReturnValue
   public Int128 setDouble(double value, int digits, Type type) {
@@ -296,9 +323,8 @@ public final class Int128 {
     // The product by 1233 / 4096, about log10(2), is the decimal exponent or one less.
     int scale = value == 0 ? 1 : digits - 1 - ((Math.getExponent(magnitude) * 1233) >> 12);
     if (scale < 1 || scale > MAX_EXACT_DOUBLE_EXPONENT) {
-      return set(
-          new BigDecimal(value, new MathContext(digits, RoundingMode.HALF_EVEN)),
-          type.withVariant(Type.Variant.DECLARED));
+      return setSignificant(
+          new BigDecimal(value, new MathContext(digits, RoundingMode.HALF_EVEN)), type);
     }
     scale -= magnitude * POWER_DOUBLES[scale] >= POWER_DOUBLES[digits] ? 1 : 0;
     double product = value * POWER_DOUBLES[scale];
@@ -308,7 +334,24 @@ public final class Int128 {
       double error = Math.fma(value, POWER_DOUBLES[scale], -product);
       rounded = error == 0 ? rounded : product + Math.copySign(0.5, error);
     }
-    return set((long) rounded).rescale(type.scale() - scale).requirePrecision(type);
+    long unscaled = (long) rounded;
+    int droppedCount = scale - type.scale();
+    set(unscaled).rescale(-droppedCount).requirePrecision(type);
+    boolean mayLoseDigits =
+        droppedCount > 0
+            && (type.isUnconstrained()
+                ? unscaled % POWER_LOWS[Math.min(droppedCount, MAX_LONG_EXPONENT)] != 0
+                : type.isInexact() && mayUnderflow());
+    return mayLoseDigits ? setSignificant(BigDecimal.valueOf(unscaled, scale), type) : this;
+  }
+
+  /**
+   * Like {@link #set(BigDecimal, Type)}, but throws 22003 if an inexact {@code type} underflows.
+   */
+  @CanIgnoreReturnValue
+  public Int128 setSignificant(BigDecimal value, Type type) {
+    Decimals.checkUnderflow(value, type, Decimals.MIN_SIGNIFICANT_DIGITS);
+    return set(value, type);
   }
 
   /** Divides the non-negative value by the positive {@code divisor}, and returns the remainder. */

@@ -121,8 +121,9 @@ final class ExactVarianceAccumulator implements Accumulator {
         new BigDecimal(dividend, 2 * inputScale).divide(new BigDecimal(divisor), PRECISION);
     boolean deviation =
         function == AggregateFunction.STDDEV_POP || function == AggregateFunction.STDDEV_SAMP;
-    output.appendValue(
-        Decimals.toValue(resultType, deviation ? variance.sqrt(PRECISION) : variance));
+    BigDecimal result = deviation ? variance.sqrt(PRECISION) : variance;
+    Decimals.checkUnderflow(result, resultType, Decimals.MIN_SIGNIFICANT_DIGITS);
+    output.appendValue(Decimals.toValue(resultType, result));
   }
 
   @Override

@@ -119,8 +119,7 @@ final class DecimalEvaluators {
         if (nulls == null || !nulls[row]) {
           value
               .set(leftHighs[row], leftLows[row])
-              .divide(exponent, rightHighs[row], rightLows[row])
-              .requirePrecision(type);
+              .divideChecked(exponent, rightHighs[row], rightLows[row], type);
         }
         highs[row] = value.getHigh();
         lows[row] = value.getLow();
@@ -170,6 +169,9 @@ final class DecimalEvaluators {
       quotient
           .set(Math.multiplyHigh(values[row], factor), values[row] * factor)
           .add(fraction >> 63, fraction);
+      if (quotient.mayUnderflow() && values[row] != 0) {
+        return false;
+      }
       highs[row] = quotient.getHigh();
       lows[row] = quotient.getLow();
     }

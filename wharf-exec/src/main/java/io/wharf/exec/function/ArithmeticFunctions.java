@@ -101,7 +101,7 @@ final class ArithmeticFunctions {
               ? call ->
                   call.returnExact(
                       call.loadAccumulator(0).multiply(call.getHigh(1), call.getLow(1)))
-              : call -> call.returnDecimal(call.getBigDecimal(0).multiply(call.getBigDecimal(1)));
+              : call -> call.returnProduct(call.getBigDecimal(0).multiply(call.getBigDecimal(1)));
     };
   }
 
@@ -128,7 +128,8 @@ final class ArithmeticFunctions {
                 + expression.arguments().getLast().type().scale();
         yield call ->
             call.returnExact(
-                call.loadAccumulator(0).divide(exponent, call.getHigh(1), call.getLow(1)));
+                call.loadAccumulator(0)
+                    .divideChecked(exponent, call.getHigh(1), call.getLow(1), expression.type()));
       }
       default ->
           call -> {

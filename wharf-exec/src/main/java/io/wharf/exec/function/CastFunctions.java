@@ -9,6 +9,7 @@ import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
+import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -34,6 +35,9 @@ final class CastFunctions {
     boolean fromFloat = source.getPhysicalType() == PhysicalType.DOUBLE;
     if (target.isUnconstrained() && source.scale() > target.scale()) {
       return call -> call.returnExact(call.getAccumulator().set(call.getBigDecimal(0), target));
+    }
+    if (target.isInexact() && source.scale() > target.scale()) {
+      return CastFunctions::roundUnlessUnderflow;
     }
     return switch (target.kind()) {
       case BOOLEAN -> call -> call.returnBoolean(call.getLong(0) != 0);
@@ -135,6 +139,15 @@ final class CastFunctions {
         call,
         DateTimes.createTimestamp(
             today + List.of("yesterday", "today", "tomorrow").indexOf(name) - 1, 0));
+  }
+
+  private static void roundUnlessUnderflow(Invocation call) {
+    Int128 value = call.loadAccumulator(0);
+    int sign = value.getSign();
+    if (value.rescale(call.getResultType().scale() - call.getType(0).scale()).getSign() != sign) {
+      throw Decimals.createUnderflowError(call.getResultType());
+    }
+    call.returnExact(value);
   }
 
   private static void convertFloatToExact(Invocation call) {

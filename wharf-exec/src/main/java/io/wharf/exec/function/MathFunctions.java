@@ -138,7 +138,12 @@ final class MathFunctions {
     if (logarithm > MAX_LOGARITHM) {
       throw Decimals.createOverflowError(call.getResultType());
     }
-    call.returnDecimal(logarithm < -MAX_LOGARITHM ? BigDecimal.ZERO : result.get());
+    if (logarithm < -MAX_LOGARITHM
+        && Double.isFinite(logarithm)
+        && call.getResultType().isInexact()) {
+      throw Decimals.createUnderflowError(call.getResultType());
+    }
+    call.returnProduct(logarithm < -MAX_LOGARITHM ? BigDecimal.ZERO : result.get());
   }
 
   static RowFunction createLogarithm(

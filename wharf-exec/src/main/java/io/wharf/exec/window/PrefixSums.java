@@ -116,7 +116,7 @@ final class PrefixSums {
             .subtract(excluded >> 63, excluded)
             .add(outerSum.getHigh(), outerSum.getLow());
         if (call.function() == AggregateFunction.AVG) {
-          sum.divide(type.scale() - inputScale, 0, count);
+          sum.divideChecked(type.scale() - inputScale, 0, count, type);
         }
         Accumulators.appendExactResult(sum, type, output);
       }

@@ -176,7 +176,13 @@ class ExpressionCompilerTest {
                   dividend,
                   new Expression.Constant(Type.decimal(18, divisorScale), Value.of(divisor))));
       long limit = 1L << random.nextInt(55);
-      long[] values = random.longs(10, -limit, limit).toArray();
+      // A smaller dividend would underflow.
+      double minimum = divisor * Math.pow(10, -9 - divisorScale);
+      long[] values =
+          random
+              .longs(10, -limit, limit)
+              .map(value -> Math.abs((double) value) > minimum ? value : 0)
+              .toArray();
       ColumnVector result =
           ExpressionCompiler.compile(quotient, List.of(dividend), CONTEXT)
               .evaluate(new Batch(values.length, new LongColumn(values, null)));

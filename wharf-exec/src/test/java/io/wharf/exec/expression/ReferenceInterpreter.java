@@ -5,6 +5,11 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Expression.Call;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -43,8 +48,10 @@ final class ReferenceInterpreter {
     return switch (expression) {
       case Variable variable -> row.get(variable.id());
       case Expression.Constant constant -> toObject(constant.type(), constant.value());
-      case Expression.Cast cast -> fitType(evaluate(cast.operand()), cast.type());
-      case Call call -> fitType(evaluateCall(call), call.type());
+      case Expression.Cast cast -> fitType(evaluate(cast.operand()), cast.type(), 0);
+      case Call call ->
+          fitType(
+              evaluateCall(call), call.type(), call.function() == ScalarFunction.DIVIDE ? 6 : 1);
       case Expression.Comparison comparison ->
           compare(comparison.operator(), evaluate(comparison.left()), evaluate(comparison.right()));
       case Expression.And and -> combine(and.operands(), BigDecimal.ZERO);
@@ -90,17 +97,14 @@ final class ReferenceInterpreter {
       case MULTIPLY -> ((BigDecimal) first).multiply((BigDecimal) last);
       case DIVIDE ->
           ((BigDecimal) first)
-              .divide(
-                  (BigDecimal) last,
-                  call.type().scale(),
-                  call.type().isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
+              .divide((BigDecimal) last, call.type().isInteger() ? 0 : 100, RoundingMode.DOWN);
       case CONCATENATE -> (String) first + last;
       case LENGTH -> BigDecimal.valueOf(((String) first).length());
       default -> throw new IllegalArgumentException(call.toString());
     };
   }
 
-  private static Object fitType(Object value, Type type) {
+  private static Object fitType(Object value, Type type, int significantDigitCount) {
     if (!(value instanceof BigDecimal number)) {
       return value;
     }
@@ -112,6 +116,16 @@ final class ReferenceInterpreter {
         ? rounded.unscaledValue().bitLength() >= (type.kind() == TypeKind.INTEGER ? 32 : 64)
         : rounded.precision() > type.precision()) {
       throw new ArithmeticException("overflow");
+    }
+    if (type.isInexact()
+        && rounded.compareTo(number) != 0
+        && (rounded.signum() == 0
+            || number
+                    .abs()
+                    .movePointRight(type.scale() + 1 - significantDigitCount)
+                    .compareTo(BigDecimal.ONE)
+                < 0)) {
+      throw new ArithmeticException("underflow");
     }
     return rounded;
   }

@@ -22,7 +22,6 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -166,11 +165,11 @@ final class ExpressionBinder {
       return new Constant(value == (int) value ? Type.INTEGER : Type.BIGINT, Value.of(value));
     }
     BigDecimal value = TextCodec.parseNumeric(text);
-    if (!whole
-        && Math.max(value.scale(), 0) + Math.max(value.precision() - value.scale(), 0)
-            > Type.MAX_DECIMAL_PRECISION
-        && text.toLowerCase(Locale.ROOT).contains("e")) {
-      return new Constant(Type.DOUBLE, new TextCodec(ZoneOffset.UTC).parse(Type.DOUBLE, text));
+    if (Math.max(value.scale(), 0) + Math.max((long) value.precision() - value.scale(), 0)
+        > Type.MAX_DECIMAL_PRECISION) {
+      // This cast raises 22003, unless a conversion to a float replaces it.
+      return new Expression.Cast(
+          new Constant(Type.TEXT, Value.of(text)), Decimals.PARSED_TYPE, true);
     }
     Type type = Decimals.inferType(value);
     return new Constant(type, Decimals.toValue(type, value));

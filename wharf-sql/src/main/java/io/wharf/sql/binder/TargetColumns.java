@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.type.PhysicalType;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -53,10 +54,9 @@ final class TargetColumns {
           value.type().kind().getSqlName());
     }
     // A plain numeric refuses to round supplied digits, but a quotient has no last digit.
-    Expression rounded =
-        field.type().isUnconstrained() && value.type().isInexact()
-            ? state.coerce(
-                value, field.type().withVariant(Type.Variant.DECLARED), CastContext.ASSIGNMENT)
+    boolean isConvertedFloat =
+        value instanceof Expression.Cast cast && cast.operand().type().getPhysicalType() == PhysicalType.DOUBLE;
+    Expression rounded = field.type().isUnconstrained() && value.type().isInexact() && !isConvertedFloat ? state.coerce( value, field.type().withVariant(Type.Variant.INEXACT), CastContext.ASSIGNMENT)
             : value;
     return LiteralConversions.fold(state.coerce(rounded, field.type(), CastContext.ASSIGNMENT));
   }

@@ -55,8 +55,6 @@ public enum AggregateFunction {
    */
   FIRST_ELEMENT;
 
-  private static final int MIN_QUOTIENT_SCALE = 10;
-  private static final int MAX_QUOTIENT_SCALE = 16;
   private static final Map<String, AggregateFunction> FUNCTIONS_BY_NAME = indexByName();
 
   /** Returns null if no aggregate function has the lower-case {@code name}. */
@@ -151,9 +149,9 @@ public enum AggregateFunction {
                 case REAL, DOUBLE, INTERVAL -> type;
                 default -> null;
               };
-          case AVG -> type.kind() == TypeKind.INTERVAL ? type : findQuotientType(type, 1);
-          case STDDEV_POP, STDDEV_SAMP -> findQuotientType(type, 1);
-          case VAR_POP, VAR_SAMP -> findQuotientType(type, 2);
+          case AVG -> type.kind() == TypeKind.INTERVAL ? type : findQuotientType(type);
+          case STDDEV_POP, STDDEV_SAMP -> findQuotientType(type);
+          case VAR_POP, VAR_SAMP -> findQuotientType(type);
           default -> null;
         };
     return resultType == null ? null : ResolvedSignature.of(resultType, type);
@@ -192,26 +190,13 @@ public enum AggregateFunction {
     };
   }
 
-  /**
-   * Returns the type of a mean of values of {@code type} raised to {@code power}, or null if the
-   * type is not numeric.
-   */
-  private static @Nullable Type findQuotientType(Type type, int power) {
+  /** Returns the type of a mean of values of {@code type}, or null if the type is not numeric. */
+  private static @Nullable Type findQuotientType(Type type) {
     if (!isExact(type)) {
       return type.getPhysicalType() == PhysicalType.DOUBLE ? Type.DOUBLE : null;
     }
-    int integerDigits =
-        switch (type.kind()) {
-          case DECIMAL -> type.precision() - type.scale();
-          case BIGINT -> 19;
-          default -> 10;
-        };
-    int scale =
-        Math.clamp(
-            Type.MAX_DECIMAL_PRECISION - (long) power * integerDigits,
-            MIN_QUOTIENT_SCALE,
-            MAX_QUOTIENT_SCALE);
-    return Decimals.createType(Type.MAX_DECIMAL_PRECISION, Math.max(scale, type.scale()))
+    return Decimals.createType(
+            Type.MAX_DECIMAL_PRECISION, Math.max(Decimals.DEFAULT_TYPE.scale(), type.scale()))
         .withVariant(Type.Variant.INEXACT);
   }
 

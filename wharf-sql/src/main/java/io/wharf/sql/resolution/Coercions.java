@@ -10,6 +10,7 @@ import io.wharf.sql.plan.Expression.Parameter;
 import io.wharf.text.DateOrder;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Decimals;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -103,6 +104,12 @@ public final class Coercions {
         && expression instanceof Cast parsed
         && parsed.operand().type().isString()) {
       return coerce(ArrayCalls.normalizeNumericText(parsed.operand()), target, context);
+    }
+    if (target.getPhysicalType() == PhysicalType.DOUBLE
+        && source.equals(Decimals.PARSED_TYPE)
+        && expression instanceof Cast(Constant literal, _, _)
+        && literal.type().isString()) {
+      return coerceLiteral(literal.value(), target, explicit);
     }
     if (source.kind() != TypeKind.UNKNOWN) {
       return new Cast(expression, target, explicit);

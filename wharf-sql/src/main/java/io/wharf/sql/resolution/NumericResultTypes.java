@@ -11,12 +11,18 @@ import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The static precision and scale of each function that returns {@code numeric}. */
 final class NumericResultTypes {
   /** A product that exceeds 38 digits is rounded, but to no fewer fractional digits than this. */
   private static final int MINIMUM_ROUNDED_PRODUCT_SCALE = 20;
+
+  /** A quotient of constants with more leading fractional zeros than this gets a larger scale. */
+  private static final int MAX_LEADING_ZEROS = 4;
 
   private NumericResultTypes() {}
 
@@ -37,7 +43,7 @@ final class NumericResultTypes {
                       Math.max(
                           Math.max(maxScale, MINIMUM_ROUNDED_PRODUCT_SCALE),
                           Type.MAX_DECIMAL_PRECISION - leftDigits - rightDigits)));
-          case DIVIDE -> Decimals.getQuotientType(left, right);
+          case DIVIDE -> getQuotientType(arguments.getFirst(), arguments.getLast());
           case MODULO -> createType(Math.min(leftDigits, rightDigits), maxScale);
           case DIV -> createType(leftDigits + right.scale(), 0);
           case NEGATE, ABS -> left;
@@ -55,9 +61,39 @@ final class NumericResultTypes {
           case MULTIPLY -> result.scale() == left.scale() + right.scale();
           default -> false;
         };
+    if (function == ScalarFunction.MULTIPLY && !keepsAllDigits) {
+      return result.withVariant(Type.Variant.INEXACT);
+    }
     return keepsAllDigits
         ? Decimals.inheritVariant(Decimals.inheritVariant(result, left), right)
         : Decimals.inheritInexactness(Decimals.inheritInexactness(result, left), right);
+  }
+
+  private static Type getQuotientType(Expression dividend, Expression divisor) {
+    Type type = Decimals.getQuotientType(dividend.type(), divisor.type());
+    BigDecimal left = findNonZeroValue(dividend);
+    BigDecimal right = findNonZeroValue(divisor);
+    if (left == null || right == null) {
+      return type;
+    }
+    BigDecimal quotient = left.divide(right, MathContext.DECIMAL64);
+    int leadingZeroCount = quotient.scale() - quotient.precision();
+    return leadingZeroCount <= MAX_LEADING_ZEROS
+        ? type
+        : createType(0, leadingZeroCount + Decimals.DEFAULT_TYPE.scale())
+            .withVariant(Type.Variant.INEXACT);
+  }
+
+  /** Returns null unless {@code expression} is an exact constant other than zero. */
+  private static @Nullable BigDecimal findNonZeroValue(Expression expression) {
+    if (expression instanceof Expression.Cast cast && cast.operand().type().isInteger()) {
+      return findNonZeroValue(cast.operand());
+    }
+    if (!(expression instanceof Constant(Type type, Value value)) || value.isNull()) {
+      return null;
+    }
+    BigDecimal number = Decimals.toBigDecimal(type, value);
+    return number.signum() == 0 ? null : number;
   }
 
   private static int getRoundedScale(Type operandType, Expression digitCount) {

@@ -18,3 +18,15 @@ SELECT count(*) FROM t; -- rows: 0
 
 -- case: string_to_array splits characters at a NULL delimiter
 SELECT string_to_array('abc', NULL), string_to_array('', NULL), string_to_array(NULL, ','); -- rows: {a,b,c}|{}|NULL
+
+-- case: character classes cover Unicode
+SELECT regexp_replace('Müller-Łódź, 東京!', '\W', '', 'g'), 'Ærø' ~ '^\w+$', 'é' ~ '\W', 'é' ~* '^[\W\d]$', 'é_' ~* '^[^\W\d]+$'; -- rows: MüllerŁódź東京|t|f|f|t
+SELECT 'Éß' ~ '^[[:upper:]][[:lower:]]$', 'é' ~ '[^[:alpha:]]', 'é1' SIMILAR TO '[[:alnum:]]+', '«€' ~ '^[[:punct:]]+$', '٣' ~ '\d'; -- rows: t|f|t|t|f
+SELECT chr(8195) ~ '\s', chr(11) ~ '\s', chr(11) ~ '[\S]', 'é東' ~* '^\S[[:graph:]]$', 'é ' ~ '^[[:print:]]+$', 'é]' ~ '^[]\w]+$'; -- rows: t|t|f|t|t|t
+
+-- case: word boundaries cover Unicode
+SELECT 'Müller GmbH' ~ '\yller\y', 'Müller GmbH' ~* '\ygmbh$', 'un été' ~* '\yÉTÉ\y', 'Müller' ~ 'M\Yü', E'é\n' ~ '\yé$'; -- rows: f|t|t|t|f
+SELECT regexp_replace('été à Nîmes', '\y', '/', 'g'), substring('été à Nîmes' FROM '\y(été|été à)\y'), regexp_count('é & è', '\y[^&[]\y'); -- rows: /été/ /à/ /Nîmes/|été à|2
+
+-- Wharf-only case: backtracking for a Unicode word boundary is bounded
+SELECT repeat('é', 60) ~ ('\y' || repeat('é*', 30) || 'x'); -- error: 2201B

@@ -5,11 +5,13 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.function.RegexTranslator.Dialect;
 import io.wharf.text.TextBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Regular-expression functions on {@link RegexMatcher}, which matches in linear time. The first
@@ -23,8 +25,7 @@ final class RegexFunctions {
   private String cachedText = "";
   private String cachedFlags = "";
 
-  /** Null before the first row. */
-  private @Nullable RegexMatcher cachedMatcher;
+  private final Map<Dialect, RegexMatcher> cachedMatchers = new EnumMap<>(Dialect.class);
 
   void testMatch(Invocation call) {
     call.returnBoolean(startMatcher(call, call.getString(2, ""), call.getString(0)).hasMatch());
@@ -139,15 +140,29 @@ final class RegexFunctions {
 
   private RegexMatcher startMatcher(Invocation call, String flags, String subject) {
     String text = call.getString(1);
-    if (cachedMatcher == null || !text.equals(cachedText) || !flags.equals(cachedFlags)) {
-      cachedMatcher = compilePattern(text, flags);
+    if (!text.equals(cachedText) || !flags.equals(cachedFlags)) {
+      cachedMatchers.clear();
       cachedText = text;
       cachedFlags = flags;
     }
-    return cachedMatcher.reset(subject, subject.length() == call.getByteCount(0));
+    boolean isAscii = subject.length() == call.getByteCount(0);
+    Dialect dialect = isAscii ? Dialect.ASCII : chooseUnicodeDialect(text, subject);
+    RegexMatcher matcher = cachedMatchers.get(dialect);
+    if (matcher == null) {
+      matcher = compilePattern(text, flags, dialect);
+      cachedMatchers.put(dialect, matcher);
+    }
+    return matcher.reset(subject, isAscii);
   }
 
-  private static RegexMatcher compilePattern(String text, String flags) {
+  private static Dialect chooseUnicodeDialect(String pattern, String subject) {
+    return (pattern.contains("\\y") || pattern.contains("\\Y"))
+            && subject.codePoints().anyMatch(point -> point > 0x7F && Character.isAlphabetic(point))
+        ? Dialect.JDK
+        : Dialect.RE2;
+  }
+
+  private static RegexMatcher compilePattern(String text, String flags, Dialect dialect) {
     // PostgreSQL prefers the longest match, unless a quantifier is lazy.
     int options =
         Pattern.DOTALL | (LAZY_QUANTIFIER.matcher(text).find() ? 0 : Pattern.LONGEST_MATCH);
@@ -167,32 +182,21 @@ final class RegexFunctions {
     }
     try {
       requireBoundedExpansion(text);
-      return new RegexMatcher(translateEscapes(text), options);
+      boolean multiline = (options & Pattern.MULTILINE) != 0;
+      String translation = RegexTranslator.translate(text, dialect, multiline);
+      return dialect == Dialect.JDK
+          ? new RegexMatcher(
+              RegexTranslator.translate(text, Dialect.ASCII, multiline), translation, options)
+          : new RegexMatcher(translation, options);
+    } catch (java.util.regex.PatternSyntaxException e) {
+      throw new WharfException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: " + e.getDescription(),
+          e);
     } catch (PatternSyntaxException e) {
       throw new WharfException(
           SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getMessage(), e);
     }
-  }
-
-  /** Rewrites the escapes whose meaning in PostgreSQL differs from that in RE2. */
-  private static String translateEscapes(String text) {
-    StringBuilder result = new StringBuilder();
-    boolean escaped = false;
-    for (int character : text.codePoints().toArray()) {
-      result.append(
-          !escaped
-              ? Character.toString(character)
-              : switch (character) {
-                case 'y' -> "b";
-                case 'Y' -> "B";
-                case 'Z' -> "z";
-                case 'b' -> "x08";
-                case 'B' -> "\\";
-                default -> Character.toString(character);
-              });
-      escaped = !escaped && character == '\\';
-    }
-    return result.toString();
   }
 
   /**

@@ -2,6 +2,8 @@ package io.wharf.exec.function;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.TaskRuntime;
 import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,8 @@ final class RegexMatcher {
   private static final int MAX_READS_PER_CHARACTER = 32;
 
   private static final int READS_PER_CHECKPOINT = 1 << 14;
+  private static final int MAX_READS_PER_CHARACTER_WITHOUT_AUTOMATON = 1 << 14;
+  private static final Pattern CHOICE = Pattern.compile("\\||\\)[*+?{]");
 
   /** After this many exhausted budgets, the pattern is left to RE2/J. */
   private static final int MAX_EXHAUSTION_COUNT = 16;
@@ -30,7 +34,10 @@ final class RegexMatcher {
   private final Matcher automaton;
   private final boolean findsPreferredMatch;
 
-  /** Null unless the pattern is simple. */
+  /** Whether the automaton only validates the pattern, and an exhausted budget is an error. */
+  private final boolean onlyBacktracks;
+
+  /** Null unless the pattern is simple, or {@link #onlyBacktracks}. */
   private final java.util.regex.@Nullable Matcher backtracker;
 
   private String text = "";
@@ -52,16 +59,35 @@ final class RegexMatcher {
                 (options & Pattern.LONGEST_MATCH) != 0);
     findsPreferredMatch = simple != null && simple.findsPreferredMatch();
     backtracker = simple == null ? null : simple.pattern().matcher(new CountedText());
+    onlyBacktracks = false;
+  }
+
+  /**
+   * Matches only by {@code jdkPattern}, the form of {@code pattern} with Unicode word boundaries.
+   */
+  RegexMatcher(String pattern, String jdkPattern, int options) {
+    automaton = Pattern.compile(pattern, options).matcher("");
+    String flags =
+        ((options & Pattern.CASE_INSENSITIVE) != 0 ? "iu" : "")
+            + ((options & Pattern.MULTILINE) != 0 ? "m" : "s");
+    backtracker =
+        java.util.regex.Pattern.compile("(?d" + flags + ")" + jdkPattern)
+            .matcher(new CountedText())
+            .useTransparentBounds(true)
+            .useAnchoringBounds(false);
+    findsPreferredMatch = (options & Pattern.LONGEST_MATCH) == 0 || !CHOICE.matcher(pattern).find();
+    onlyBacktracks = true;
   }
 
   /** Starts a string. The two libraries agree on letter case and offsets only in ASCII. */
   RegexMatcher reset(String newText, boolean isAscii) {
     text = newText;
     automaton.reset(newText.length() < READS_PER_CHECKPOINT ? newText : new CancelableText());
+    int readsPerCharacter =
+        isAscii && exhaustionCount < MAX_EXHAUSTION_COUNT ? MAX_READS_PER_CHARACTER : 0;
     remainingReadCount =
-        isAscii && exhaustionCount < MAX_EXHAUSTION_COUNT
-            ? MAX_READS_PER_CHARACTER * (newText.length() + 1L)
-            : 0;
+        (onlyBacktracks ? MAX_READS_PER_CHARACTER_WITHOUT_AUTOMATON : readsPerCharacter)
+            * (newText.length() + 1L);
     return this;
   }
 
@@ -91,7 +117,32 @@ final class RegexMatcher {
     return backtrackedMatch == null ? automaton.group(group) : backtrackedMatch.group(group);
   }
 
+  private boolean searchByBacktracking(
+      java.util.regex.Matcher matcher, int start, boolean acceptsAnyMatch) {
+    try {
+      if (!matcher.find(start)) {
+        return false;
+      }
+      backtrackedMatch = matcher;
+      int matchStart = matcher.start();
+      int end = text.length();
+      while (!acceptsAnyMatch && !matcher.region(matchStart, end).matches()) {
+        end--;
+      }
+      return true;
+    } catch (BudgetExhaustedException | StackOverflowError e) {
+      throw new WharfException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "regular expression with a word boundary is too complex for a string of %d characters that is not ASCII"
+              .formatted(text.length()),
+          e);
+    }
+  }
+
   private boolean search(int start, boolean acceptsAnyMatch) {
+    if (backtracker != null && onlyBacktracks) {
+      return searchByBacktracking(backtracker, start, acceptsAnyMatch);
+    }
     if (backtracker != null && remainingReadCount > 0) {
       try {
         if (!backtracker.find(start)) {

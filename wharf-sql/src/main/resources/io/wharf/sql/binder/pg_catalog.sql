@@ -52,8 +52,8 @@ FROM (SELECT oid, name, length, array_oid, element_oid FROM system.types
 
 CREATE VIEW pg_database AS
 SELECT 1::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS encoding,
-  'c' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit,
-  0::oid AS dattablespace, 'C' AS datcollate, 'C' AS datctype, NULL::text AS datlocale,
+  'b' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit,
+  0::oid AS dattablespace, 'C' AS datcollate, 'C' AS datctype, 'C.UTF-8' AS datlocale,
   NULL::text AS daticurules, NULL::text[] AS datacl;
 
 CREATE VIEW pg_roles AS

@@ -37,7 +37,14 @@ public final class PostgresInstance implements AutoCloseable {
               .lookupPrincipalByName("nobody"));
     }
     runProgram(
-        "initdb", "--username=wharf", "--auth=trust", "--locale=C", "--encoding=UTF8", "--no-sync");
+        "initdb",
+        "--username=wharf",
+        "--auth=trust",
+        "--locale=C",
+        "--locale-provider=builtin",
+        "--builtin-locale=C.UTF-8",
+        "--encoding=UTF8",
+        "--no-sync");
     runProgram(
         "pg_ctl",
         "start",

@@ -495,6 +495,7 @@ public final class TaskService implements AutoCloseable {
       FileImport fileImport, List<RejectedRow> rejectedRows, TaskContext context) {
     return CopyReaders.openFiles(
         externalFiles,
+        fileImport.pattern(),
         fileImport.files(),
         fileImport.fields(),
         CopyOptions.parse(fileImport.options()),

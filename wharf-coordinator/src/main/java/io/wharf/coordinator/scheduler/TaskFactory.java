@@ -234,9 +234,9 @@ final class TaskFactory {
     List<ExternalFile> files =
         all.files()
             .subList(
-                (int) ((long) index * fileCount / assignmentCount),
-                (int) ((index + 1L) * fileCount / assignmentCount));
-    return new FileImport(files, all.fields(), all.options());
+                (int) ((long) index * fileCount / shareCount),
+                (int) ((index + 1L) * fileCount / shareCount));
+    return new FileImport(all.pattern(), files, all.fields(), all.options());
   }
 
   /**

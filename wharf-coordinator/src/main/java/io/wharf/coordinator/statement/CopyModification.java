@@ -84,6 +84,7 @@ final class CopyModification implements ModificationKind {
     try {
       FileImport files =
           new FileImport(
+              copy.location(),
               HiveLayout.listDataFiles(externalFiles, copy.location()),
               copy.fields(),
               copy.options());

@@ -29,6 +29,7 @@ public final class CopyReaders {
 
   public static BatchSource openFiles(
       ExternalFiles externalFiles,
+      String pattern,
       List<ExternalFile> files,
       List<Field> fields,
       CopyOptions options,
@@ -36,7 +37,8 @@ public final class CopyReaders {
       TaskContext context) {
     List<RangeReader> readers = files.stream().map(externalFiles::open).toList();
     if (options.format() == CopyOptions.Format.PARQUET) {
-      return new ParquetImportSource(readers, fields, context);
+      return new ParquetImportSource(
+          readers, location -> ExternalFiles.getMatchedPart(pattern, location), fields, context);
     }
     List<RecordInput> morselInputs = new ArrayList<>();
     for (RangeReader file : readers) {
@@ -62,7 +64,7 @@ public final class CopyReaders {
       RangeReader content =
           MorselScheduler.callBlocking(
               () -> ParquetStreams.bufferStream(STREAM_NAME, input, context));
-      return new ParquetImportSource(List.of(content), fields, context);
+      return new ParquetImportSource(List.of(content), _ -> "", fields, context);
     }
     return new RecordSource(
         Collections.nCopies(

@@ -4,12 +4,19 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.expression.Evaluator;
 import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.exec.expression.RowFilter;
 import io.wharf.schema.Field;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.expression.ComparisonOperator;
+import io.wharf.sql.expression.EvaluationContext;
+import io.wharf.sql.expression.Expression;
+import io.wharf.sql.expression.Variable;
+import io.wharf.sql.function.CastContext;
+import io.wharf.sql.function.Coercions;
 import io.wharf.storage.HiveLayout;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ArrowDurations;
@@ -41,19 +48,48 @@ final class ColumnImport {
     this.context = context;
   }
 
-  Source resolveSource(RangeReader file, ParquetFooter footer) {
+  /** A directory in {@code matchedPart} of the location must agree with the column of its name. */
+  Source resolveSource(RangeReader file, String matchedPart, ParquetFooter footer) {
     ParquetColumn column = footer.findColumn(field.name());
     if (column == null) {
       return createConstantSource(file, getDirectoryValue(file, footer));
     }
+    Value directoryValue = HiveLayout.parseValues(List.of(field), matchedPart).get(field.id());
     if (column.hasNullType()) {
-      return createConstantSource(file, Value.NULL);
+      return createConstantSource(file, directoryValue == null ? Value.NULL : directoryValue);
     }
     try {
-      return new Source(file, column, createConverter(file, column));
+      Function<Batch, ColumnVector> converter = createConverter(file, column);
+      return new Source(
+          file,
+          column,
+          directoryValue == null ? converter : requireValue(converter, directoryValue));
     } catch (WharfException e) {
       throw addLocation(e, file);
     }
+  }
+
+  private Function<Batch, ColumnVector> requireValue(
+      Function<Batch, ColumnVector> converter, Value directoryValue) {
+    Variable converted = new Variable(0, field.name(), field.type());
+    RowFilter agreement =
+        ExpressionCompiler.compileFilter(
+            new Expression.Comparison(
+                ComparisonOperator.NOT_DISTINCT,
+                converted,
+                new Expression.Constant(field.type(), directoryValue)),
+            List.of(converted),
+            context);
+    int[] selectedRows = new int[Batch.MAX_ROWS];
+    return batch -> {
+      ColumnVector values = converter.apply(batch);
+      if (agreement.select(new Batch(batch.rowCount(), values), selectedRows) < batch.rowCount()) {
+        throw new WharfException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "a value differs from that of the directory: to load the file's values, spell the directory in the pattern");
+      }
+      return values;
+    };
   }
 
   private Value getDirectoryValue(RangeReader file, ParquetFooter footer) {

@@ -12,6 +12,7 @@ import io.wharf.vector.BatchSource;
 import io.wharf.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The rows of foreign Parquet files, for COPY FROM. Columns are matched by name and converted with
@@ -30,11 +31,22 @@ public final class ParquetImportSource implements BatchSource {
   private record Morsel(RangeReader file, int partIndex, int partCount) {}
 
   private final List<Morsel> morsels = new ArrayList<>();
+  private final UnaryOperator<String> matchedPartFinder;
   private final List<Field> fields;
   private final TaskContext context;
 
-  /** Creates a source whose batches have one column for each of {@code fields}, of its type. */
-  public ParquetImportSource(List<RangeReader> files, List<Field> fields, TaskContext context) {
+  /**
+   * Creates a source whose batches have one column for each of {@code fields}, of its type.
+   *
+   * @param matchedPartFinder returns the part of a location that the wildcards of the pattern
+   *     matched
+   */
+  public ParquetImportSource(
+      List<RangeReader> files,
+      UnaryOperator<String> matchedPartFinder,
+      List<Field> fields,
+      TaskContext context) {
+    this.matchedPartFinder = matchedPartFinder;
     this.fields = fields;
     this.context = context;
     long morselBytes =
@@ -68,8 +80,11 @@ public final class ParquetImportSource implements BatchSource {
 
   private boolean readMorsel(Morsel morsel, List<ColumnImport> columns, BatchSink sink) {
     ParquetFooter footer = ParquetFooter.read(morsel.file());
+    String matchedPart = matchedPartFinder.apply(morsel.file().getName());
     List<ColumnImport.Source> sources =
-        columns.stream().map(column -> column.resolveSource(morsel.file(), footer)).toList();
+        columns.stream()
+            .map(column -> column.resolveSource(morsel.file(), matchedPart, footer))
+            .toList();
     List<RowGroup> groups = footer.getRowGroups();
     int start = (int) ((long) groups.size() * morsel.partIndex() / morsel.partCount());
     int end = (int) ((long) groups.size() * (morsel.partIndex() + 1) / morsel.partCount());

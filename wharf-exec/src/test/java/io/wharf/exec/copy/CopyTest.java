@@ -225,6 +225,7 @@ class CopyTest {
       BatchSource source =
           CopyReaders.openFiles(
               files,
+              directory + "/*.csv",
               files.expand(directory + "/*.csv"),
               FIELDS,
               parseOptions("format=csv"),

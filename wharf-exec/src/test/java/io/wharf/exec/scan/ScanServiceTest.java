@@ -270,7 +270,9 @@ final class ScanServiceTest {
     List<RangeReader> inputs =
         List.of(RangeReader.of(warehouse.store, file.objectName(), file.byteSize()));
     Function<Field, List<List<Value>>> importColumn =
-        field -> TestWarehouse.readRows(new ParquetImportSource(inputs, List.of(field), warehouse));
+        field ->
+            TestWarehouse.readRows(
+                new ParquetImportSource(inputs, _ -> "", List.of(field), warehouse));
 
     assertThat(importColumn.apply(new Field(9, "C1", Type.decimal(6, 2), true, null)))
         .hasSize(3000)

@@ -8,7 +8,11 @@ import java.util.Map;
 /**
  * Files that COPY FROM reads.
  *
+ * @param pattern the path or URI that {@code files} match
  * @param options COPY's options, by lower-case name
  */
 public record FileImport(
-    List<ExternalFiles.ExternalFile> files, List<Field> fields, Map<String, String> options) {}
+    String pattern,
+    List<ExternalFiles.ExternalFile> files,
+    List<Field> fields,
+    Map<String, String> options) {}

@@ -87,6 +87,7 @@ class ForeignParquetTest {
   void copyRoundsTimestampsToTheColumnsPrecision() throws IOException {
     writeFile("a.parquet", "SELECT TIMESTAMP '2026-01-01 10:00:00.6' AS at");
     client.execute("CREATE TABLE t (at timestamp(0))", formatCopy("a.parquet"));
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("42804");
     assertThat(client.query("SELECT at::text FROM t")).isEqualTo("2026-01-01 10:00:01");
   }
 
@@ -130,6 +131,19 @@ class ForeignParquetTest {
     assertThat(client.query("SELECT * FROM t WHERE region = 'eu'")).isEqualTo("1 eu");
     client.execute("OPTIMIZE t");
     assertThat(client.query("SELECT * FROM t")).isEqualTo("1 eu");
+  }
+
+  @Test
+  void copyRefusesAColumnThatDiffersFromItsDirectory() throws Exception {
+    writeFile("region=eu/a.parquet", "SELECT unnest(['eu', 'us']) AS region");
+    writeFile("region=us/b.parquet", "SELECT 'us' AS region");
+    client.execute("CREATE TABLE t (region text)");
+    assertThat(client.tryExecute(formatCopy("*/*"))).isEqualTo("22P04");
+    assertThat(client.tryExecute(formatCopy(""))).isEqualTo("22P04");
+
+    client.execute(formatCopy("*/b.parquet"), formatCopy("region=eu/*"));
+    assertThat(client.query("SELECT string_agg(region, ',' ORDER BY region) FROM t"))
+        .isEqualTo("eu,us,us");
   }
 
   @Test

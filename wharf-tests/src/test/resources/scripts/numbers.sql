@@ -100,6 +100,7 @@ SELECT sum(n) FROM t; -- rows: 3
 CREATE TABLE t AS SELECT 1e15::bigint AS big, 1e-20::float8 AS f;
 SELECT (1.0 / big)::float8, (0.0 / big)::float8, power(0.0, big)::float8 FROM t; -- rows: 1e-15|0|0
 SELECT round(f::numeric, 2), trunc(0.01 / big, 2), (0.01 / big)::numeric(5,2), (0.01 / big)::integer, round(exp(-200.0), 2) FROM t; -- rows: 0.00|0.00|0.00|0|0.00
+SELECT round(big / 3e15, 2), (big / 3e15)::integer FROM t GROUP BY big / 3e15; -- rows: 0.33|0
 
 -- Wharf-only case: a plain numeric keeps the digits of a float or refuses them
 CREATE TABLE t (n numeric);
@@ -112,9 +113,16 @@ SELECT n FROM t ORDER BY n; -- rows: 0.1 0.3 123456.123456789
 -- case: a literal of more than 38 digits converts to a float
 CREATE TABLE t (f float8);
 INSERT INTO t VALUES (1e40), (-1e-300);
-SELECT f, f < 1e300, f * 1e40, f IN (1e40, 1e41), coalesce(f, -1e308) FROM t ORDER BY f; -- rows: -1e-300|t|-1e-260|f|-1e-300 1e+40|t|1e+80|t|1e+40
+SELECT f, f < 1e300, f * 1e40, f IN (1e40, 1e41), coalesce(f, -1e308) FROM t ORDER BY f; -- rows: -1e-300|t|-1.0000000000000001e-260|f|-1e-300 1e+40|t|1e+80|t|1e+40
 
 -- Wharf-only case: a literal of more than 38 digits is not computed as a float
 SELECT 1e40 + 1; -- error: 22003
 SELECT 1e40 + 1 = 1e40; -- error: 22003
 SELECT 1 + 1e-40 > 1; -- error: 22003
+
+-- Wharf-only case: arrays whose equal values have several texts cannot be grouped
+CREATE VIEW v (a) AS VALUES ('{0}'::float8[]), ('{-0}');
+SELECT DISTINCT a FROM v; -- error: 0A000
+SELECT count(DISTINCT a) FROM v; -- error: 0A000
+SELECT count(*) OVER (PARTITION BY a) FROM v; -- error: 0A000
+SELECT DISTINCT ARRAY[a[1]::integer] FROM v; -- rows: {0}

@@ -107,3 +107,22 @@ CREATE SCHEMA other;
 CREATE TABLE other.t (note text);
 SET search_path = other, script;
 SELECT * FROM v; -- rows: id
+
+-- Wharf-only case: a past version reveals no erased row in an error
+CREATE TABLE t (id integer, note text) WITH (erase_key = 'id');
+INSERT INTO t VALUES (1, '7'), (2, 'secret');
+SELECT set_config('application_name', max(sequence)::text, false) FROM system.commits;
+ERASE FROM t WHERE id = 2;
+SELECT id FROM t FOR VERSION AS OF current_setting('application_name')::bigint WHERE note::integer = 7; -- rows: 1
+
+-- Wharf-only case: a view fails if a column that it uses gets another type
+CREATE TABLE t AS SELECT 10 AS n, 'a'::varchar(1) AS s;
+CREATE VIEW small AS SELECT count(*) FROM t WHERE n < '9';
+CREATE VIEW labels AS SELECT s FROM t;
+DROP TABLE t;
+CREATE TABLE t AS SELECT '10' AS n, 'long' AS s;
+SELECT * FROM small; -- error: 42804
+SELECT * FROM labels; -- rows: long
+ALTER TABLE t DROP n;
+ALTER TABLE t ADD n bigint;
+SELECT * FROM small; -- rows: 0

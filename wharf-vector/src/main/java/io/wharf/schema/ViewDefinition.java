@@ -1,5 +1,6 @@
 package io.wharf.schema;
 
+import io.wharf.type.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,5 +25,9 @@ public record ViewDefinition(
    * @param fieldIds one for each column if the entry was a table, and otherwise empty
    */
   public record Source(
-      int offset, List<String> columnNames, long tableId, List<Integer> fieldIds) {}
+      int offset,
+      List<String> columnNames,
+      List<Type> columnTypes,
+      long tableId,
+      List<Integer> fieldIds) {}
 }

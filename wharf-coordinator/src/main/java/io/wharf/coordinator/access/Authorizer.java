@@ -52,7 +52,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
     return new Authorizer(owner, snapshot, temporarySchemaName);
   }
 
-  /** Returns whether the role may see the rows of {@code table}, and figures about them. */
+  @Override
   public boolean canSelect(TableDefinition table) {
     return hasPrivilege(table, Privilege.SELECT);
   }

@@ -14,9 +14,7 @@ public record QueryListing(List<QueryStatus> queries, List<NodeAddress> missingC
   /** Hides the texts and stages of the statements of other users, unless {@code canMonitor}. */
   public QueryListing restrictTo(String user, boolean canMonitor) {
     return new QueryListing(
-        queries.stream()
-            .map(query -> canMonitor || query.user().equals(user) ? query : query.withoutDetails())
-            .toList(),
+        queries.stream().map(query -> canMonitor ? query : query.restrictTo(user)).toList(),
         missingCoordinators);
   }
 

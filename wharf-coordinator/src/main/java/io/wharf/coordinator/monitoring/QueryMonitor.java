@@ -69,7 +69,7 @@ public final class QueryMonitor {
       return prefix + ": " + status.phase().name().toLowerCase(Locale.ROOT);
     }
     Double progress = status.estimateProgress();
-    if (progress == null) {
+    if (progress == null || status.hidesStages()) {
       return prefix;
     }
     List<String> parts = new ArrayList<>();

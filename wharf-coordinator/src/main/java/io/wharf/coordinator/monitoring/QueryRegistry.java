@@ -156,6 +156,7 @@ public final class QueryRegistry {
         blockerId,
         failure,
         StageStatus.summarize(query.progress.listPlans(), scans),
+        query.progress.isHiddenFromUser(),
         query.text);
   }
 

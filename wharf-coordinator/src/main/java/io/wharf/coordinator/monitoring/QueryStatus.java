@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param statementId the id under which its transaction reserves and commits
  * @param blockerId the owner of the reservation that it waits for, or null
  * @param failure null unless it failed
+ * @param hidesStages whether its own user may not see {@code stages}
  * @param text redacted, and cut at a fixed length
  */
 public record QueryStatus(
@@ -32,6 +33,7 @@ public record QueryStatus(
     @Nullable UUID blockerId,
     @Nullable Failure failure,
     List<StageStatus> stages,
+    boolean hidesStages,
     String text) {
   /** A stage on the coordinator usually merges small results, so it counts for less. */
   private static final double COORDINATOR_STAGE_WEIGHT = 0.1;
@@ -122,7 +124,9 @@ public record QueryStatus(
     return stages.stream().mapToLong(StageStatus::scannedRowCount).sum();
   }
 
-  QueryStatus withoutDetails() {
+  /** Returns what {@code viewer}, a user who may not monitor, sees of it. */
+  QueryStatus restrictTo(String viewer) {
+    boolean isOwn = user.equals(viewer);
     return new QueryStatus(
         id,
         coordinator,
@@ -135,7 +139,8 @@ public record QueryStatus(
         phase,
         blockerId,
         failure,
-        List.of(),
-        "<insufficient privilege>");
+        isOwn && !hidesStages ? stages : List.of(),
+        hidesStages,
+        isOwn ? text : "<insufficient privilege>");
   }
 }

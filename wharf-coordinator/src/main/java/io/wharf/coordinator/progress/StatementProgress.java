@@ -19,6 +19,7 @@ public final class StatementProgress {
 
   private volatile @Nullable UUID blockerId;
   private volatile boolean queued;
+  private volatile boolean hiddenFromUser;
 
   /** Replaces the stages of the current statement's plan {@code planId}. */
   public static void publishStages(UUID planId, List<StageProgress> stages) {
@@ -39,6 +40,17 @@ public final class StatementProgress {
     if (CURRENT.isBound()) {
       CURRENT.get().queued = queued;
     }
+  }
+
+  /** Restricts the current statement's stages to the roles that may monitor. */
+  public static void hideFromUser() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().hiddenFromUser = true;
+    }
+  }
+
+  public boolean isHiddenFromUser() {
+    return hiddenFromUser;
   }
 
   public boolean isQueued() {

@@ -234,8 +234,8 @@ final class TaskFactory {
     List<ExternalFile> files =
         all.files()
             .subList(
-                (int) ((long) index * fileCount / shareCount),
-                (int) ((index + 1L) * fileCount / shareCount));
+                (int) ((long) index * fileCount / assignmentCount),
+                (int) ((index + 1L) * fileCount / assignmentCount));
     return new FileImport(all.pattern(), files, all.fields(), all.options());
   }
 

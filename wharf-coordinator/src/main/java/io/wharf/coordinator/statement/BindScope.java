@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.system.SessionView;
 import io.wharf.exec.copy.RejectedRow;
@@ -123,5 +124,10 @@ record BindScope(
   public ConstantEvaluator getConstantEvaluator() {
     return ExpressionCompiler.createConstantEvaluator(
         session.transactions().getEvaluationContext());
+  }
+
+  @Override
+  public void hideProgress() {
+    StatementProgress.hideFromUser();
   }
 }

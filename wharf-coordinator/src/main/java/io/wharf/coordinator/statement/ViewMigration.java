@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Records the sources of the views that were stored without them. Only DDL can change what such a
- * view means, so the first statement that could do so migrates it, in the same commit.
+ * Stores the sources and literals of the views that lack them. Only DDL can change what such a view
+ * means, so the first statement that could do so migrates it, in the same commit.
  */
 final class ViewMigration {
   private ViewMigration() {}
@@ -25,7 +25,7 @@ final class ViewMigration {
         try {
           result.add(
               new Change.ReplaceView(
-                  view.name(), StoredDefinitions.recordSources(view, scope.binding())));
+                  view.name(), StoredDefinitions.migrateView(view, scope.binding())));
         } catch (WharfException e) {
           scope
               .binding()

@@ -1,15 +1,11 @@
 package io.wharf.exec.expression;
 
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Variable;
-import io.wharf.sql.expression.ComparisonOperator;
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Variable;
-import io.wharf.sql.function.ScalarFunction;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;

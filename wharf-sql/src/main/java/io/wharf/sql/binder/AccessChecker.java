@@ -17,9 +17,12 @@ import java.util.function.Supplier;
  */
 final class AccessChecker {
   private final Map<Expression, TableDefinition> targetsByColumn = new HashMap<>();
+  private final AccessPolicy userPolicy;
   private AccessPolicy policy;
+  private int hiddenReadCount;
 
   AccessChecker(AccessPolicy policy) {
+    this.userPolicy = policy;
     this.policy = policy;
   }
 
@@ -31,6 +34,17 @@ final class AccessChecker {
     for (Privilege privilege : privileges) {
       policy.requirePrivilege(table, privilege);
     }
+  }
+
+  /** Requires SELECT on {@code table}, which a FROM entry reads. */
+  void requireRead(TableDefinition table) {
+    require(table, Privilege.SELECT);
+    hiddenReadCount += userPolicy.canSelect(table) ? 0 : 1;
+  }
+
+  /** Counts the FROM entries so far that read, in a view, a table that the user may not select. */
+  int getHiddenReadCount() {
+    return hiddenReadCount;
   }
 
   /** A MERGE needs the privilege of each clause, whether or not a row reaches it. */

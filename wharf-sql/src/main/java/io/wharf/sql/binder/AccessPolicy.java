@@ -13,6 +13,11 @@ public interface AccessPolicy {
         public void requirePrivilege(TableDefinition table, Privilege privilege) {}
 
         @Override
+        public boolean canSelect(TableDefinition table) {
+          return true;
+        }
+
+        @Override
         public void requireOwner(ViewDefinition view) {}
 
         @Override
@@ -22,6 +27,9 @@ public interface AccessPolicy {
       };
 
   void requirePrivilege(TableDefinition table, Privilege privilege);
+
+  /** Returns whether the role may see the rows of {@code table}, and figures about them. */
+  boolean canSelect(TableDefinition table);
 
   void requireOwner(ViewDefinition view);
 

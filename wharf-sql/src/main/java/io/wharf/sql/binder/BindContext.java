@@ -44,4 +44,7 @@ public interface BindContext {
 
   /** Returns the evaluator for the operands of AS OF and RETAIN. */
   ConstantEvaluator getConstantEvaluator();
+
+  /** Hides the statement's stages from its user, because they count rows that a view omits. */
+  void hideProgress();
 }

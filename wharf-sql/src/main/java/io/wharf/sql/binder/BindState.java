@@ -22,6 +22,7 @@ final class BindState {
   private final ParameterTypes parameters;
   private final RelationResolver relations;
   private final AccessChecker access;
+  private final boolean executes;
   private final VariableAllocator variables = new VariableAllocator(0);
   private final SharedOperands sharedOperands = new SharedOperands(variables);
   private int nextScanId;
@@ -29,19 +30,32 @@ final class BindState {
   private int depth;
   private int relationCount;
   private boolean reusable = true;
+  private boolean explained;
 
   /** Null unless the text being bound is about to be stored. */
   private @Nullable StoredText storedText;
 
   BindState(BindContext context, ParameterTypes parameters) {
-    this(context, parameters, context.getAccessPolicy());
+    this(context, parameters, /* executes= */ true);
   }
 
-  BindState(BindContext context, ParameterTypes parameters, AccessPolicy policy) {
-    this.access = new AccessChecker(policy);
+  private BindState(BindContext context, ParameterTypes parameters, boolean executes) {
+    this.executes = executes;
+    this.access =
+        new AccessChecker(executes ? context.getAccessPolicy() : AccessPolicy.UNRESTRICTED);
     this.context = context;
     this.parameters = parameters;
     this.relations = new RelationResolver(context);
+  }
+
+  /** Returns a state for describing or storing a definition, which needs no privilege. */
+  static BindState createForDefinition(BindContext context) {
+    return new BindState(context, new ParameterTypes(List.of()), /* executes= */ false);
+  }
+
+  /** Returns false if only the names and types of the bound text matter. */
+  boolean executes() {
+    return executes;
   }
 
   BindContext getContext() {
@@ -57,8 +71,8 @@ final class BindState {
   }
 
   /** Returns the observer of everything that is bound from now on. */
-  StoredText startStoredText() {
-    storedText = new StoredText(context, relations);
+  StoredText startStoredText(boolean migrates) {
+    storedText = new StoredText(context, relations, migrates);
     return storedText;
   }
 
@@ -111,6 +125,15 @@ final class BindState {
     return expression.type().kind() == TypeKind.UNKNOWN
         ? coerce(expression, Type.TEXT, CastContext.IMPLICIT)
         : expression;
+  }
+
+  /** Returns whether the user will see the statement's plan. */
+  boolean isExplained() {
+    return explained;
+  }
+
+  void setExplained(boolean explained) {
+    this.explained = explained;
   }
 
   boolean isReusable() {

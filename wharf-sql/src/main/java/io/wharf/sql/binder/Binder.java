@@ -16,6 +16,7 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Binds statements. */
 public final class Binder {
@@ -31,20 +32,24 @@ public final class Binder {
    */
   public static BoundStatement bind(
       Statement statement, List<Type> declaredTypes, BindContext context) {
-    BoundStatement bound =
-        bindStatement(statement, new BindState(context, new ParameterTypes(declaredTypes)));
+    return bind(statement, declaredTypes, context, /* explained= */ false);
+  }
+
+  static BoundStatement bind(
+      Statement statement, List<Type> declaredTypes, BindContext context, boolean explained) {
+    Function<List<Type>, BoundStatement> binder =
+        parameterTypes -> {
+          BindState state = new BindState(context, new ParameterTypes(parameterTypes));
+          state.setExplained(explained);
+          return bindStatement(statement, state);
+        };
+    BoundStatement bound = binder.apply(declaredTypes);
     List<Type> types = bound.parameterTypes();
-    return types.isEmpty() || types.equals(declaredTypes)
-        ? bound
-        : bindStatement(statement, new BindState(context, new ParameterTypes(types)));
+    return types.isEmpty() || types.equals(declaredTypes) ? bound : binder.apply(types);
   }
 
   public static List<ResultColumn> describeView(ViewDefinition view, BindContext context) {
-    BoundQuery query =
-        RelationBinder.bindView(
-            view,
-            0,
-            new BindState(context, new ParameterTypes(List.of()), AccessPolicy.UNRESTRICTED));
+    BoundQuery query = RelationBinder.bindView(view, 0, BindState.createForDefinition(context));
     return Lists.mapAll(
         query.columns(), column -> new ResultColumn(column.name(), column.value().type()));
   }

@@ -46,9 +46,11 @@ final class CommandBinder {
         state.getParameters().checkUnused();
         yield new BoundStatement.CopyTo(select, copy.location(), copy.options());
       }
-      case Command.Explain explain ->
-          new BoundStatement.Explain(
-              Binder.bindStatement(explain.statement(), state), explain.analyze());
+      case Command.Explain explain -> {
+        state.setExplained(true);
+        yield new BoundStatement.Explain(
+            Binder.bindStatement(explain.statement(), state), explain.analyze());
+      }
       case Command.Prepare prepare -> bindPrepare(prepare);
       case Command.Execute execute -> bindExecute(execute);
       case Command.Truncate truncate ->
@@ -137,7 +139,8 @@ final class CommandBinder {
     }
     state.getParameters().checkUnused();
     BoundStatement bound =
-        Binder.bind(prepared.statement(), Expressions.getTypes(arguments), context);
+        Binder.bind(
+            prepared.statement(), Expressions.getTypes(arguments), context, state.isExplained());
     ResultColumn.requireUnchanged(prepared.statementColumns(), bound.resultColumns());
     return new BoundStatement.Execute(bound, arguments);
   }

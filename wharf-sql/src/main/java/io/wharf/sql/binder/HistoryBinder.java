@@ -59,7 +59,7 @@ final class HistoryBinder {
         instanceof Catalog.Table(TableDefinition table))) {
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table", name);
     }
-    state.getAccess().require(table, Privilege.SELECT);
+    state.getAccess().requireRead(table);
     VersionComparison comparison = new VersionComparison(table, from, to, state);
     PlanNode removed =
         describeChanges(table, comparison.selectRemovedRows(), "delete", "update_preimage", state);

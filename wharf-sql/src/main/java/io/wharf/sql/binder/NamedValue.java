@@ -70,10 +70,20 @@ record NamedValue(String name, Expression value) {
             Type.UNKNOWN));
   }
 
-  /** Returns the value, or throws 42703 if the column is {@linkplain #createMissing missing}. */
+  /** Returns the placeholder of this column in a view that was created for {@code expectedType}. */
+  NamedValue toMismatched(Type expectedType, String relationName) {
+    return new NamedValue(
+        name,
+        new Expression.Fail(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" of relation \"%s\" has changed from type %s to %s: replace the view"
+                .formatted(name, relationName, expectedType, value.type()),
+            Type.UNKNOWN));
+  }
+
+  /** Returns the value, or throws 42703 or 42804 if the column is a placeholder. */
   Expression requireValue() {
-    if (value instanceof Expression.Fail missing
-        && missing.sqlState() == SqlState.UNDEFINED_COLUMN) {
+    if (value instanceof Expression.Fail missing && missing.type().equals(Type.UNKNOWN)) {
       throw new WharfException(missing.sqlState(), missing.message());
     }
     return value;

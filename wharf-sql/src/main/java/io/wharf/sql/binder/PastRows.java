@@ -11,7 +11,8 @@ import java.util.List;
 
 /**
  * Reads past versions without the rows that were erased since. A version of a row is hidden if it
- * has an erased key, or if an ERASE deleted a later version of that row.
+ * has an erased key, or if an ERASE deleted a later version of that row. A barrier keeps hidden
+ * rows out of error messages.
  */
 final class PastRows {
   private PastRows() {}
@@ -57,12 +58,13 @@ final class PastRows {
                 List.of(),
                 state));
     if (scan.columns().stream().noneMatch(column -> column.field().id() == key.id())) {
-      return rows;
+      return new PlanNode.Barrier(rows);
     }
-    return removeMatches(
-        rows,
-        KeyLookups.hashKey(table, KeyLookups.getColumn(scan, key)),
-        KeyLookups.scanTombstones(table, tombstoneVersion, state));
+    return new PlanNode.Barrier(
+        removeMatches(
+            rows,
+            KeyLookups.hashKey(table, KeyLookups.getColumn(scan, key)),
+            KeyLookups.scanTombstones(table, tombstoneVersion, state)));
   }
 
   private static PlanNode removeMatches(PlanNode rows, Expression value, PlanNode.Scan tombstones) {

@@ -3,7 +3,6 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.FromItem;
@@ -49,14 +48,13 @@ final class RelationBinder {
     BoundQuery relation =
         switch (match.relation()) {
           case Catalog.Table(TableDefinition table) -> {
-            state.getAccess().require(table, Privilege.SELECT);
+            state.getAccess().requireRead(table);
             yield exposeOutputs(
                 version instanceof ScanVersion.Past past
                     ? PastRows.scanVersion(table, past, state)
                     : createScan(table, version, List.of(), state));
           }
-          case Catalog.View(ViewDefinition view) ->
-              state.getAccess().bindInView(view, () -> bindView(view, name.position(), state));
+          case Catalog.View(ViewDefinition view) -> bindGuardedView(view, name.position(), state);
           case Catalog.Empty(List<ResultColumn> columns) ->
               exposeOutputs(
                   new PlanNode.Values(
@@ -141,9 +139,34 @@ final class RelationBinder {
         NamedValue.zip(table.columnNames(), outputs));
   }
 
+  /** A view of a table that the user may not select is a security barrier. */
+  private static BoundQuery bindGuardedView(ViewDefinition view, int position, BindState state) {
+    AccessChecker access = state.getAccess();
+    int hiddenReadCount = access.getHiddenReadCount();
+    BoundQuery query = access.bindInView(view, () -> bindView(view, position, state));
+    if (access.getHiddenReadCount() == hiddenReadCount) {
+      return query;
+    }
+    if (state.isExplained()) {
+      throw WharfException.format(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "permission denied: EXPLAIN needs SELECT on the tables of view \"%s\"",
+              view.name())
+          .withPosition(position);
+    }
+    state.getContext().hideProgress();
+    return new BoundQuery(new PlanNode.Barrier(query.plan()), query.columns());
+  }
+
   /** An error inside the view is reported at {@code position}, that of the reference. */
-  static BoundQuery bindView(ViewDefinition view, int position, BindState state) {
+  static BoundQuery bindView(ViewDefinition stored, int position, BindState state) {
     try {
+      boolean needsMigration =
+          stored.sources() == null
+              && state.executes()
+              && !BuiltinCatalog.getRelations().containsKey(stored.schemaName());
+      ViewDefinition view =
+          needsMigration ? StoredDefinitions.migrateView(stored, state.getContext()) : stored;
       RelationResolver relations = state.getRelations();
       Supplier<BoundQuery> binder =
           () ->
@@ -158,7 +181,7 @@ final class RelationBinder {
       String prefix =
           e.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX
               ? ""
-              : "in view \"" + view.name() + "\": ";
+              : "in view \"" + stored.name() + "\": ";
       throw new WharfException(e.getSqlState(), prefix + e.getMessage(), e).withPosition(position);
     }
   }

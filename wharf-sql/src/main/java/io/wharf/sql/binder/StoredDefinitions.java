@@ -13,9 +13,16 @@ public final class StoredDefinitions {
   private StoredDefinitions() {}
 
   /**
+   * Returns the current form of {@code view}, which has no sources, or throws if it does not bind.
+   */
+  public static ViewDefinition migrateView(ViewDefinition view, BindContext context) {
+    return rewriteView(view, context, /* migrates= */ true);
+  }
+
+  /**
    * Returns {@code view} with the columns that its sources have now, or throws if it does not bind.
    */
-  public static ViewDefinition recordSources(ViewDefinition view, BindContext context) {
+  private static ViewDefinition recordSources(ViewDefinition view, BindContext context) {
     ViewSources sources = bindQuery(view, createState(context));
     return new ViewDefinition(
         view.schemaName(), view.name(), view.columnNames(), view.queryText(), sources.getSources());
@@ -23,8 +30,13 @@ public final class StoredDefinitions {
 
   /** Returns the form to store of {@code view}, which has the query as it was written. */
   static ViewDefinition resolveView(ViewDefinition view, BindContext context) {
+    return rewriteView(view, context, /* migrates= */ false);
+  }
+
+  private static ViewDefinition rewriteView(
+      ViewDefinition view, BindContext context, boolean migrates) {
     BindState state = createState(context);
-    StoredText text = state.startStoredText();
+    StoredText text = state.startStoredText(migrates);
     ViewSources _ = bindQuery(view, state);
     return recordSources(
         new ViewDefinition(
@@ -38,8 +50,20 @@ public final class StoredDefinitions {
 
   /** Returns the form to store of {@code defaultText}, the default of {@code field}. */
   static String resolveDefault(String defaultText, Field field, BindContext context) {
+    return rewriteDefault(defaultText, field, context, /* migrates= */ false);
+  }
+
+  /**
+   * Returns the stored {@code defaultText} with the offset of UTC in each literal that has none.
+   */
+  static String migrateDefault(String defaultText, Field field, BindContext context) {
+    return rewriteDefault(defaultText, field, context, /* migrates= */ true);
+  }
+
+  private static String rewriteDefault(
+      String defaultText, Field field, BindContext context, boolean migrates) {
     BindState state = createState(context);
-    StoredText text = state.startStoredText();
+    StoredText text = state.startStoredText(migrates);
     Expression _ =
         TargetColumns.convertValue(
             ExpressionBinder.bindConstant(Parser.parseExpressions(defaultText).getFirst(), state),
@@ -99,6 +123,6 @@ public final class StoredDefinitions {
 
   /** Privileges are checked when a statement's own text is bound, and at each use of a view. */
   private static BindState createState(BindContext context) {
-    return new BindState(context, new ParameterTypes(List.of()), AccessPolicy.UNRESTRICTED);
+    return BindState.createForDefinition(context);
   }
 }

@@ -41,12 +41,19 @@ final class StoredText {
   private final BindContext context;
   private final RelationResolver relations;
 
+  /**
+   * Whether the text is already stored, without its session's settings. Its dates and times are
+   * then read in UTC, and its other literals, such as 'now', are left to each use.
+   */
+  private final boolean migrates;
+
   /** A conversion keeps the literal's {@link Value} object, which so identifies it. */
   private final IdentityHashMap<Value, Occurrence> unconverted = new IdentityHashMap<>();
 
   private final Map<Expr.Literal, String> evaluatedTexts = new HashMap<>();
 
-  StoredText(BindContext context, RelationResolver relations) {
+  StoredText(BindContext context, RelationResolver relations, boolean migrates) {
+    this.migrates = migrates;
     this.context = context;
     this.relations = relations;
   }
@@ -62,6 +69,7 @@ final class StoredText {
     }
     if (expression instanceof Expr.Cast(Expr.Literal literal, TypeName type, _)
         && type.name().equals("regclass")
+        && !migrates
         && relations.isInStatementText()
         && literal.kind() == Expr.LiteralKind.STRING
         && !literal.text().matches("\\d+")) {
@@ -88,11 +96,16 @@ final class StoredText {
   void observeConversions(Expression expression) {
     if (expression instanceof Expression.Cast(Constant(_, Value value), Type type, _)
         && Coercions.isDateTime(type)
+        && !(migrates && Coercions.isRelativeDate(value.toString()))
         && unconverted.remove(value)
             instanceof Occurrence(Expr.Literal literal, int elementIndex)) {
+      TextCodec codec = new TextCodec(ZoneOffset.UTC);
       String text =
-          new TextCodec(ZoneOffset.UTC)
-              .format(type, context.getConstantEvaluator().evaluate(expression));
+          codec.format(
+              type,
+              migrates
+                  ? codec.parse(type, value.toString())
+                  : context.getConstantEvaluator().evaluate(expression));
       if (elementIndex != WHOLE_LITERAL) {
         List<@Nullable String> elements =
             ArrayText.parse(evaluatedTexts.getOrDefault(literal, literal.text()));

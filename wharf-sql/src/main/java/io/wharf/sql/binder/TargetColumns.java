@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.type.PhysicalType;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -13,10 +12,13 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -25,6 +27,7 @@ import java.util.Set;
 final class TargetColumns {
   private final TableDefinition table;
   private final BindState state;
+  private final Map<Field, Expr> defaultsByField = new HashMap<>();
 
   TargetColumns(TableDefinition table, BindState state) {
     this.table = table;
@@ -55,8 +58,12 @@ final class TargetColumns {
     }
     // A plain numeric refuses to round supplied digits, but a quotient has no last digit.
     boolean isConvertedFloat =
-        value instanceof Expression.Cast cast && cast.operand().type().getPhysicalType() == PhysicalType.DOUBLE;
-    Expression rounded = field.type().isUnconstrained() && value.type().isInexact() && !isConvertedFloat ? state.coerce( value, field.type().withVariant(Type.Variant.INEXACT), CastContext.ASSIGNMENT)
+        value instanceof Expression.Cast cast
+            && cast.operand().type().getPhysicalType() == PhysicalType.DOUBLE;
+    Expression rounded =
+        field.type().isUnconstrained() && value.type().isInexact() && !isConvertedFloat
+            ? state.coerce(
+                value, field.type().withVariant(Type.Variant.INEXACT), CastContext.ASSIGNMENT)
             : value;
     return LiteralConversions.fold(state.coerce(rounded, field.type(), CastContext.ASSIGNMENT));
   }
@@ -161,10 +168,17 @@ final class TargetColumns {
   }
 
   private Expression bindDefault(Field field) {
-    if (field.defaultExpression() == null) {
+    String text = field.defaultExpression();
+    if (text == null) {
       return PlanBuilders.createNull(field.type());
     }
-    Expr expression = Parser.parseExpressions(field.defaultExpression()).getFirst();
+    Expr expression =
+        defaultsByField.computeIfAbsent(
+            field,
+            _ ->
+                Parser.parseExpressions(
+                        StoredDefinitions.migrateDefault(text, field, state.getContext()))
+                    .getFirst());
     return convertValue(ExpressionBinder.bindConstant(expression, state), field, state);
   }
 }

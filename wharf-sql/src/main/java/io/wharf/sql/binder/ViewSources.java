@@ -4,6 +4,8 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.type.Type;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +33,7 @@ final class ViewSources {
    * Returns the recorded columns of the FROM entry at {@code position}, after recording {@code
    * columns} if there are none. A column that is gone keeps its name, so that the name cannot
    * resolve to another relation, and fails when it is used. So does one whose name a rename has
-   * given to another column of the table.
+   * given to another column of the table, and one that has another type.
    *
    * @param table null unless the entry is a table
    */
@@ -47,6 +49,7 @@ final class ViewSources {
                 new ViewDefinition.Source(
                     offset,
                     List.copyOf(NamedValue.getNames(columns)),
+                    List.copyOf(Expressions.getTypes(NamedValue.getValues(columns))),
                     table == null ? 0 : table.id(),
                     table == null ? List.of() : Lists.mapAll(table.fields(), Field::id)));
     Map<String, NamedValue> columnsByName = new HashMap<>();
@@ -54,11 +57,27 @@ final class ViewSources {
     if (table != null && table.id() == source.tableId()) {
       columnsByName.keySet().removeAll(findReassignedNames(source, table));
     }
+    for (int index = 0; index < source.columnTypes().size(); index++) {
+      Type recordedType = source.columnTypes().get(index);
+      columnsByName.computeIfPresent(
+          source.columnNames().get(index),
+          (_, column) ->
+              hasSameOperators(recordedType, column.value().type())
+                  ? column
+                  : column.toMismatched(recordedType, relationName));
+    }
     return Lists.mapAll(
         source.columnNames(),
         name ->
             Objects.requireNonNullElseGet(
                 columnsByName.get(name), () -> NamedValue.createMissing(name, relationName)));
+  }
+
+  /** Returns whether the types differ at most in length, precision or the width of an integer. */
+  private static boolean hasSameOperators(Type recorded, Type current) {
+    return recorded.isString()
+        ? current.isString() && recorded.isBlankPadded() == current.isBlankPadded()
+        : recorded.kind() == current.kind() || (recorded.isInteger() && current.isInteger());
   }
 
   /** A name may pass only from a dropped column to a new one, which is how a column is replaced. */

@@ -24,6 +24,7 @@ import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -36,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionAnalysis {
   private static final Set<ScalarFunction> TOTAL_FUNCTIONS =
       EnumSet.of(
-          ScalarFunction.LIKE,
-          ScalarFunction.ILIKE,
           ScalarFunction.STARTS_WITH,
           ScalarFunction.LOWER,
           ScalarFunction.UPPER,
@@ -91,11 +90,34 @@ public final class ExpressionAnalysis {
         expression,
         node ->
             switch (node) {
-              case Call call -> !TOTAL_FUNCTIONS.contains(call.function());
+              case Call call -> !TOTAL_FUNCTIONS.contains(call.function()) && !isValidLike(call);
               case Cast cast -> !cast.type().equals(Type.TEXT) && !CastUnwrapper.isWidening(cast);
               case Fail _, Subquery _ -> true;
               default -> false;
             });
+  }
+
+  private static boolean isValidLike(Call call) {
+    return (call.function() == ScalarFunction.LIKE || call.function() == ScalarFunction.ILIKE)
+        && call.arguments().getLast() instanceof Constant pattern
+        && !pattern.value().toString().endsWith("\\");
+  }
+
+  /**
+   * Returns whether the author of {@code expression} cannot make it fail for a chosen row. Beyond
+   * {@link #mayFail}, that excludes the size limit of a string and the range of a timestamp.
+   */
+  static boolean isLeakproof(Expression expression) {
+    return !mayFail(expression)
+        && !Expressions.containsMatch(
+            expression,
+            node ->
+                (node instanceof Call call
+                        && (call.function() == ScalarFunction.CONCAT
+                            || call.function() == ScalarFunction.CONCATENATE))
+                    || (node instanceof Cast cast
+                        && cast.operand().type().kind() == TypeKind.DATE
+                        && !(cast.operand() instanceof Variable)));
   }
 
   /**

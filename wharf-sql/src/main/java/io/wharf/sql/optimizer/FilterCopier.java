@@ -1,6 +1,5 @@
 package io.wharf.sql.optimizer;
 
-import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesAny;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
@@ -68,7 +67,7 @@ final class FilterCopier {
     List<Expression> known = new ArrayList<>(conjuncts);
     if (node instanceof Filter || (node instanceof Join join && join.kind() == JoinKind.INNER)) {
       splitConjuncts(PlanNodes.getExpressions(node).getFirst()).stream()
-          .filter(conjunct -> !mayFail(conjunct))
+          .filter(ExpressionAnalysis::isLeakproof)
           .forEach(known::add);
     }
     // DependentJoin itself orders the conjuncts of a filter, unless one is a join key.

@@ -46,8 +46,15 @@ final class MonotonicBounds {
     if (!(node instanceof PlanNode.Scan scan)) {
       return PlanNodes.mapChildren(node, child -> rewrite(child, context));
     }
+    return scan.withFilter(
+        Expressions.combineConjuncts(
+            addBounds(Expressions.splitConjuncts(scan.filter()), context)));
+  }
+
+  /** Returns conjuncts that are equivalent to {@code originals}, and include their bounds. */
+  static List<Expression> addBounds(List<Expression> originals, OptimizerContext context) {
     List<Expression> conjuncts = new ArrayList<>();
-    for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
+    for (Expression conjunct : originals) {
       context.checkCancellation();
       List<Bound> bounds = List.of();
       if (conjunct instanceof Comparison(var operator, var left, Constant right)) {
@@ -62,7 +69,7 @@ final class MonotonicBounds {
         conjuncts.add(conjunct);
       }
     }
-    return scan.withFilter(Expressions.combineConjuncts(conjuncts));
+    return Connectives.removeDuplicates(conjuncts);
   }
 
   private static List<Bound> deriveBounds(

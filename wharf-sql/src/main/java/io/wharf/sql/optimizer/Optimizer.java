@@ -39,6 +39,7 @@ public final class Optimizer {
   }
 
   private PlanNode runPasses(LogicalStatement statement, List<Variable> outputs) {
+    ArrayKeyChecker.checkPlan(statement.root());
     PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
     List<PlanNode> sharedPlans = context.getSharedPlans();
     OptionalInt targetScanId = findTargetScanId(statement);

@@ -3,7 +3,6 @@ package io.wharf.sql.optimizer;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.isVolatile;
-import static io.wharf.sql.optimizer.ExpressionAnalysis.mayFail;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.usesOnly;
 import static io.wharf.sql.optimizer.Plans.addFilter;
@@ -89,17 +88,57 @@ final class PredicatePushdown {
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : concatenate(splitConjuncts(filter.predicate()), conjuncts)) {
-      (isVolatile(conjunct) || (!kept.isEmpty() && mayFail(conjunct)) ? kept : pushed)
+      (isVolatile(conjunct) || (!kept.isEmpty() && !ExpressionAnalysis.isLeakproof(conjunct))
+              ? kept
+              : pushed)
           .add(conjunct);
     }
     return addFilter(push(filter.input(), pushed), kept);
   }
 
   private PlanNode pushThroughBarrier(Barrier barrier, List<Expression> conjuncts) {
+    PlanNode input = barrier.input();
+    // In a single scan, the order of conjuncts already puts the input's own ones first.
+    if (conjuncts.isEmpty()
+        || !PlanNodes.containsMatch(
+            input,
+            node ->
+                !(node instanceof Scan
+                    || node instanceof Filter
+                    || node instanceof Project
+                    || node instanceof Barrier))) {
+      return new Barrier(push(input, conjuncts));
+    }
+    Set<Variable> partialColumns = new HashSet<>();
+    collectPartialColumns(input, partialColumns);
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
-    conjuncts.forEach(conjunct -> (mayFail(conjunct) ? kept : pushed).add(conjunct));
-    return addFilter(new Barrier(push(barrier.input(), pushed)), kept);
+    for (Expression conjunct : MonotonicBounds.addBounds(conjuncts, context)) {
+      boolean isSafe =
+          ExpressionAnalysis.isLeakproof(conjunct)
+              && !ExpressionAnalysis.usesAny(conjunct, partialColumns);
+      (isSafe ? pushed : kept).add(conjunct);
+    }
+    return addFilter(new Barrier(push(input, pushed)), kept);
+  }
+
+  /** Adds the columns whose definition, once inlined, would make a conjunct partial. */
+  private static void collectPartialColumns(PlanNode node, Set<Variable> columns) {
+    List<Assignment> definitions = new ArrayList<>();
+    for (PlanNode child : PlanNodes.getChildren(node)) {
+      collectPartialColumns(child, columns);
+      if (node instanceof UnionAll) {
+        definitions.addAll(Plans.assignAll(node.outputs(), child.outputs()));
+      } else if (node instanceof Project project) {
+        definitions.addAll(project.assignments());
+      }
+    }
+    for (Assignment definition : definitions) {
+      if (ExpressionAnalysis.isPartial(definition.expression())
+          || ExpressionAnalysis.usesAny(definition.expression(), columns)) {
+        columns.add(definition.variable());
+      }
+    }
   }
 
   private PlanNode pushThroughProject(Project project, List<Expression> conjuncts) {
@@ -126,7 +165,7 @@ final class PredicatePushdown {
     for (Expression conjunct : conjuncts) {
       boolean movable =
           usesOnly(conjunct, replacements.keySet())
-              && (kept.isEmpty() || !mayFail(conjunct))
+              && (kept.isEmpty() || ExpressionAnalysis.isLeakproof(conjunct))
               && !(groupsRows && ExpressionAnalysis.distinguishesEqualValues(conjunct));
       Expression inlined = movable ? substitute(conjunct, replacements) : conjunct;
       if (!movable || isTooLarge(inlined, conjunct)) {

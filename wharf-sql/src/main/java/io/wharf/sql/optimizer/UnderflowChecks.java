@@ -1,10 +1,10 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.expression.Expression;
-import io.wharf.sql.expression.Expression.Call;
-import io.wharf.sql.expression.Expression.Cast;
-import io.wharf.sql.expression.Expressions;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.EnumSet;

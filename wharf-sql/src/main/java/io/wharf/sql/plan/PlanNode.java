@@ -116,9 +116,9 @@ public sealed interface PlanNode {
   }
 
   /**
-   * The rows of {@code input}. The optimizer moves no expression that can fail below it and
-   * reorders no join across it, so a row that {@code input} drops raises no error above it. No
-   * distributed plan has one.
+   * The rows of {@code input}. The optimizer moves no expression that can fail ahead of its
+   * conditions and reorders no join across it, so a row that {@code input} drops raises no error
+   * above it. No distributed plan has one.
    */
   record Barrier(PlanNode input) implements PlanNode {
     @Override

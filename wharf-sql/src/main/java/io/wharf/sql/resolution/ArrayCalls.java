@@ -167,7 +167,7 @@ public final class ArrayCalls {
   }
 
   /** Refuses a comparison of arrays that their texts do not decide. */
-  static void checkComparison(String operator, Expression array) {
+  public static void checkComparison(String operator, Expression array) {
     if (!Set.of("=", "<>", ComparisonOperator.NOT_DISTINCT.getSymbol()).contains(operator)
         || !CANONICAL_KINDS.contains(array.type().getElementType().kind())) {
       requireOrdered(array, "operator " + operator);

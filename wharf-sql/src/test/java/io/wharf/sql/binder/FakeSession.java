@@ -193,4 +193,7 @@ public final class FakeSession implements BindContext, Catalog {
       throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cannot evaluate " + expression);
     };
   }
+
+  @Override
+  public void hideProgress() {}
 }

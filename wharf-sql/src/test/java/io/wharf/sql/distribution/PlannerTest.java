@@ -366,6 +366,19 @@ class PlannerTest {
   }
 
   @Test
+  void pushesBoundsButNoFailingConditionIntoAJoinBelowABarrier() {
+    assertThat(
+            explain(
+                "WITH s AS MATERIALIZED (SELECT * FROM shipments JOIN hubs USING (hub_id))"
+                    + " SELECT id FROM s WHERE customer_id + 1 >= 10 AND note::integer = 7 AND id = 5"))
+        .filteredOn(line -> line.startsWith("Scan shipments"))
+        .singleElement()
+        .asString()
+        .contains("customer_id >= 9", "id = 5")
+        .doesNotContain("= 7");
+  }
+
+  @Test
   void stopsJoinOrderingWhenCanceled() {
     String tables =
         IntStream.range(0, 100)

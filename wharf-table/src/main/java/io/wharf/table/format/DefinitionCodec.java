@@ -83,6 +83,8 @@ public final class DefinitionCodec {
                         Stored.ViewDefinition.Source.newBuilder()
                             .setOffset(source.offset())
                             .addAllColumnNames(source.columnNames())
+                            .addAllColumnTypes(
+                                convertAll(source.columnTypes(), ValueCodec::encodeType))
                             .setTableId(source.tableId())
                             .addAllFieldIds(source.fieldIds())
                             .build()))
@@ -102,6 +104,7 @@ public final class DefinitionCodec {
                     new ViewDefinition.Source(
                         source.getOffset(),
                         List.copyOf(source.getColumnNamesList()),
+                        convertAll(source.getColumnTypesList(), ValueCodec::decodeType),
                         source.getTableId(),
                         List.copyOf(source.getFieldIdsList())))
             : null);

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -202,6 +203,62 @@ class AccessTest extends InProcessClusterTest {
 
     run("DROP VIEW x; CREATE VIEW x AS TABLE t");
     assertThat(user.tryExecute("TABLE x")).isEqualTo(DENIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n.* FROM notes n WHERE id % 2 = 1",
+        "SELECT n.* FROM notes n JOIN visible USING (id)",
+        "SELECT n.* FROM notes n, visible v WHERE n.id = v.id OR n.id = v.id + 2",
+        "SELECT * FROM notes n WHERE EXISTS (SELECT FROM visible v WHERE v.id = n.id)",
+        "SELECT * FROM notes WHERE id NOT IN (SELECT id + 1 FROM visible)",
+        "SELECT * FROM notes WHERE id = (SELECT min(id) FROM visible)",
+        "SELECT * FROM notes GROUP BY id, note HAVING min(id) = 1",
+        "TABLE notes EXCEPT SELECT * FROM notes WHERE id = 2"
+      })
+  void viewRevealsNoHiddenRowInAnError(String definition) {
+    run(
+        "CREATE TABLE notes (id, note) AS VALUES (1, '7'), (2, 'secret');"
+            + "CREATE TABLE visible AS SELECT 1 AS id;"
+            + "CREATE VIEW w AS "
+            + definition
+            + "; GRANT SELECT ON w TO :user");
+    for (String query :
+        List.of(
+            "SELECT count(*) FROM w WHERE note::integer = 7",
+            "SELECT count(*) FROM w WHERE 1 / (id - 2) < 0",
+            "SELECT count(*) FROM w WHERE id + 2147483646 > 0",
+            "SELECT count(*) FROM w WHERE 'a' LIKE CASE note WHEN 'secret' THEN '\\' ELSE 'a' END",
+            "SELECT count(*) FROM w WHERE (CASE note WHEN 'secret' THEN DATE '300000-01-01' END)::timestamp IS NULL",
+            "SELECT count(*) FROM w JOIN generate_series(1, 9) g (n) ON note::integer = n",
+            "SELECT count(*) FROM w a JOIN w b ON a.note::integer = b.note::integer",
+            "SELECT count(*) FROM generate_series(1, 9) g (n) WHERE n IN (SELECT note::integer FROM w)",
+            "SELECT count(*) FROM generate_series(1, 9) g (n) WHERE EXISTS (SELECT FROM w WHERE id = n AND note::integer = 7)",
+            "SELECT count((SELECT sum(note::integer) FROM w WHERE id = n)) FROM generate_series(1, 9) g (n)",
+            "SELECT count(*) FROM w WHERE (SELECT note::integer) = 7",
+            "SELECT count(*) FROM w, generate_series(7, note::integer)",
+            "SELECT count(DISTINCT note::integer) FROM w",
+            "SELECT id FROM w ORDER BY note::integer LIMIT 1")) {
+      assertThat(user.query(query)).as(query).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void viewRevealsNoFiguresOfHiddenRows() {
+    run("CREATE VIEW w AS SELECT id FROM t WHERE id = 1; GRANT SELECT ON w TO :user");
+    user.execute("PREPARE read_view AS TABLE w");
+    List<String> explains =
+        List.of("EXPLAIN TABLE w", "EXPLAIN ANALYZE TABLE w", "EXPLAIN EXECUTE read_view");
+    String stageCount = "SELECT count(*) FROM system.stages WHERE scanned_row_count > 0";
+    explains.forEach(sql -> assertThat(user.tryExecute(sql)).as(sql).isEqualTo(DENIED));
+    user.execute("SELECT pg_sleep(id * 0.3) FROM w");
+    assertThat(user.query(stageCount)).isEqualTo("0");
+
+    run("GRANT SELECT ON t TO :user");
+    explains.forEach(sql -> assertThat(user.query(sql)).contains("Scan"));
+    user.execute("SELECT pg_sleep(id * 0.3) FROM w");
+    assertThat(user.query(stageCount)).isNotEqualTo("0");
   }
 
   @Test

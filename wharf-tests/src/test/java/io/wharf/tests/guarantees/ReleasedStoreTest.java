@@ -21,7 +21,7 @@ class ReleasedStoreTest {
 
   @Test
   void opensRowsHistoryKeysViewsAndPrivileges(@TempDir Path directory) throws Exception {
-    try (ObjectStore store = unpackStore(directory);
+    try (ObjectStore store = unpackStore("format-1.tar.gz", directory);
         InProcessCluster cluster = new InProcessCluster(directory, store)) {
       SqlClient client = cluster.connect(0);
       assertCurrentState(cluster);
@@ -51,8 +51,26 @@ class ReleasedStoreTest {
   }
 
   @Test
+  void readsStoredLiteralsInUtcInEverySession(@TempDir Path directory) throws Exception {
+    try (ObjectStore store = unpackStore("literals.tar.gz", directory);
+        InProcessCluster cluster = new InProcessCluster(directory, store)) {
+      SqlClient client = cluster.connect(0);
+      client.execute("SET TIME ZONE 'Asia/Tokyo'", "INSERT INTO events (id) VALUES (2)");
+      String query =
+          "SELECT count(*), count(DISTINCT created_at), bool_and(read_at = now()) FROM outer_noon";
+      assertThat(client.query(query)).isEqualTo("2 2 t");
+
+      client.execute(
+          "ALTER TABLE events ADD COLUMN note text",
+          "SET TIME ZONE 'America/Lima'",
+          "INSERT INTO events (id) VALUES (3)");
+      assertThat(client.query(query)).isEqualTo("3 3 t");
+    }
+  }
+
+  @Test
   void fixesColumnsOfStoredViewsBeforeTheirTablesChange(@TempDir Path directory) throws Exception {
-    try (ObjectStore store = unpackStore(directory);
+    try (ObjectStore store = unpackStore("format-1.tar.gz", directory);
         InProcessCluster cluster = new InProcessCluster(directory, store)) {
       cluster.connect(0).execute("ALTER TABLE sales.parcels ADD COLUMN passport text");
       cluster.close();
@@ -65,8 +83,8 @@ class ReleasedStoreTest {
     }
   }
 
-  private ObjectStore unpackStore(Path directory) throws Exception {
-    Path archive = Path.of(getClass().getResource("/released/format-1.tar.gz").toURI());
+  private ObjectStore unpackStore(String archiveName, Path directory) throws Exception {
+    Path archive = Path.of(getClass().getResource("/released/" + archiveName).toURI());
     assertThat(
             new ProcessBuilder("tar", "xzf", archive.toString(), "-C", directory.toString())
                 .start()

@@ -17,3 +17,19 @@ A plain `numeric` has one scale, so it cannot keep every value. A scale for each
 type instead records whether its precision was declared, derived or absent. The first rule for which values may be rounded
 looked for a function call in the assigned expression. That misses a quotient that passes through a subquery, so inexactness
 became a variant of the type.
+
+## Underflow
+
+A fixed scale turned `1e-20 / 3` into 0. A larger scale for every quotient was rejected: it takes integer digits from each
+later sum, so ordinary queries would overflow. Only a quotient of constants, whose magnitude is known, gets one. Any other
+rounded result must keep 6 significant digits or fail. Products and powers need only one, because `sum(power(x - mean, 2))`
+normally has tiny terms. `round(x::numeric, 2)` must not fail on a float's noise, so an explicit rounding removes the check.
+That happens in the simplifier: in the binder it would change the operand's type before GROUP BY matches it.
+
+## Views as security barriers
+
+The optimizer's `Barrier` already kept failing conditions out of a materialized query, but its notion of failure was meant for
+accidents. A user can choose the row that fails with `'a' LIKE CASE ... THEN '\' END`, or a `CASE` that casts a date beyond the range
+of timestamps. The second still leaked through three of eight test views after `PredicatePushdown` was fixed, because
+`FilterCopier` also copies conditions across a barrier. Redacting `EXPLAIN` was rejected, since the plan's shape depends on
+the statistics of hidden rows.

@@ -93,9 +93,13 @@ public final class Coordinator implements SessionService, AutoCloseable {
     Compactor compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(configuration.coordinators(), node, membership, commits);
     this.rollups = new RollupCache(commits, scheduler, monitoring.metrics());
-    this.purger = new Purger(commits, compactor, node, membership, monitoring, rollups);
+    this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.storeReader());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
+    node.caches().registerCache(commits);
+    node.caches().registerCache(monitoring.registry());
+    node.caches().registerCache(rollups);
+    node.caches().serveRequests(node.rpc());
     this.maintenance =
         Stream.of(
                 MaintenanceLoop.start(

@@ -1,16 +1,52 @@
 package io.wharf.tests;
 
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.wharf.memory.ManagedCache;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 
 /** The structural rules of CONTRIBUTING.md, checked on the compiled classes of all modules. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ArchitectureTest {
+  /** Their caches hold ids, positions, counters or definitions, and no value of a row. */
+  private static final Set<String> CACHES_WITHOUT_VALUES =
+      Set.of(
+          "AttemptRegistry",
+          "Backoff",
+          "DiskColumns",
+          "FileFinder",
+          "FileListEncoder",
+          "FrameHandler",
+          "HedgingPolicy",
+          "HotFields",
+          "NodeMonitor",
+          "PlanMemory",
+          "PositionLoader",
+          "RecentDeletions",
+          "ScanService",
+          "SpillQuotas",
+          "TableMonitor",
+          "TaskMemory",
+          "TaskService");
+
+  /** The {@link ManagedCache} that owns each of them invalidates it. */
+  private static final Set<String> OWNED_CACHES =
+      Set.of(
+          "ByteBoundedCache", "ChunkedKeys", "DiskCache", "FileBundler", "LogStore", "RollupStore");
+
+  /** They end with a task, expire on a timer within seconds, or follow the purges in the log. */
+  private static final Set<String> SELF_INVALIDATING_CACHES =
+      Set.of("DeleteResolver", "PushedPages", "PublicationService");
+
   private final JavaClasses productClasses =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -20,5 +56,22 @@ class ArchitectureTest {
   @Test
   void packagesFormNoCycle() {
     slices().matching("io.wharf.(**)").should().beFreeOfCycles().check(productClasses);
+  }
+
+  @Test
+  void purgeReachesEveryCacheOfValues() {
+    assertThat(productClasses)
+        .filteredOn(type -> !type.isAssignableTo(ManagedCache.class))
+        .filteredOn(
+            type ->
+                type.getMethodCallsFromSelf().stream()
+                    .anyMatch(call -> call.getTargetOwner().isEquivalentTo(Caffeine.class)))
+        .extracting(JavaClass::getSimpleName)
+        .as("classes with a cache that are no ManagedCache of the node's CacheRegistry")
+        .isNotEmpty()
+        .isSubsetOf(
+            Stream.of(CACHES_WITHOUT_VALUES, OWNED_CACHES, SELF_INVALIDATING_CACHES)
+                .flatMap(Set::stream)
+                .toList());
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.task.FileDescriptor;
 import io.wharf.protocol.task.FileList;
 import io.wharf.rpc.NodeAddress;
@@ -28,7 +29,7 @@ import org.roaringbitmap.RoaringBitmap;
  * <p>Invariant: at most one large fetch from each coordinator is in flight, so concurrent tasks
  * that lack the same files receive and hold one copy of them.
  */
-final class FileDirectory {
+final class FileDirectory implements ManagedCache {
   static final int FILES_PER_FETCH = 1024;
 
   private static final int VERSIONS_PER_FILE = 8;
@@ -107,7 +108,15 @@ final class FileDirectory {
     return newest == null ? null : newest.version();
   }
 
-  void retainFiles(LongPredicate isLive) {
+  @Override
+  public void invalidate(Invalidation invalidation) {
+    switch (invalidation) {
+      case Purge purge -> retainFiles(purge.isLiveFile());
+      case Drop drop -> retainFiles(drop.isDroppedFile().negate());
+    }
+  }
+
+  private void retainFiles(LongPredicate isLive) {
     entriesByFileId.asMap().keySet().removeIf(fileId -> !isLive.test(fileId));
     for (int slot = 0; slot < recentVersions.length(); slot++) {
       recentVersions.set(slot, null);

@@ -2,11 +2,7 @@ package io.wharf.worker;
 
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.exec.cache.StoreReader;
-import io.wharf.protocol.cache.EvictCachedFiles;
-import io.wharf.protocol.cache.HasMissedPurge;
 import io.wharf.protocol.cache.LocalDirectoryId;
-import io.wharf.protocol.cache.RetainCachedFiles;
-import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.RpcNode;
 import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.DirectoryObjectStore;
@@ -20,11 +16,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -37,6 +30,7 @@ public record Node(
     StoreReader storeReader,
     ExternalFiles externalFiles,
     RpcNode rpc,
+    CacheRegistry caches,
     TaskService tasks,
     NodeReporter reporter)
     implements AutoCloseable {
@@ -93,15 +87,16 @@ public record Node(
                     configuration.diskCacheBytes())
                 : null,
             Thread::startVirtualThread);
+    CacheRegistry caches = new CacheRegistry(directoryId);
     TaskService tasks =
         new TaskService(
-            configuration, rpc, scannedStore, storeReader, externalFiles, spillDirectory);
-    registerPurgeHandlers(rpc, tasks, storeReader, directoryId);
+            configuration, rpc, scannedStore, storeReader, caches, externalFiles, spillDirectory);
     return new Node(
         store,
         storeReader,
         externalFiles,
         rpc,
+        caches,
         tasks,
         new NodeReporter(configuration, rpc, tasks, meteredStore));
   }
@@ -119,34 +114,6 @@ public record Node(
           .warn("--store holds no warehouse: waiting for a coordinator to create one");
     }
     return warehouseId;
-  }
-
-  private static void registerPurgeHandlers(
-      RpcNode rpc, TaskService tasks, StoreReader storeReader, LocalDirectoryId directoryId) {
-    Map<Long, Long> purgeSequences = new ConcurrentHashMap<>();
-    rpc.register(
-        RetainCachedFiles.class,
-        request -> {
-          tasks.retainFiles(fileId -> Arrays.binarySearch(request.fileIds(), fileId) >= 0);
-          storeReader.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) >= 0);
-          request
-              .purgeSequences()
-              .forEach((tableId, sequence) -> purgeSequences.merge(tableId, sequence, Math::max));
-          return directoryId;
-        });
-    rpc.register(
-        EvictCachedFiles.class,
-        request -> {
-          tasks.evictFiles(fileId -> Arrays.binarySearch(request.fileIds(), fileId) >= 0);
-          storeReader.retainObjects(hash -> Arrays.binarySearch(request.objectHashes(), hash) < 0);
-          return Acknowledgement.INSTANCE;
-        });
-    rpc.register(
-        HasMissedPurge.class,
-        request ->
-            request.purgeSequences().entrySet().stream()
-                .anyMatch(
-                    purge -> purge.getValue() > purgeSequences.getOrDefault(purge.getKey(), 0L)));
   }
 
   @Override

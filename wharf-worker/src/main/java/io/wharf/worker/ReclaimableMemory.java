@@ -1,6 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.exec.cache.DataCache;
 import io.wharf.memory.HeapGuard;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives up a node's caches, and then its largest tasks, when its heap is nearly full. */
-record ReclaimableMemory(DataCache cache, AttemptRegistry attempts)
+record ReclaimableMemory(CacheRegistry caches, AttemptRegistry attempts)
     implements HeapGuard.Reclaimable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReclaimableMemory.class);
 
@@ -23,12 +22,12 @@ record ReclaimableMemory(DataCache cache, AttemptRegistry attempts)
 
   @Override
   public long shrinkCaches(long bytes) {
-    return cache.shrinkLimit(bytes);
+    return caches.shrinkLimits(bytes);
   }
 
   @Override
   public void growCaches(long bytes) {
-    cache.growLimit(bytes);
+    caches.growLimits(bytes);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetStore;
+import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.maintenance.MergeKeyRuns;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
@@ -23,7 +24,7 @@ import java.util.List;
  * The key sets that read sets name. Every commit is checked against the live reservations, so a
  * node keeps their key sets decoded while they are in use. Thread-safe.
  */
-public final class StoredKeySets {
+public final class StoredKeySets implements ManagedCache {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
   /** A stored set may decode one in this many bytes of the heap: see {@link KeySetStore#open}. */
@@ -59,6 +60,14 @@ public final class StoredKeySets {
       throw new UncheckedIOException(e);
     }
     return name;
+  }
+
+  @Override
+  public void invalidate(Invalidation invalidation) {
+    switch (invalidation) {
+      case Purge _ -> keySetsByName.invalidateAll();
+      case Drop _ -> {}
+    }
   }
 
   KeySet getKeySet(String name) {

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.RunTaskGroup;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The inner node of the dispatch tree: starts the attempts of a {@link RunTaskGroup}, and returns
  * their merged replies without waiting for stragglers. It never blocks. Thread-safe.
  */
-public final class TaskRelay {
+public final class TaskRelay implements ManagedCache {
   private static final Duration MIN_STRAGGLER_WAIT = Duration.ofMillis(8);
 
   /** The replies of a long stage are passed on one by one, so that progress is visible. */
@@ -97,6 +98,12 @@ public final class TaskRelay {
                 "node %s no longer relays attempt %s",
                 transport.getAddress(),
                 request.attempt()));
+  }
+
+  /** An idle node would keep expired replies. The others belong to running statements. */
+  @Override
+  public void invalidate(Invalidation invalidation) {
+    omittedReplies.cleanUp();
   }
 
   private CompletableFuture<TaskReply> startMember(RunTask template, RunTaskGroup.Member member) {

@@ -73,7 +73,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of {@code io.wharf.protocol} on one node. Thread-safe. */
@@ -117,6 +116,7 @@ public final class TaskService implements AutoCloseable {
       RpcNode rpc,
       ObjectStore store,
       StoreReader storeReader,
+      CacheRegistry caches,
       ExternalFiles externalFiles,
       Path spillDirectory) {
     this.rpc = rpc;
@@ -137,13 +137,18 @@ public final class TaskService implements AutoCloseable {
     this.fileDirectory =
         new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
     this.storedKeySets = new StoredKeySets(store);
+    caches.registerCache(scanService.getCache());
+    caches.registerCache(storeReader);
+    caches.registerCache(fileDirectory);
+    caches.registerCache(storedKeySets);
     this.attempts = new AttemptRegistry(rpc);
     this.spillQuotas = new SpillQuotas(spillDirectory);
-    this.reclaimableMemory = new ReclaimableMemory(scanService.getCache(), attempts);
+    this.reclaimableMemory = new ReclaimableMemory(caches, attempts);
     HeapGuard.addNode(reclaimableMemory);
     this.replicator =
         new CacheReplicator(rpc, scanService, fileDirectory, scheduler, configuration.cacheBytes());
     TaskRelay relay = new TaskRelay(rpc, SystemClock.INSTANCE, this::tryMergeOutputs);
+    caches.registerCache(relay);
     rpc.register(RunTaskGroup.class, group -> relay.runGroup(group).join());
     rpc.register(RunTaskGroup.AwaitTask.class, request -> relay.awaitTask(request).join());
     rpc.register(
@@ -345,12 +350,6 @@ public final class TaskService implements AutoCloseable {
     }
   }
 
-  /** Drops from memory what does not belong to a file that {@code isLive} accepts. */
-  void retainFiles(LongPredicate isLive) {
-    scanService.retainFiles(isLive);
-    fileDirectory.retainFiles(isLive);
-  }
-
   NodeReport.Usage getUsage() {
     return new NodeReport.Usage(
         scanService.getCachedBytes(),
@@ -518,9 +517,5 @@ public final class TaskService implements AutoCloseable {
             reader.read(morselIndex, batch -> sink.accept(batch.selectColumns(indexes)));
       }
     };
-  }
-
-  void evictFiles(LongPredicate isEvicted) {
-    scanService.evictFiles(isEvicted);
   }
 }

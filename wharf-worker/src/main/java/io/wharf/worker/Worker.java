@@ -40,6 +40,7 @@ public final class Worker implements AutoCloseable {
   }
 
   public static Worker start(NodeConfiguration configuration, Node node) {
+    node.caches().serveRequests(node.rpc());
     node.rpc().listen(configuration.bindAddress());
     return new Worker(configuration, node);
   }

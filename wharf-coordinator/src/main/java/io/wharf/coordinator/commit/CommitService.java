@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.commit.CommitMessages;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.PeriodicTask;
@@ -46,7 +47,7 @@ import java.util.stream.Stream;
 /**
  * A coordinator's access to the log: snapshots, commits, reservations and collection. Calls block.
  */
-public final class CommitService implements AutoCloseable {
+public final class CommitService implements ManagedCache, AutoCloseable {
   /** Holds 8 small snapshots, or fewer large ones, and at least one. */
   private static final int OLD_SNAPSHOT_BYTES = 128 << 20;
 
@@ -327,8 +328,16 @@ public final class CommitService implements AutoCloseable {
     }
   }
 
+  @Override
+  public void invalidate(Invalidation invalidation) {
+    switch (invalidation) {
+      case Purge purge -> forgetHistory(purge.sequence());
+      case Drop _ -> {}
+    }
+  }
+
   /** Drops the commits up to {@code sequence}, and all past snapshots, from memory. */
-  public void forgetHistory(long sequence) {
+  private void forgetHistory(long sequence) {
     log.forgetHistory(sequence);
     oldSnapshots.invalidateAll();
   }

@@ -1,15 +1,12 @@
 package io.wharf.coordinator.erasure;
 
 import io.wharf.coordinator.commit.CommitService;
-import io.wharf.coordinator.monitoring.QueryRegistry;
-import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.protocol.cache.HasMissedPurge;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.protocol.cache.RetainCachedFiles;
-import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
@@ -18,7 +15,6 @@ import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.ErasureBatch;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,33 +38,14 @@ final class CacheEvictor {
       CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class);
 
-  /**
-   * Makes a coordinator drop its statement history, its rollups, and its commits up to {@code
-   * sequence}.
-   */
-  record ForgetHistory(long sequence) implements Request<Acknowledgement> {}
-
   private final CommitService commits;
   private final RpcNode rpc;
   private final Membership membership;
 
-  CacheEvictor(
-      CommitService commits,
-      RpcNode rpc,
-      Membership membership,
-      QueryRegistry queries,
-      RollupCache rollups) {
+  CacheEvictor(CommitService commits, RpcNode rpc, Membership membership) {
     this.commits = commits;
     this.rpc = rpc;
     this.membership = membership;
-    rpc.register(
-        ForgetHistory.class,
-        request -> {
-          commits.forgetHistory(request.sequence());
-          queries.clearHistory();
-          rollups.clear();
-          return Acknowledgement.INSTANCE;
-        });
   }
 
   /**
@@ -82,10 +59,8 @@ final class CacheEvictor {
     Map<Long, Long> allSequences = getPurgeSequences(snapshot);
     purgeSequences.forEach((id, sequence) -> allSequences.merge(id, sequence, Math::max));
     RetainCachedFiles request = createRequest(snapshot, allSequences);
-    ForgetHistory forgetHistory = new ForgetHistory(Collections.max(purgeSequences.values()));
     List<NodeAddress> coordinators =
         snapshot.getCoordinators().active().stream().map(NodeAddress::parse).toList();
-    awaitReplies(coordinators.stream().map(node -> callWithRetries(node, forgetHistory)).toList());
     return awaitReplies(
         Stream.concat(
                 coordinators.stream(),

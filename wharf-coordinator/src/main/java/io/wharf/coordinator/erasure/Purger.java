@@ -6,7 +6,6 @@ import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.MaintenanceCommits;
 import io.wharf.coordinator.maintenance.TableJobs;
 import io.wharf.coordinator.monitoring.Monitoring;
-import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -73,12 +72,11 @@ public final class Purger {
       Compactor compactor,
       Node node,
       Membership membership,
-      Monitoring monitoring,
-      RollupCache rollups) {
+      Monitoring monitoring) {
     this.commits = commits;
     this.compactor = compactor;
     store = node.store();
-    evictor = new CacheEvictor(commits, node.rpc(), membership, monitoring.registry(), rollups);
+    evictor = new CacheEvictor(commits, node.rpc(), membership);
     residualCopies = new ResidualCopyTracker(store, node.externalFiles(), evictor);
     monitoring
         .metrics()

@@ -3,6 +3,7 @@ package io.wharf.coordinator.monitoring;
 import io.wharf.coordinator.monitoring.QueryStatus.Phase;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.spi.LoggingEventBuilder;
 
 /** The running and recently ended statements of one coordinator. Thread-safe. */
-public final class QueryRegistry {
+public final class QueryRegistry implements ManagedCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryRegistry.class);
   private static final int RECENT_HISTORY_LENGTH = 1000;
   private static final int NOTABLE_HISTORY_LENGTH = 200;
@@ -70,8 +71,16 @@ public final class QueryRegistry {
     return UriCredentials.redact(text);
   }
 
+  @Override
+  public void invalidate(Invalidation invalidation) {
+    switch (invalidation) {
+      case Purge _ -> clearHistory();
+      case Drop _ -> {}
+    }
+  }
+
   /** Forgets the ended statements, whose texts may hold erased values. */
-  public synchronized void clearHistory() {
+  private synchronized void clearHistory() {
     recentHistory.clear();
     slowHistory.clear();
     conflictHistory.clear();

@@ -3,6 +3,7 @@ package io.wharf.coordinator.rollup;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Metrics;
 import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.memory.ManagedCache;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.vector.BatchSource;
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A coordinator's cache of the partial aggregates of partitions. Thread-safe. */
-public final class RollupCache implements AutoCloseable {
+public final class RollupCache implements ManagedCache, AutoCloseable {
   /** Entries, and changed rows, may take one in this many bytes of the heap. */
   private static final int ENTRY_HEAP_RATIO = 16;
 
@@ -81,6 +82,15 @@ public final class RollupCache implements AutoCloseable {
       }
     }
     return query;
+  }
+
+  /** A dropped table is released when the log reports it. */
+  @Override
+  public void invalidate(Invalidation invalidation) {
+    switch (invalidation) {
+      case Purge _ -> clear();
+      case Drop _ -> {}
+    }
   }
 
   /** Drops all keys, entries and changed rows. Running queries and fetches add none afterward. */

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.ManagedCache;
 import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.DataFile;
@@ -34,7 +35,7 @@ import org.roaringbitmap.RoaringBitmap;
  * <p>A column or key index of which a scan needs only a little is read in place, and is admitted
  * once such partial reads have recurred. So one MERGE does not evict the columns of dashboards.
  */
-public final class DataCache {
+public final class DataCache implements ManagedCache {
   /** The most that one use counts for: about the page reads that loading a whole segment takes. */
   public static final int FULL_READ_COST = 16;
 
@@ -219,8 +220,16 @@ public final class DataCache {
     return packedTables;
   }
 
+  @Override
+  public void invalidate(Invalidation invalidation) {
+    switch (invalidation) {
+      case Purge purge -> retainFiles(purge.isLiveFile());
+      case Drop drop -> evictFiles(drop.isDroppedFile());
+    }
+  }
+
   /** Drops everything but the content of the files that {@code isLive} accepts. */
-  public void retainFiles(LongPredicate isLive) {
+  void retainFiles(LongPredicate isLive) {
     bundler.dissolveAll();
     cache.retainFiles(isLive);
     contents.retainFiles(isLive);
@@ -231,12 +240,20 @@ public final class DataCache {
   /**
    * See {@link ByteBoundedCache#shrinkLimit}. The partial results of dashboards keep their share.
    */
+  @Override
   public long shrinkLimit(long bytes) {
-    return cache.shrinkLimit(bytes);
+    long evictedBytes = 0;
+    for (ByteBoundedCache part : List.of(cache, contents, packedTables)) {
+      if (evictedBytes < bytes) {
+        evictedBytes += part.shrinkLimit(bytes - evictedBytes);
+      }
+    }
+    return evictedBytes;
   }
 
+  @Override
   public void growLimit(long bytes) {
-    cache.growLimit(bytes);
+    List.of(cache, contents, packedTables).forEach(part -> part.growLimit(bytes));
   }
 
   public FileBundler getBundler() {
@@ -484,7 +501,7 @@ public final class DataCache {
   }
 
   /** Drops the entries of single files by file id. It keeps those that span several files. */
-  public void evictFiles(LongPredicate isEvicted) {
+  private void evictFiles(LongPredicate isEvicted) {
     cache.evictFiles(isEvicted);
     contents.evictFiles(isEvicted);
   }

@@ -3,6 +3,7 @@ package io.wharf.exec.cache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.memory.ManagedCache;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A read releases the thread's CPU slot only while its source is slow: queueing for a slot again
  * takes longer than a read from the operating system's page cache.
  */
-public final class StoreReader implements AutoCloseable {
+public final class StoreReader implements ManagedCache, AutoCloseable {
   private static final long SLOW_READ_NANOS = 1_000_000;
   private static final long MAX_SAMPLE_NANOS = 4 * SLOW_READ_NANOS;
   private static final int AVERAGED_READ_COUNT = 8;
@@ -102,8 +103,16 @@ public final class StoreReader implements AutoCloseable {
     }
   }
 
+  @Override
+  public void invalidate(Invalidation invalidation) {
+    switch (invalidation) {
+      case Purge purge -> retainObjects(purge.isLiveObject());
+      case Drop drop -> retainObjects(drop.isDroppedObject().negate());
+    }
+  }
+
   /** See {@link DiskCache#retainObjects}. */
-  public void retainObjects(LongPredicate isLive) {
+  void retainObjects(LongPredicate isLive) {
     if (disk != null) {
       disk.filler().cancelObjects(object -> !isLive.test(DiskCache.hashObjectName(object.name())));
       disk.cache().retainObjects(isLive);

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A node's access to table data, through its caches. Thread-safe. */
@@ -151,11 +150,6 @@ public final class ScanService {
     return cache.getRetainedBytes();
   }
 
-  /** See {@link DataCache#retainFiles}. */
-  public void retainFiles(LongPredicate isLive) {
-    cache.retainFiles(isLive);
-  }
-
   private void warmFile(FileVersion version, List<Field> fields) {
     DataFile file = version.file();
     LongAdder storeBytes = new LongAdder();
@@ -187,10 +181,5 @@ public final class ScanService {
       }
     }
     workspace.release();
-  }
-
-  /** See {@link DataCache#evictFiles}. */
-  public void evictFiles(LongPredicate isEvicted) {
-    cache.evictFiles(isEvicted);
   }
 }

@@ -1,0 +1,90 @@
+package io.wharf.worker;
+
+import io.wharf.memory.ManagedCache;
+import io.wharf.protocol.cache.EvictCachedFiles;
+import io.wharf.protocol.cache.HasMissedPurge;
+import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.protocol.cache.RetainCachedFiles;
+import io.wharf.rpc.Acknowledgement;
+import io.wharf.rpc.Transport;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongPredicate;
+
+/**
+ * The one list of a node's caches, through which purges, dropped tables and memory pressure reach
+ * them. A {@link Node} serves one warehouse, so its caches end with that warehouse. Thread-safe.
+ */
+public final class CacheRegistry {
+  private final LocalDirectoryId directoryId;
+  private final List<ManagedCache> caches = new CopyOnWriteArrayList<>();
+
+  /** By table id, the last purge that every cache has applied. */
+  private final Map<Long, Long> purgeSequences = new ConcurrentHashMap<>();
+
+  CacheRegistry(LocalDirectoryId directoryId) {
+    this.directoryId = directoryId;
+  }
+
+  /** Caches are invalidated, and shrink, in the order of their registration. */
+  public void registerCache(ManagedCache cache) {
+    caches.add(cache);
+  }
+
+  /** Called after the last {@link #registerCache}, so that no purge is acknowledged too early. */
+  public void serveRequests(Transport transport) {
+    transport.register(RetainCachedFiles.class, this::applyPurge);
+    transport.register(EvictCachedFiles.class, this::applyDrop);
+    transport.register(HasMissedPurge.class, this::hasMissedPurge);
+  }
+
+  LocalDirectoryId applyPurge(RetainCachedFiles request) {
+    invalidateCaches(
+        new ManagedCache.Purge(
+            request.purgeSequences().values().stream().reduce(0L, Math::max),
+            createMembershipTest(request.fileIds()),
+            createMembershipTest(request.objectHashes())));
+    request
+        .purgeSequences()
+        .forEach((tableId, sequence) -> purgeSequences.merge(tableId, sequence, Math::max));
+    return directoryId;
+  }
+
+  Acknowledgement applyDrop(EvictCachedFiles request) {
+    invalidateCaches(
+        new ManagedCache.Drop(
+            createMembershipTest(request.fileIds()), createMembershipTest(request.objectHashes())));
+    return Acknowledgement.INSTANCE;
+  }
+
+  boolean hasMissedPurge(HasMissedPurge request) {
+    return request.purgeSequences().entrySet().stream()
+        .anyMatch(purge -> purge.getValue() > purgeSequences.getOrDefault(purge.getKey(), 0L));
+  }
+
+  /** Shrinks caches until they have evicted {@code bytes}, and returns what they evicted. */
+  long shrinkLimits(long bytes) {
+    long evictedBytes = 0;
+    for (ManagedCache cache : caches) {
+      if (evictedBytes < bytes) {
+        evictedBytes += cache.shrinkLimit(bytes - evictedBytes);
+      }
+    }
+    return evictedBytes;
+  }
+
+  void growLimits(long bytes) {
+    caches.forEach(cache -> cache.growLimit(bytes));
+  }
+
+  private void invalidateCaches(ManagedCache.Invalidation invalidation) {
+    caches.forEach(cache -> cache.invalidate(invalidation));
+  }
+
+  private static LongPredicate createMembershipTest(long[] sortedValues) {
+    return value -> Arrays.binarySearch(sortedValues, value) >= 0;
+  }
+}

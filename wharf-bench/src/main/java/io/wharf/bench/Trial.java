@@ -60,7 +60,7 @@ final class Trial {
   void warmUp() throws SQLException {
     StatementGenerator parameters =
         new StatementGenerator(
-            new Dataset(~dataset.seed(), dataset.rowCount(), dataset.fileCount()));
+            Dataset.ofDefaultCorrections(~dataset.seed(), dataset.rowCount(), dataset.fileCount()));
     LongAdder queryCount = new LongAdder();
     long endNanos = System.nanoTime() + options.getWarmUp().toNanos();
     try (SessionPool readers = new SessionPool(options.getEndpoints(), WARM_UP_SESSION_COUNT)) {
@@ -141,7 +141,8 @@ final class Trial {
   Latencies runQueries(long parameterSeed, int repeatCount) throws SQLException {
     StatementGenerator parameters =
         new StatementGenerator(
-            new Dataset(dataset.seed() + parameterSeed, dataset.rowCount(), dataset.fileCount()));
+            Dataset.ofDefaultCorrections(
+                dataset.seed() + parameterSeed, dataset.rowCount(), dataset.fileCount()));
     Latencies latencies = new Latencies();
     try (Session session = new Session(options.getEndpoints(), 0)) {
       session.getConnection();

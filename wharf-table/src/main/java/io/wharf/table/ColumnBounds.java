@@ -140,7 +140,7 @@ final class ColumnBounds {
     Value maximum = ranges.stream().map(ColumnStatistics::maximum).min(order).orElseThrow();
     return order.compare(minimum, maximum) > 0
         ? null
-        : new ColumnStatistics(ranges.getFirst().fieldId(), minimum, maximum, 0, 0);
+        : new ColumnStatistics(ranges.getFirst().fieldId(), minimum, maximum, 0, 0, null);
   }
 
   private long findOverlaps(long low, long high) {

@@ -92,8 +92,8 @@ class FileIndexTest {
       List<DataFile> added = new ArrayList<>();
       for (int id = files.size() + 1; added.size() < fileCount; id++) {
         List<ColumnStatistics> statistics =
-            List.of(new ColumnStatistics(1, formatKey(id), formatKey(id + 100), 0, 0));
-        added.add(new DataFile(id, "f", ROW_COUNT, 1, List.of(), statistics, List.of()));
+            List.of(new ColumnStatistics(1, formatKey(id), formatKey(id + 100), 0, 0, null));
+        added.add(new DataFile(id, "f", ROW_COUNT, 1, List.of(), statistics, List.of(), null));
       }
       files.addAll(added);
       snapshot = snapshot.overlay(List.of(new Change.WriteRows(1, 1, added, Map.of())));
@@ -140,7 +140,8 @@ class FileIndexTest {
             random.nextInt(10) == 0 ? Value.NULL : bounds.getFirst(),
             random.nextInt(10) == 0 ? Value.NULL : bounds.getLast(),
             random.nextInt(-1, ROW_COUNT + 1),
-            type.equals(Type.DOUBLE) ? random.nextInt(-1, 2) : 0);
+            type.equals(Type.DOUBLE) ? random.nextInt(-1, 2) : 0,
+            null);
     return new DataFile(
         fileId,
         "f",
@@ -148,7 +149,8 @@ class FileIndexTest {
         1,
         List.of(),
         random.nextInt(10) == 0 ? List.of() : List.of(statistics),
-        List.of());
+        List.of(),
+        null);
   }
 
   private static Domain createDomain(Type type, SplittableRandom random) {

@@ -39,7 +39,7 @@ class ReservationTest {
             Type.BIGINT, List.of(Domain.Range.between(Value.of(low), Value.of(high))), false);
     ScanRead read =
         new ScanRead(
-            TABLE_ID, 0, Map.of(fieldId, domain), new byte[0], objectNames, false, Map.of());
+            TABLE_ID, 0, Map.of(fieldId, domain), new byte[0], objectNames, false, Map.of(), null);
     return new Reservation(UUID.randomUUID(), 0, TABLE_ID, List.of(read));
   }
 }

@@ -74,4 +74,17 @@ class ArchitectureTest {
                 .flatMap(Set::stream)
                 .toList());
   }
+
+  /** Code that rebuilds a record with one would still compile, and drop a new component. */
+  @Test
+  void noRecordHasAShortenedConstructor() {
+    assertThat(productClasses)
+        .filteredOn(JavaClass::isRecord)
+        .flatExtracting(JavaClass::getConstructors)
+        .filteredOn(
+            constructor ->
+                constructor.getParameters().size()
+                    < constructor.getOwner().reflect().getRecordComponents().length)
+        .isEmpty();
+  }
 }

@@ -23,11 +23,6 @@ public record ColumnStatistics(
     @Nullable DistinctSketch distinctSketch) {
   public static final long UNKNOWN_COUNT = -1;
 
-  public ColumnStatistics(
-      int fieldId, Value minimum, Value maximum, long nullCount, long nanCount) {
-    this(fieldId, minimum, maximum, nullCount, nanCount, null);
-  }
-
   public ColumnStatistics withDistinctSketch(@Nullable DistinctSketch sketch) {
     return new ColumnStatistics(fieldId, minimum, maximum, nullCount, nanCount, sketch);
   }
@@ -40,7 +35,7 @@ public record ColumnStatistics(
   /** Describes {@code rowCount} rows that all have {@code value}, which may be NULL. */
   public static ColumnStatistics ofConstant(int fieldId, Value value, long rowCount) {
     return value instanceof Value.DoubleValue(double number) && Double.isNaN(number)
-        ? new ColumnStatistics(fieldId, Value.NULL, Value.NULL, 0, rowCount)
-        : new ColumnStatistics(fieldId, value, value, value.isNull() ? rowCount : 0, 0);
+        ? new ColumnStatistics(fieldId, Value.NULL, Value.NULL, 0, rowCount, null)
+        : new ColumnStatistics(fieldId, value, value, value.isNull() ? rowCount : 0, 0, null);
   }
 }

@@ -52,7 +52,7 @@ public final class ColumnBuilder {
   public ColumnVector getView() {
     boolean[] viewNulls = hasNulls ? nulls : null;
     return switch (physicalType) {
-      case LONG -> new LongColumn(longs, viewNulls);
+      case LONG -> LongColumn.ofUnbounded(longs, viewNulls);
       case DOUBLE -> new DoubleColumn(doubles, viewNulls);
       case INT128 -> new Int128Column(highs, longs, viewNulls);
       case BYTES -> new FlatBytesColumn(data, starts, ends, viewNulls);

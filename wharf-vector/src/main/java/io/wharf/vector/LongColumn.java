@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LongColumn(long[] values, boolean @Nullable [] nulls, long minimum, long maximum)
     implements ColumnVector {
-  public LongColumn(long[] values, boolean @Nullable [] nulls) {
-    this(values, nulls, Long.MIN_VALUE, Long.MAX_VALUE);
+  public static LongColumn ofUnbounded(long[] values, boolean @Nullable [] nulls) {
+    return new LongColumn(values, nulls, Long.MIN_VALUE, Long.MAX_VALUE);
   }
 }

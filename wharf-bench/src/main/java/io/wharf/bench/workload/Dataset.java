@@ -79,8 +79,8 @@ public record Dataset(long seed, long rowCount, int fileCount, double correction
     }
   }
 
-  public Dataset(long seed, long rowCount, int fileCount) {
-    this(seed, rowCount, fileCount, DEFAULT_CORRECTION_FRACTION);
+  public static Dataset ofDefaultCorrections(long seed, long rowCount, int fileCount) {
+    return new Dataset(seed, rowCount, fileCount, DEFAULT_CORRECTION_FRACTION);
   }
 
   public static LocalDate getDate(int day) {

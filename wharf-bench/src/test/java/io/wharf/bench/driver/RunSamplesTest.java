@@ -54,7 +54,7 @@ class RunSamplesTest {
 
   @Test
   void separatesWritesThatShareNoRowWithMerge() {
-    Dataset dataset = new Dataset(1, 20_000, 1);
+    Dataset dataset = Dataset.ofDefaultCorrections(1, 20_000, 1);
     List<Long> mergedIds =
         LongStream.rangeClosed(1, 2 * dataset.rowCount())
             .filter(id -> dataset.getAction(id, Corrections.RECENT) != Action.NONE)

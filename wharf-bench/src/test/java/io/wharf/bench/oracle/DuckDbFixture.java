@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Freshly loaded tables in DuckDB, which supplies the answers of invented histories. */
 abstract class DuckDbFixture {
-  static final Dataset DATASET = new Dataset(3, 20_000, 2);
+  static final Dataset DATASET = Dataset.ofDefaultCorrections(3, 20_000, 2);
   static final Write MERGE = new Write.Merge(Corrections.RECENT);
   static final Query LAST_WEEK = new Query(Kind.D1, Dataset.LAST_DAY, 0);
   static final long ID = DATASET.rowCount();

@@ -42,7 +42,7 @@ public final class CachedQuery {
           return source != null ? source : inputs.localInputs().open(name, context);
         };
     Execution execution =
-        executor.apply(fragments, new PlanInputs(inputs.fileLister(), localInputs, null));
+        executor.apply(fragments, PlanInputs.ofFiles(inputs.fileLister(), localInputs, null));
     for (RollupSelection candidate : candidates) {
       candidate.offerKeys(
           store, execution.summarizeExchangeBytes(candidate.plan().exchange().id()));

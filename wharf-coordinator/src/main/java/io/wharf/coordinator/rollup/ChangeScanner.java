@@ -138,7 +138,7 @@ final class ChangeScanner {
     try (Execution execution =
         scheduler.execute(
             List.of(new Fragment(0, scan, Fragment.Distribution.SOURCE, new Fragment.ToClient())),
-            new PlanInputs((_, _) -> files, LocalInputs.NONE, null),
+            PlanInputs.ofFiles((_, _) -> files, LocalInputs.NONE, null),
             scheduler.createContext(EVALUATION, 0, Priority.INTERACTIVE, false),
             new Cancellation(TIMEOUT))) {
       ResultCursor cursor = execution.openCursor();

@@ -125,6 +125,7 @@ final class Partition implements ScanFilter.StatisticsSource {
         Value.of(firstDay * unitsPerDay),
         Value.of(endDay * unitsPerDay - 1),
         0,
-        0);
+        0,
+        null);
   }
 }

@@ -64,7 +64,7 @@ final class StateRunner {
                     Fragment.Distribution.SOURCE,
                     new Fragment.ToExchanges(List.of(exchange), List.of())),
                 createLocalFragment(new PlanNode.ExchangeInput(exchange.id(), columns))),
-            new PlanInputs(
+            PlanInputs.ofFiles(
                 (scan, keySets) ->
                     statement.inputs().fileLister().apply(scan, keySets).stream()
                         .filter(
@@ -94,7 +94,7 @@ final class StateRunner {
         collectStates(
             tagged,
             List.of(createLocalFragment(tagged.root())),
-            new PlanInputs(statement.inputs().fileLister(), (_, _) -> rows, null));
+            PlanInputs.ofFiles(statement.inputs().fileLister(), (_, _) -> rows, null));
     List<Optional<GroupStates>> results = new ArrayList<>();
     for (int index = 0; index < updates.size(); index++) {
       results.add(

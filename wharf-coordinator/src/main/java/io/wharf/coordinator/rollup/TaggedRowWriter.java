@@ -48,7 +48,8 @@ final class TaggedRowWriter {
 
   void flush() {
     if (values.getRowCount() > 0) {
-      LongColumn column = Batches.computeBounds(new LongColumn(tags, null), values.getRowCount());
+      LongColumn column =
+          Batches.computeBounds(LongColumn.ofUnbounded(tags, null), values.getRowCount());
       sink.accept(Batches.appendColumns(values.getView(), column));
       values.reset();
     }

@@ -28,11 +28,11 @@ public record PlanInputs(
     Map<Integer, String> keySetObjectNames,
     Map<Integer, MergedKeySet> knownKeySets) {
   /** Creates the inputs of a plan that produces all of its key sets. */
-  public PlanInputs(
+  public static PlanInputs ofFiles(
       BiFunction<PlanNode.Scan, Map<Integer, KeySet>, List<FileVersion>> fileLister,
       LocalInputs localInputs,
       @Nullable FileImport fileImport) {
-    this(fileLister, localInputs, fileImport, Map.of(), Map.of(), Map.of());
+    return new PlanInputs(fileLister, localInputs, fileImport, Map.of(), Map.of(), Map.of());
   }
 
   public PlanInputs withKnownKeySets(Map<Integer, MergedKeySet> known) {

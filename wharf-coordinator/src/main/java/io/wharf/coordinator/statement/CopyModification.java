@@ -76,7 +76,7 @@ final class CopyModification implements ModificationKind {
                       .channel()
                       .beginCopyIn(
                           copy.fields().size(), options.format() == CopyOptions.Format.PARQUET));
-      return new PlanInputs(
+      return PlanInputs.ofFiles(
           tableInputs.fileLister(),
           (_, task) -> CopyReaders.openStream(input, copy.fields(), options, rejectedRows, task),
           null);
@@ -88,7 +88,7 @@ final class CopyModification implements ModificationKind {
               HiveLayout.listDataFiles(externalFiles, copy.location()),
               copy.fields(),
               copy.options());
-      return new PlanInputs(tableInputs.fileLister(), LocalInputs.NONE, files);
+      return PlanInputs.ofFiles(tableInputs.fileLister(), LocalInputs.NONE, files);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -28,8 +28,8 @@ import java.util.Set;
 final class ReadPrediction {
   /** What a key set was computed from. */
   private record Source(PlanNode root, List<Variable> keys, long tableId) {
-    Source(Fragment fragment, Fragment.DynamicFilterSource source) {
-      this(fragment.root(), source.keys(), source.tableId());
+    static Source of(Fragment fragment, Fragment.DynamicFilterSource source) {
+      return new Source(fragment.root(), source.keys(), source.tableId());
     }
   }
 
@@ -49,7 +49,7 @@ final class ReadPrediction {
             && dependsOnlyOnFiles(fragment.root())) {
           for (Fragment.DynamicFilterSource source : destination.dynamicFilterSources()) {
             repeatableKeySets.put(
-                new Source(fragment, source), execution.getKeySet(source.filterId()));
+                Source.of(fragment, source), execution.getKeySet(source.filterId()));
           }
         }
       }
@@ -71,7 +71,7 @@ final class ReadPrediction {
       }
       List<Fragment.DynamicFilterSource> unknownSources = new ArrayList<>();
       for (Fragment.DynamicFilterSource source : destination.dynamicFilterSources()) {
-        MergedKeySet keySet = repeatableKeySets.get(new Source(fragment, source));
+        MergedKeySet keySet = repeatableKeySets.get(Source.of(fragment, source));
         if (keySet != null && scansSameFiles(fragment.root(), scope.catalog())) {
           knownKeySets.put(source.filterId(), keySet);
         } else {

@@ -60,7 +60,7 @@ public final class StatementExecutor {
 
   /** Returns the inputs of a plan that reads only tables and system tables. */
   PlanInputs createInputs(StatementScope scope) {
-    return new PlanInputs(
+    return PlanInputs.ofFiles(
         (scan, keySets) -> listFiles(scope, scan, keySets),
         (sourceName, _) ->
             Objects.requireNonNull(systemTables.findTable(sourceName)).open(scope.binding()),

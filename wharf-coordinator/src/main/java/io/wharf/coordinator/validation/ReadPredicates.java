@@ -102,7 +102,8 @@ public final class ReadPredicates implements PredicateEvaluator {
         predicate,
         List.copyOf(allObjectNames),
         covered,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   @Override

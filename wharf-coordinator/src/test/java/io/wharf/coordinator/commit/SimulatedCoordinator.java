@@ -109,7 +109,7 @@ final class SimulatedCoordinator {
           fileId -> positionDeletes.put(fileId, DeletionVector.of(RoaringBitmap.bitmapOf(0))));
     }
     long row = oracle.beginWrite(key, replacedRows);
-    ColumnStatistics statistics = new ColumnStatistics(1, Value.of(key), Value.of(key), 0, 0);
+    ColumnStatistics statistics = new ColumnStatistics(1, Value.of(key), Value.of(key), 0, 0, null);
     DataFile file =
         new DataFile(row, row + ".parquet", 1, 1, List.of(), List.of(statistics), List.of(), null);
     transaction.record(

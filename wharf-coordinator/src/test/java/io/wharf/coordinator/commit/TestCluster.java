@@ -224,7 +224,8 @@ final class TestCluster implements AutoCloseable {
         ByteBuffer.allocate(Long.BYTES).putLong(key).array(),
         List.of(),
         true,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /**
@@ -269,9 +270,16 @@ final class TestCluster implements AutoCloseable {
     keysByFileId.put(fileId, keys);
     var summary = Arrays.stream(keys).summaryStatistics();
     ColumnStatistics statistics =
-        new ColumnStatistics(1, Value.of(summary.getMin()), Value.of(summary.getMax()), 0, 0);
+        new ColumnStatistics(1, Value.of(summary.getMin()), Value.of(summary.getMax()), 0, 0, null);
     return new DataFile(
-        fileId, fileId + ".parquet", keys.length, 1, List.of(), List.of(statistics), List.of());
+        fileId,
+        fileId + ".parquet",
+        keys.length,
+        1,
+        List.of(),
+        List.of(statistics),
+        List.of(),
+        null);
   }
 
   private boolean matchesAnyRow(ScanRead read, List<FileVersion> files) {

@@ -66,7 +66,8 @@ class IndexingPolicyTest {
     List<DataFile> files =
         Stream.generate(
                 () ->
-                    new DataFile(++lastId, "", rowCount, 0, List.of(), List.of(), indexedFieldIds))
+                    new DataFile(
+                        ++lastId, "", rowCount, 0, List.of(), List.of(), indexedFieldIds, null))
             .limit(fileCount)
             .toList();
     commit(new Change.WriteRows(TABLE_ID, 0, files, Map.of()));

@@ -155,7 +155,7 @@ final class SimulatedCluster {
               "user",
               null,
               Long.MAX_VALUE);
-      PlanInputs inputs = new PlanInputs((_, _) -> query.files(), LocalInputs.NONE, null);
+      PlanInputs inputs = PlanInputs.ofFiles((_, _) -> query.files(), LocalInputs.NONE, null);
       runningQueryCount++;
       process.execute(
           () -> {

@@ -141,7 +141,7 @@ public final class PackedIntegers {
     for (int block = mask.startWord / BLOCK_WORDS; block * BLOCK_WORDS < mask.endWord; block++) {
       Value low = Value.of(blockBounds[2 * block]);
       Value high = Value.of(blockBounds[2 * block + 1]);
-      if (!mayMatch.test(new ColumnStatistics(fieldId, low, high, nullCount, 0))) {
+      if (!mayMatch.test(new ColumnStatistics(fieldId, low, high, nullCount, 0, null))) {
         mask.removeRange(block * BLOCK_ROWS, (block + 1) * BLOCK_ROWS);
       }
     }

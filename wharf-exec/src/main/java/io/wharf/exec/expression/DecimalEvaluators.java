@@ -262,7 +262,7 @@ final class DecimalEvaluators {
   private static ColumnVector createColumn(
       Type type, long[] highs, long[] lows, boolean @Nullable [] nulls) {
     return type.getPhysicalType() == PhysicalType.LONG
-        ? new LongColumn(lows, nulls)
+        ? LongColumn.ofUnbounded(lows, nulls)
         : new Int128Column(highs, lows, nulls);
   }
 }

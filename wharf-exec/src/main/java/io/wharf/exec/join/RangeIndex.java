@@ -48,7 +48,10 @@ final class RangeIndex {
     long[] sortKeys = condition.start() == null ? endsById : startsById;
     ids =
         RowSorter.sort(
-            new Batch(idLimit, new LongColumn(chainsById, null), new LongColumn(sortKeys, null)),
+            new Batch(
+                idLimit,
+                LongColumn.ofUnbounded(chainsById, null),
+                LongColumn.ofUnbounded(sortKeys, null)),
             List.of(SortColumn.ascending(0, Type.BIGINT), SortColumn.ascending(1, Type.BIGINT)));
     chainStarts = new int[idLimit];
     chainEnds = new int[idLimit];

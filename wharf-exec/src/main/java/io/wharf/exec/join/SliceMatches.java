@@ -30,7 +30,8 @@ record SliceMatches(List<BitSet> flagsByBatch, boolean isLastSlice) {
             Arrays.setAll(tags, row -> ((long) morsel << Integer.SIZE) | row);
             return reader.read(
                 morsel,
-                batch -> sink.accept(Batches.appendColumns(batch, new LongColumn(tags, null))));
+                batch ->
+                    sink.accept(Batches.appendColumns(batch, LongColumn.ofUnbounded(tags, null))));
           };
         });
   }

@@ -144,7 +144,7 @@ sealed interface Progression {
     @Override
     public ColumnVector read(long first, int length, long[] buffer) {
       System.arraycopy(values, (int) first, buffer, 0, length);
-      return new LongColumn(buffer, null);
+      return LongColumn.ofUnbounded(buffer, null);
     }
   }
 }

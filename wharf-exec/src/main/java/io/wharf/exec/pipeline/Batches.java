@@ -113,7 +113,8 @@ public final class Batches {
     boolean[] nulls = sourceNulls == null ? null : Arrays.copyOf(sourceNulls, rowCount);
     return switch (column) {
       case LongColumn longs ->
-          computeBounds(new LongColumn(Arrays.copyOf(longs.values(), rowCount), nulls), rowCount);
+          computeBounds(
+              LongColumn.ofUnbounded(Arrays.copyOf(longs.values(), rowCount), nulls), rowCount);
       case DoubleColumn doubles ->
           new DoubleColumn(Arrays.copyOf(doubles.values(), rowCount), nulls);
       case Int128Column wide ->

@@ -134,7 +134,7 @@ interface ColumnCursor {
       for (int i = 0; i < selection.getCount(); i++) {
         values[i] = nulls[i] ? inherited.base() + inherited.step() * rows[i] : column.values()[i];
       }
-      return new LongColumn(values, null);
+      return LongColumn.ofUnbounded(values, null);
     }
   }
 }

@@ -194,6 +194,7 @@ final class DataFileEncoder implements AutoCloseable {
             written.byteSize(),
             partitionValues,
             written.statistics(),
-            indexParts.isEmpty() ? List.of() : table.indexFieldIds()));
+            indexParts.isEmpty() ? List.of() : table.indexFieldIds(),
+            null));
   }
 }

@@ -111,7 +111,8 @@ class AggregationTest extends OperatorTestBase {
           long[] longs = LongStream.range(first, first + Batch.MAX_ROWS).map(values).toArray();
           return sink.accept(
               new Batch(
-                  longs.length, Batches.computeBounds(new LongColumn(longs, null), longs.length)));
+                  longs.length,
+                  Batches.computeBounds(LongColumn.ofUnbounded(longs, null), longs.length)));
         };
     PlanNode input = fixture.createInput(List.of(Type.BIGINT), new MorselSource(40, () -> reader));
     assertThat(fixture.execute(split(group(input, 0, List.of(createCall(COUNT, input, 0, true))))))
@@ -392,7 +393,7 @@ class AggregationTest extends OperatorTestBase {
           long first = (long) morsel * Batch.MAX_ROWS;
           Function<LongUnaryOperator, ColumnVector> createColumn =
               mapping ->
-                  new LongColumn(
+                  LongColumn.ofUnbounded(
                       LongStream.range(first, first + Batch.MAX_ROWS).map(mapping).toArray(), null);
           return sink.accept(
               new Batch(Batch.MAX_ROWS, createColumn.apply(keys), createColumn.apply(values)));

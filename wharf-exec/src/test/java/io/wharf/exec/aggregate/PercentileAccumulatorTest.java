@@ -21,7 +21,7 @@ class PercentileAccumulatorTest {
         groups,
         new Batch(
             3,
-            new LongColumn(new long[] {7, -2, 5}, null),
+            LongColumn.ofUnbounded(new long[] {7, -2, 5}, null),
             new DoubleColumn(new double[] {0.5, 0.5, 0.5}, null)));
 
     PercentileAccumulator merged = createAccumulator();

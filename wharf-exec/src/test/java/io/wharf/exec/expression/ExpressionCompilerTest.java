@@ -122,7 +122,8 @@ class ExpressionCompilerTest {
             CONTEXT);
     LongColumn dates =
         (LongColumn)
-            evaluator.evaluate(new Batch(timestamps.length, new LongColumn(timestamps, null)));
+            evaluator.evaluate(
+                new Batch(timestamps.length, LongColumn.ofUnbounded(timestamps, null)));
     assertThat(dates.values())
         .isEqualTo(Arrays.stream(timestamps).map(DateTimes::getDate).toArray());
   }
@@ -185,7 +186,7 @@ class ExpressionCompilerTest {
               .toArray();
       ColumnVector result =
           ExpressionCompiler.compile(quotient, List.of(dividend), CONTEXT)
-              .evaluate(new Batch(values.length, new LongColumn(values, null)));
+              .evaluate(new Batch(values.length, LongColumn.ofUnbounded(values, null)));
       for (int row = 0; row < values.length; row++) {
         assertThat(Decimals.toBigDecimal(quotient.type(), result.getValue(row)))
             .isEqualTo(
@@ -213,7 +214,7 @@ class ExpressionCompilerTest {
       boolean[] nulls = new boolean[values.length];
       nulls[7] = true;
       values[7] = Long.MAX_VALUE;
-      Batch batch = new Batch(values.length, new LongColumn(values, nulls));
+      Batch batch = new Batch(values.length, LongColumn.ofUnbounded(values, nulls));
       ColumnVector expected =
           RowKernel.createForCall(call, context)
               .apply(
@@ -435,7 +436,7 @@ class ExpressionCompilerTest {
           nulls);
     }
     return random.nextBoolean()
-        ? new LongColumn(values, nulls)
+        ? LongColumn.ofUnbounded(values, nulls)
         : new LongColumn(values, nulls, minimum, limit);
   }
 }

@@ -18,14 +18,16 @@ class PackedIndexTest {
         keys[row] = start + row + 1L;
         ids[row] = (int) (keys[row] % 6);
       }
-      assertThat(index.tryInsert(new LongColumn(keys, null), ids, keys.length, 6)).isTrue();
+      assertThat(index.tryInsert(LongColumn.ofUnbounded(keys, null), ids, keys.length, 6)).isTrue();
     }
     index.trim();
 
     assertThat(index.getRetainedBytes()).isLessThan(15_001_000);
     int[] found = new int[5];
     long[] probed = {0, 1, 17_000_003, keyCount, keyCount + 1};
-    index.openProber().findFirstRows(new Batch(probed.length, new LongColumn(probed, null)), found);
+    index
+        .openProber()
+        .findFirstRows(new Batch(probed.length, LongColumn.ofUnbounded(probed, null)), found);
     assertThat(found).containsExactly(BuildPages.NO_ROW, 1, 5, 0, BuildPages.NO_ROW);
   }
 }

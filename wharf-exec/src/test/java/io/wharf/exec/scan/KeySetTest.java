@@ -72,7 +72,7 @@ final class KeySetTest {
 
         int count =
             set.selectRows(
-                new Batch(probes.length, new LongColumn(probes, null)),
+                new Batch(probes.length, LongColumn.ofUnbounded(probes, null)),
                 new long[probes.length],
                 rows);
 
@@ -112,13 +112,15 @@ final class KeySetTest {
   void overlapsOnlyBoundsThatContainAKey() {
     KeySet set = buildNumbers(10, 20);
 
-    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.of(11), Value.of(19), 0, 0), 5))
+    assertThat(
+            set.mayOverlap(0, new ColumnStatistics(1, Value.of(11), Value.of(19), 0, 0, null), 5))
         .isFalse();
-    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.of(11), Value.of(20), 0, 0), 5))
+    assertThat(
+            set.mayOverlap(0, new ColumnStatistics(1, Value.of(11), Value.of(20), 0, 0, null), 5))
         .isTrue();
-    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.NULL, Value.NULL, 4, 0), 5))
+    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.NULL, Value.NULL, 4, 0, null), 5))
         .isTrue();
-    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.NULL, Value.NULL, 5, 0), 5))
+    assertThat(set.mayOverlap(0, new ColumnStatistics(1, Value.NULL, Value.NULL, 5, 0, null), 5))
         .isFalse();
   }
 

@@ -107,7 +107,7 @@ final class CoordinatorCommand extends NodeCommand {
         new RestCatalog(
             coordinator.getCommits(), coordinator.getStore(), ObjectStores.getLocation(storeUri));
     routes.add(
-        new Route(
+        Route.ofAuthenticated(
             "*",
             "/iceberg/**",
             call -> {

@@ -18,8 +18,9 @@ public record Route(
     String pathPattern,
     boolean requiresLogin,
     Function<HttpCall, HttpReply> handler) {
-  public Route(String method, String pathPattern, Function<HttpCall, HttpReply> handler) {
-    this(method, pathPattern, true, handler);
+  public static Route ofAuthenticated(
+      String method, String pathPattern, Function<HttpCall, HttpReply> handler) {
+    return new Route(method, pathPattern, true, handler);
   }
 
   /** Creates a route for any method and any client, whose handler sees nothing of the request. */

@@ -41,7 +41,8 @@ final class ConsoleRoutes {
     routes.add(createFileRoute("/console/console.css", "console.css", "text/css"));
     SCRIPT_NAMES.forEach(
         name -> routes.add(createFileRoute("/console/" + name, name, "text/javascript")));
-    routes.add(new Route("GET", "/console/state", call -> sendState(coordinator, call)));
+    routes.add(
+        Route.ofAuthenticated("GET", "/console/state", call -> sendState(coordinator, call)));
     return routes;
   }
 
@@ -68,7 +69,7 @@ final class ConsoleRoutes {
                   "content-security-policy",
                   CONTENT_SECURITY_POLICY),
               input.readAllBytes());
-      return new Route("GET", path, _ -> reply);
+      return Route.ofAuthenticated("GET", path, _ -> reply);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

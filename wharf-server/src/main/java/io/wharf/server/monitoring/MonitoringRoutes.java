@@ -19,7 +19,7 @@ public final class MonitoringRoutes {
     List<Route> routes = new ArrayList<>(ConsoleRoutes.listRoutes(coordinator));
     routes.add(Route.withoutLogin("/ready", () -> checkReadiness(monitoring.readiness())));
     routes.add(
-        new Route(
+        Route.ofAuthenticated(
             "GET",
             "/metrics",
             call ->

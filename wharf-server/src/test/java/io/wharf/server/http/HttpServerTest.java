@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class HttpServerTest {
   private static final List<Route> ROUTES =
       List.of(
-          new Route(
+          Route.ofAuthenticated(
               "GET",
               "/echo/*",
               call ->

@@ -152,7 +152,7 @@ final class FakeSession implements ClientSession {
                     producedRowCount.addAndGet(1000);
                     return new Batch(
                         1000,
-                        new LongColumn(
+                        LongColumn.ofUnbounded(
                             LongStream.range(batch * 1000, (batch + 1) * 1000).toArray(), null));
                   })
               .iterator(),

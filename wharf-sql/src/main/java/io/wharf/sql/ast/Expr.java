@@ -120,8 +120,9 @@ public sealed interface Expr {
       @Nullable WindowSpecification window,
       int position)
       implements Expr {
-    public FunctionCall(String name, List<Expr> arguments, int position) {
-      this(name, arguments, false, false, List.of(), false, null, null, position);
+    public static FunctionCall ofScalar(String name, List<Expr> arguments, int position) {
+      return new FunctionCall(
+          name, arguments, false, false, List.of(), false, null, null, position);
     }
   }
 }

@@ -19,8 +19,8 @@ public record Query(
     boolean withTies,
     @Nullable Expr offset)
     implements Statement {
-  public Query(Body body) {
-    this(List.of(), body, List.of(), null, false, null);
+  public static Query ofBody(Body body) {
+    return new Query(List.of(), body, List.of(), null, false, null);
   }
 
   /**

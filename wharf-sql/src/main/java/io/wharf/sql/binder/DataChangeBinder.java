@@ -65,7 +65,7 @@ final class DataChangeBinder {
   private Modification bindInsert(DataChange.Insert insert) {
     BoundQuery source =
         insert.source().body() instanceof Query.ValuesList values
-                && insert.source().equals(new Query(values))
+                && insert.source().equals(Query.ofBody(values))
             ? bindInsertValues(values.rows(), insert.columnNames())
             : QueryBinder.bind(insert.source(), outer);
     List<Field> fields = columns.resolveInsertFields(insert.columnNames(), source.columns().size());

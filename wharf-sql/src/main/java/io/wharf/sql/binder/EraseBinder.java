@@ -109,7 +109,8 @@ final class EraseBinder {
             .bindAll(
                 List.of(
                     new FromItem.FunctionTable(
-                        new Expr.FunctionCall("unnest", List.of(array), array.position()), null)));
+                        Expr.FunctionCall.ofScalar("unnest", List.of(array), array.position()),
+                        null)));
     return new BoundQuery(source.plan(), source.namespace().columns());
   }
 

@@ -23,8 +23,8 @@ import java.util.stream.IntStream;
  *     key; empty if rows are not known to be partitioned
  */
 record Branch(PlanNode root, Distribution distribution, List<Set<Variable>> partitioning) {
-  Branch(PlanNode root, Distribution distribution) {
-    this(root, distribution, List.of());
+  static Branch ofUnpartitioned(PlanNode root, Distribution distribution) {
+    return new Branch(root, distribution, List.of());
   }
 
   boolean isSingle() {
@@ -35,7 +35,7 @@ record Branch(PlanNode root, Distribution distribution, List<Set<Variable>> part
   Branch append(PlanNode operator) {
     PlanNode newRoot = PlanNodes.mapChildren(operator, _ -> root);
     if (partitioning.isEmpty() || operator instanceof Expand) {
-      return new Branch(newRoot, distribution);
+      return Branch.ofUnpartitioned(newRoot, distribution);
     }
     return new Branch(
         newRoot,

@@ -47,7 +47,7 @@ final class EraseGuardPlanner {
         new Fragment.DynamicFilterSource(FILTER_ID, List.of(guard.keyHash()), scan.tableId()));
     matches =
         graph.addProducer(
-            new Branch(
+            Branch.ofUnpartitioned(
                 new PlanNode.Scan(
                     FILTER_ID,
                     scan.tableId(),

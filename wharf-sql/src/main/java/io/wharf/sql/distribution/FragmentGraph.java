@@ -72,7 +72,8 @@ final class FragmentGraph {
   Branch gather(List<Branch> branches) {
     return branches.size() == 1 && branches.getFirst().isSingle()
         ? branches.getFirst()
-        : new Branch(exchange(branches, Exchange.Kind.BROADCAST, List.of()), Distribution.SINGLE);
+        : Branch.ofUnpartitioned(
+            exchange(branches, Exchange.Kind.BROADCAST, List.of()), Distribution.SINGLE);
   }
 
   Branch repartition(List<Branch> branches, List<Variable> keys) {
@@ -84,7 +85,8 @@ final class FragmentGraph {
   Branch merge(List<Branch> branches) {
     return branches.size() == 1
         ? branches.getFirst()
-        : new Branch(exchange(branches, Exchange.Kind.ARBITRARY, List.of()), Distribution.EXCHANGE);
+        : Branch.ofUnpartitioned(
+            exchange(branches, Exchange.Kind.ARBITRARY, List.of()), Distribution.EXCHANGE);
   }
 
   /**

@@ -82,14 +82,16 @@ final class Fragmenter {
     context.checkCancellation();
     return switch (node) {
       case Scan scan ->
-          List.of(new Branch(dynamicFilters.finishScan(scan, false), Distribution.SOURCE));
+          List.of(
+              Branch.ofUnpartitioned(dynamicFilters.finishScan(scan, false), Distribution.SOURCE));
       case ExternalInput input ->
           List.of(
-              new Branch(input, input.distributed() ? Distribution.SOURCE : Distribution.SINGLE));
-      case Values _ -> List.of(new Branch(node, Distribution.SINGLE));
+              Branch.ofUnpartitioned(
+                  input, input.distributed() ? Distribution.SOURCE : Distribution.SINGLE));
+      case Values _ -> List.of(Branch.ofUnpartitioned(node, Distribution.SINGLE));
       case Series series when isPartitionable(series) ->
           List.of(
-              new Branch(
+              Branch.ofUnpartitioned(
                   new Series(
                       series.input(),
                       series.start(),
@@ -189,7 +191,9 @@ final class Fragmenter {
       PlanNode reordered =
           GroupingSetPlanner.tryAggregateFirst(partial, aggregate.input(), context);
       partials.add(
-          reordered == null ? input.append(partial) : new Branch(reordered, input.distribution()));
+          reordered == null
+              ? input.append(partial)
+              : Branch.ofUnpartitioned(reordered, input.distribution()));
     }
     return (gathers ? graph.gather(partials) : graph.repartition(partials, keys))
         .append(new Aggregate(aggregate.input(), keys, finalCalls, Step.FINAL));
@@ -209,7 +213,7 @@ final class Fragmenter {
                 : mapAll(
                     inputs,
                     input ->
-                        new Branch(
+                        Branch.ofUnpartitioned(
                             RowLimit.keepFirstRows(input.root(), ordering, rowCount),
                             input.distribution())));
     return (ordering.isEmpty() ? gathered : gathered.append(limit.input())).append(limit);
@@ -240,14 +244,15 @@ final class Fragmenter {
           Project renaming =
               new Project(branch.root(), Plans.assignAll(union.outputs(), input.outputs()));
           branches.add(
-              new Branch(
+              Branch.ofUnpartitioned(
                   ProjectionMerger.merge(renaming, context.getSimplifier()),
                   branch.distribution()));
         }
       }
     }
     if (!singleInputs.isEmpty()) {
-      branches.add(new Branch(new UnionAll(singleInputs, union.outputs()), Distribution.SINGLE));
+      branches.add(
+          Branch.ofUnpartitioned(new UnionAll(singleInputs, union.outputs()), Distribution.SINGLE));
     }
     return branches;
   }
@@ -265,7 +270,7 @@ final class Fragmenter {
         producer
             .addExchange(kind, Expression.TRUE, reference.plan().outputs(), List.of())
             .exchangeId();
-    return new Branch(
+    return Branch.ofUnpartitioned(
         new ExchangeInput(exchangeId, reference.outputs()),
         producer.isSingle() ? Distribution.SINGLE : Distribution.EXCHANGE);
   }

@@ -131,7 +131,9 @@ final class ModificationPlanner {
     }
     consumers.forEach(
         consumer ->
-            graph.emit(new Branch(consumer.getKey(), Distribution.EXCHANGE), consumer.getValue()));
+            graph.emit(
+                Branch.ofUnpartitioned(consumer.getKey(), Distribution.EXCHANGE),
+                consumer.getValue()));
   }
 
   /**

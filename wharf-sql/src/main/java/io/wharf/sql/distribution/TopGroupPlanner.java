@@ -160,7 +160,7 @@ final class TopGroupPlanner {
             candidates.addExchange(Exchange.Kind.BROADCAST, isRest, List.of(isRest), List.of()),
             List.of(),
             keepsAll);
-    return new Branch(
+    return Branch.ofUnpartitioned(
         new Filter(marked, new Expression.Or(List.of(keepsAll, isCandidate))), rows.distribution());
   }
 

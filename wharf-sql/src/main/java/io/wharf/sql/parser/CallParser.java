@@ -41,7 +41,7 @@ final class CallParser {
     Token name = tokens.next();
     List<Expr> arguments =
         tokens.isAt("(") ? tokens.parseParenthesizedList(expressions::parseExpression) : List.of();
-    return new FunctionCall(name.text(), arguments, name.position());
+    return FunctionCall.ofScalar(name.text(), arguments, name.position());
   }
 
   boolean isAtCall() {
@@ -60,10 +60,10 @@ final class CallParser {
     tokens.expect("(");
     FunctionCall call =
         switch (first.kind() == Token.Kind.WORD ? first.text() : "") {
-          case "extract" -> new FunctionCall(name, parseExtractArguments(), position);
-          case "substring" -> new FunctionCall(name, parseSubstringArguments(), position);
-          case "position" -> new FunctionCall(name, parsePositionArguments(), position);
-          case "overlay" -> new FunctionCall(name, parseOverlayArguments(), position);
+          case "extract" -> FunctionCall.ofScalar(name, parseExtractArguments(), position);
+          case "substring" -> FunctionCall.ofScalar(name, parseSubstringArguments(), position);
+          case "position" -> FunctionCall.ofScalar(name, parsePositionArguments(), position);
+          case "overlay" -> FunctionCall.ofScalar(name, parseOverlayArguments(), position);
           case "trim" -> parseTrim(position);
           default -> null;
         };
@@ -136,7 +136,7 @@ final class CallParser {
     if (tokens.accept("from")) {
       arguments.addAll(0, expressions.parseExpressions());
     }
-    return new FunctionCall(name, arguments, position);
+    return FunctionCall.ofScalar(name, arguments, position);
   }
 
   private FunctionCall parseOrdinaryCall(String name, int position) {

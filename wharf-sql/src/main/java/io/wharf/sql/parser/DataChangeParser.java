@@ -52,7 +52,7 @@ final class DataChangeParser {
     tokens.refuse("overriding", "OVERRIDING");
     Query source =
         columnNames.isEmpty() && tokens.accept("default", "values")
-            ? new Query(new Query.ValuesList(List.of(List.of())))
+            ? Query.ofBody(new Query.ValuesList(List.of(List.of())))
             : queries.parseQuery();
     tokens.refuse("on", "ON CONFLICT");
     return new DataChange.Insert(with, target, columnNames, source, parseReturning());

@@ -149,7 +149,7 @@ final class ExpressionParser {
       case MEMBERSHIP -> parseMembership(left, position);
       case AT_TIME_ZONE -> {
         tokens.expect("at", "time", "zone");
-        yield new Expr.FunctionCall(
+        yield Expr.FunctionCall.ofScalar(
             "timezone", List.of(parseTighterThan(precedence), left), position);
       }
       case COLLATE -> {
@@ -245,7 +245,8 @@ final class ExpressionParser {
         Expr pattern = parseOperand();
         List<Expr> arguments =
             tokens.accept("escape") ? List.of(pattern, parseOperand()) : List.of(pattern);
-        Expr regularExpression = new Expr.FunctionCall("similar_to_escape", arguments, position);
+        Expr regularExpression =
+            Expr.FunctionCall.ofScalar("similar_to_escape", arguments, position);
         yield new Expr.Binary(negated ? "!~" : "~", operand, regularExpression, position);
       }
       default -> {
@@ -253,7 +254,7 @@ final class ExpressionParser {
         Expr match = parseRightOperand(operand, symbol, Precedence.MEMBERSHIP, position);
         if (match instanceof Expr.Binary binary && tokens.accept("escape")) {
           Expr pattern =
-              new Expr.FunctionCall(
+              Expr.FunctionCall.ofScalar(
                   "like_escape", List.of(binary.right(), parseOperand()), position);
           yield new Expr.Binary(symbol, operand, pattern, position);
         }

@@ -133,7 +133,7 @@ final class QueryParser {
       operands.add(operandParser.get());
     }
     SetOperator operator = SetOperator.valueOf(keyword.toUpperCase(Locale.ROOT));
-    return new Query(new Query.SetOperation(operator, all, operands));
+    return Query.ofBody(new Query.SetOperation(operator, all, operands));
   }
 
   private Query parseTrailingClauses(Query query) {
@@ -196,13 +196,13 @@ final class QueryParser {
       return parseParenthesizedQuery();
     }
     if (tokens.accept("values")) {
-      return new Query(parseValuesList());
+      return Query.ofBody(parseValuesList());
     }
     if (tokens.accept("table")) {
       return createTableQuery(tokens.parseQualifiedName(), List.of());
     }
     tokens.expect("select");
-    return new Query(parseSelect());
+    return Query.ofBody(parseSelect());
   }
 
   /** Returns the query that selects {@code columnNames} of a table, or all columns if empty. */
@@ -216,7 +216,8 @@ final class QueryParser {
       items.add(new SelectItem(new Expr.Star(List.of(), table.position()), null));
     }
     List<FromItem> from = List.of(new FromItem.Named(table, null, null));
-    return new Query(new Query.Select(false, List.of(), items, from, null, null, null, Map.of()));
+    return Query.ofBody(
+        new Query.Select(false, List.of(), items, from, null, null, null, Map.of()));
   }
 
   private Query.ValuesList parseValuesList() {

@@ -107,7 +107,7 @@ final class TypeParser {
       return interval;
     }
     Expr unit = new Expr.Literal(Expr.LiteralKind.STRING, lastField, position);
-    Expr truncated = new Expr.FunctionCall("date_trunc", List.of(unit, interval), position);
+    Expr truncated = Expr.FunctionCall.ofScalar("date_trunc", List.of(unit, interval), position);
     return new Expr.Cast(truncated, type, position);
   }
 

@@ -55,7 +55,7 @@ class DomainExtractorTest {
   void prunesFileWithNanOnlyIfNanFailsThePredicate() {
     Variable column = new Variable(0, "x", Type.DOUBLE);
     Value five = new DoubleValue(5);
-    ColumnStatistics fiveAndNan = new ColumnStatistics(1, five, five, 0, 1);
+    ColumnStatistics fiveAndNan = new ColumnStatistics(1, five, five, 0, 1, null);
     Predicate<ComparisonOperator> keepsFile =
         operator ->
             requireNonNull(

@@ -38,7 +38,8 @@ record FakeStatistics(
                     Value.of(0),
                     Value.of(requireNonNull(distinctCounts.get(column.field().name())) - 1),
                     0,
-                    0))
+                    0,
+                    null))
         .findFirst()
         .orElse(null);
   }

@@ -36,17 +36,6 @@ public record DataFile(
   private static final SecureRandom ID_GENERATOR = new SecureRandom();
 
   /** Describes a file that Wharf wrote. */
-  public DataFile(
-      long id,
-      String objectName,
-      int rowCount,
-      long byteSize,
-      List<Value> partitionValues,
-      List<ColumnStatistics> statistics,
-      List<Integer> indexedFieldIds) {
-    this(id, objectName, rowCount, byteSize, partitionValues, statistics, indexedFieldIds, null);
-  }
-
   public DataFile withoutDistinctSketches() {
     List<ColumnStatistics> bounds =
         statistics.stream().map(column -> column.withDistinctSketch(null)).toList();

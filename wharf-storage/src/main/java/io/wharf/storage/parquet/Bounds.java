@@ -35,7 +35,8 @@ final class Bounds {
       stored = new FlatBytesColumn(padded, new int[1], new int[] {bound.length}, null);
     } else {
       long bits = ByteArrays.getLong(padded, 0);
-      stored = new LongColumn(new long[] {bound.length == Long.BYTES ? bits : (int) bits}, null);
+      stored =
+          LongColumn.ofUnbounded(new long[] {bound.length == Long.BYTES ? bits : (int) bits}, null);
     }
     try {
       Value value = new ValueConverter().convert(format, stored, 1).getValue(0);

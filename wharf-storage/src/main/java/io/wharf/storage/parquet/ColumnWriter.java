@@ -152,7 +152,7 @@ final class ColumnWriter {
     }
     ColumnStatistics statistics =
         new ColumnStatistics(
-            field.id(), summary.minimum(), summary.maximum(), nullCount, summary.nanCount());
+            field.id(), summary.minimum(), summary.maximum(), nullCount, summary.nanCount(), null);
     pages.add(new BufferedPage(page, rowCount, summary.encoding(), statistics));
     pageBytes += page.bytes().length;
     rowCount = 0;
@@ -263,7 +263,7 @@ final class ColumnWriter {
   /** Returns the statistics of all finished chunks. */
   ColumnStatistics getStatistics() {
     return chunkStatistics.isEmpty()
-        ? new ColumnStatistics(field.id(), Value.NULL, Value.NULL, 0, 0)
+        ? new ColumnStatistics(field.id(), Value.NULL, Value.NULL, 0, 0, null)
         : Bounds.unite(field.type(), chunkStatistics);
   }
 

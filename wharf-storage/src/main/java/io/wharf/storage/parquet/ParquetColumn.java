@@ -165,7 +165,8 @@ public final class ParquetColumn {
         reversed ? Value.NULL : lower,
         reversed ? Value.NULL : upper,
         nullable ? Math.max(nullCount, unknown) : 0,
-        getType().getPhysicalType() == PhysicalType.DOUBLE ? Math.max(nanCount, unknown) : 0);
+        getType().getPhysicalType() == PhysicalType.DOUBLE ? Math.max(nanCount, unknown) : 0,
+        null);
   }
 
   private Value decodeBound(byte @Nullable [] bound) {

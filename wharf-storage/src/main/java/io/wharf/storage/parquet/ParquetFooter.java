@@ -247,7 +247,8 @@ public final class ParquetFooter {
             Bounds.truncateMinimum(type, minimum, 0, minimum.length),
             Bounds.truncateMaximum(type, maximum, 0, maximum.length),
             statistics.nullCount(),
-            statistics.nanCount())
+            statistics.nanCount(),
+            null)
         : statistics;
   }
 

@@ -28,7 +28,7 @@ public final class StatisticsUnion {
     parts.add(
         isAllNull || !hasBounds
             ? new ColumnStatistics(
-                fieldId, Value.NULL, Value.NULL, part.nullCount(), part.nanCount())
+                fieldId, Value.NULL, Value.NULL, part.nullCount(), part.nanCount(), null)
             : part);
   }
 
@@ -40,6 +40,7 @@ public final class StatisticsUnion {
         hasBounds ? union.minimum() : Value.NULL,
         hasBounds ? union.maximum() : Value.NULL,
         hasNullCount ? union.nullCount() : ColumnStatistics.UNKNOWN_COUNT,
-        hasNanCount ? union.nanCount() : ColumnStatistics.UNKNOWN_COUNT);
+        hasNanCount ? union.nanCount() : ColumnStatistics.UNKNOWN_COUNT,
+        null);
   }
 }

@@ -103,7 +103,7 @@ final class ValueConverter {
               days * Intervals.MICROSECONDS_PER_DAY
                   + Math.floorDiv(ByteArrays.getLong(data, starts[i]), UNIT_RATIO);
         }
-        yield new LongColumn(lows, null);
+        yield LongColumn.ofUnbounded(lows, null);
       }
       case FROM_LEGACY_INTERVAL -> {
         reserveInt128(count);
@@ -157,7 +157,7 @@ final class ValueConverter {
         throw new ArithmeticException("a decimal value exceeds 64 bits");
       }
     }
-    return new LongColumn(lows, null);
+    return LongColumn.ofUnbounded(lows, null);
   }
 
   private void reserveInt128(int count) {

@@ -57,14 +57,14 @@ final class ValueDecoder {
         for (int i = 0; i < count; i++) {
           values[i] = ByteArrays.getInt(data, start + i * Integer.BYTES);
         }
-        yield new LongColumn(values, null);
+        yield LongColumn.ofUnbounded(values, null);
       }
       case INT64, DOUBLE -> {
         long[] values = reserveLongs(count);
         for (int i = 0; i < count; i++) {
           values[i] = ByteArrays.getLong(data, start + i * Long.BYTES);
         }
-        yield new LongColumn(values, null);
+        yield LongColumn.ofUnbounded(values, null);
       }
       case INT96, FIXED_LEN_BYTE_ARRAY -> {
         reserveRanges(count);
@@ -91,7 +91,7 @@ final class ValueDecoder {
     for (int i = 0; i < count; i++) {
       values[i] = starts[i];
     }
-    return new LongColumn(values, null);
+    return LongColumn.ofUnbounded(values, null);
   }
 
   private LongColumn decodeDeltas(ByteInput input, int count, boolean narrow) {
@@ -102,7 +102,7 @@ final class ValueDecoder {
         values[i] = (values[i] << Integer.SIZE) >> Integer.SIZE;
       }
     }
-    return new LongColumn(values, null);
+    return LongColumn.ofUnbounded(values, null);
   }
 
   private FlatBytesColumn decodeLengthsAndBytes(ByteInput input, int count) {

@@ -15,7 +15,7 @@ final class Vectors {
   /** Returns the same values with {@code nulls} as their flags. */
   static ColumnVector withNulls(ColumnVector values, boolean[] nulls) {
     return switch (values) {
-      case LongColumn column -> new LongColumn(column.values(), nulls);
+      case LongColumn column -> LongColumn.ofUnbounded(column.values(), nulls);
       case DoubleColumn column -> new DoubleColumn(column.values(), nulls);
       case Int128Column column -> new Int128Column(column.high(), column.low(), nulls);
       case DictionaryColumn column ->
@@ -28,7 +28,7 @@ final class Vectors {
   /** Returns one value that is safe to read, to stand under NULLs. */
   static ColumnVector createPlaceholder(Type type) {
     return switch (type.getPhysicalType()) {
-      case LONG -> new LongColumn(new long[1], null);
+      case LONG -> LongColumn.ofUnbounded(new long[1], null);
       case DOUBLE -> new DoubleColumn(new double[1], null);
       case INT128 -> new Int128Column(new long[1], new long[1], null);
       case BYTES -> new FlatBytesColumn(new byte[0], new int[1], new int[1], null);

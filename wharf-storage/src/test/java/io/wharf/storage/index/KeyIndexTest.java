@@ -40,12 +40,13 @@ class KeyIndexTest {
         0,
         List.of(),
         List.of(),
-        fields.stream().map(Field::id).toList());
+        fields.stream().map(Field::id).toList(),
+        null);
   }
 
   private static byte[] build(long[] keys) {
     KeyIndexWriter writer = new KeyIndexWriter(CUSTOMER);
-    writer.append(new Batch(keys.length, new LongColumn(keys, null)));
+    writer.append(new Batch(keys.length, LongColumn.ofUnbounded(keys, null)));
     return Ranges.concatenate(writer.finish());
   }
 

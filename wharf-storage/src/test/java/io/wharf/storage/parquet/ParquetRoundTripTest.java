@@ -100,7 +100,7 @@ class ParquetRoundTripTest {
     writer.append(
         new Batch(
             rowCount,
-            new LongColumn(LongStream.range(0, rowCount).toArray(), null),
+            LongColumn.ofUnbounded(LongStream.range(0, rowCount).toArray(), null),
             new DictionaryColumn(
                 statuses, IntStream.range(0, rowCount).map(row -> row % 3 % 2).toArray(), null)));
     ParquetWriter.WrittenFile file = writer.finish();
@@ -108,7 +108,7 @@ class ParquetRoundTripTest {
     ParquetFooter footer = ParquetFooter.read(input);
 
     assertThat(file.statistics().getFirst())
-        .isEqualTo(new ColumnStatistics(1, Value.of(0), Value.of(rowCount - 1), 0, 0));
+        .isEqualTo(new ColumnStatistics(1, Value.of(0), Value.of(rowCount - 1), 0, 0, null));
     assertThat(footer.getRowGroups())
         .extracting(RowGroup::getFirstRow)
         .containsExactly(0L, 1L << 20);
@@ -155,7 +155,7 @@ class ParquetRoundTripTest {
   void sparseReadsSkipPagesWithoutSelectedRows() {
     long[] values = new SplittableRandom(1).longs(10L * ParquetWriter.PAGE_ROWS).toArray();
     ParquetWriter writer = new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null)));
-    writer.append(new Batch(values.length, new LongColumn(values, null)));
+    writer.append(new Batch(values.length, LongColumn.ofUnbounded(values, null)));
     byte[] content = Ranges.concatenate(writer.finish().parts());
     Arrays.fill(content, content.length / 4, content.length * 3 / 4, (byte) 0);
     RangeReader input = RangeReader.of("test.parquet", content);
@@ -204,6 +204,7 @@ class ParquetRoundTripTest {
 
     assertFailsWith(
         SqlState.NOT_NULL_VIOLATION,
-        () -> writer.append(new Batch(1, new LongColumn(new long[1], new boolean[] {true}))));
+        () ->
+            writer.append(new Batch(1, LongColumn.ofUnbounded(new long[1], new boolean[] {true}))));
   }
 }

@@ -144,7 +144,8 @@ public final class Transaction {
                 read.predicate(),
                 read.objectNames(),
                 false,
-                Map.of()));
+                Map.of(),
+                null));
     overlay = null;
   }
 

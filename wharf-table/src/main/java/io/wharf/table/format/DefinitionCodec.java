@@ -162,7 +162,8 @@ public final class DefinitionCodec {
         read.getPredicate().toByteArray(),
         List.copyOf(read.getObjectNamesList()),
         false,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   private static Stored.Domain encodeDomain(int fieldId, Domain domain) {

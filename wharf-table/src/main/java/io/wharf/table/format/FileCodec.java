@@ -99,7 +99,8 @@ public final class FileCodec {
                             Value.NULL,
                             Value.NULL,
                             ColumnStatistics.UNKNOWN_COUNT,
-                            ColumnStatistics.UNKNOWN_COUNT)
+                            ColumnStatistics.UNKNOWN_COUNT,
+                            null)
                         : column)));
   }
 

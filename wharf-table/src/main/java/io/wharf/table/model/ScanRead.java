@@ -30,24 +30,6 @@ public record ScanRead(
     boolean coveredByDeletes,
     Map<Long, DeletionVector> unchangedPositions,
     @Nullable String uniqueViolation) {
-  public ScanRead(
-      long tableId,
-      int schemaVersion,
-      Map<Integer, Domain> domains,
-      byte[] predicate,
-      List<String> objectNames,
-      boolean coveredByDeletes,
-      Map<Long, DeletionVector> unchangedPositions) {
-    this(
-        tableId,
-        schemaVersion,
-        domains,
-        predicate,
-        objectNames,
-        coveredByDeletes,
-        unchangedPositions,
-        null);
-  }
 
   /** Returns this read as a uniqueness check, which no removed row can invalidate. */
   public ScanRead withUniqueViolation(@Nullable String message) {
@@ -57,7 +39,7 @@ public record ScanRead(
 
   public static ScanRead ofWholeTable(TableDefinition table) {
     return new ScanRead(
-        table.id(), table.schemaVersion(), Map.of(), new byte[0], List.of(), false, Map.of());
+        table.id(), table.schemaVersion(), Map.of(), new byte[0], List.of(), false, Map.of(), null);
   }
 
   public ScanRead withUnchangedPositions(Map<Long, DeletionVector> positions) {

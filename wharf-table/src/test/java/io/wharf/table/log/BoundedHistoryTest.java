@@ -118,7 +118,8 @@ class BoundedHistoryTest {
                         1,
                         List.of(),
                         List.of(),
-                        List.of()))
+                        List.of(),
+                        null))
             .toList();
     node.commitOrThrow(
         node.prepareChanges(

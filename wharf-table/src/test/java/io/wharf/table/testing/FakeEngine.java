@@ -180,7 +180,7 @@ public final class FakeEngine implements PredicateEvaluator {
       var summary = rows.stream().mapToLong(row -> row.getField(fieldId)).summaryStatistics();
       statistics.add(
           new ColumnStatistics(
-              fieldId, Value.of(summary.getMin()), Value.of(summary.getMax()), 0, 0));
+              fieldId, Value.of(summary.getMin()), Value.of(summary.getMax()), 0, 0, null));
     }
     return new DataFile(
         environment.random().nextLong(1, Long.MAX_VALUE),
@@ -189,7 +189,8 @@ public final class FakeEngine implements PredicateEvaluator {
         content.capacity(),
         List.of(),
         statistics,
-        List.of());
+        List.of(),
+        null);
   }
 
   private Change writeRows(

@@ -37,6 +37,6 @@ public record Filter(int fieldId, long low, long high) {
 
   public ScanRead toRead(long tableId, boolean covered, Map<Long, DeletionVector> unchanged) {
     byte[] predicate = ByteBuffer.allocate(20).putInt(fieldId).putLong(low).putLong(high).array();
-    return new ScanRead(tableId, 1, toDomains(), predicate, List.of(), covered, unchanged);
+    return new ScanRead(tableId, 1, toDomains(), predicate, List.of(), covered, unchanged, null);
   }
 }

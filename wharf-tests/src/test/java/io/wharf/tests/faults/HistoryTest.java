@@ -53,7 +53,7 @@ final class HistoryTest {
     run =
         new HistoryRun(
             new Endpoints(List.of(cluster.getUrl(0), cluster.getUrl(1)), Map.of()),
-            new Dataset(1, 20_000, 365),
+            Dataset.ofDefaultCorrections(1, 20_000, 365),
             directory.resolve("generated"),
             DASHBOARD_RATE,
             Optional.of(cluster.getBucketUrl()),

@@ -48,7 +48,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ClusterUnderLoadTest {
-  private static final Dataset DATASET = new Dataset(1, Long.getLong("wharf.rows", 1_200_000), 365);
+  private static final Dataset DATASET =
+      Dataset.ofDefaultCorrections(1, Long.getLong("wharf.rows", 1_200_000), 365);
   private static final int MERGE_RUN_COUNT = Integer.getInteger("wharf.mergeRuns", 1);
   private static final Duration PHASE_DURATION =
       Duration.ofSeconds(Integer.getInteger("wharf.seconds", 0));

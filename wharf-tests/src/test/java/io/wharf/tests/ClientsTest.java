@@ -53,7 +53,7 @@ final class ClientsTest {
             "sales|Order Lines|table|wharf",
             "sales|prices|view|wharf",
             "sales|wharf",
-            "wharf|wharf|UTF8|libc|C|C|||");
+            "wharf|wharf|UTF8|builtin|C|C|C.UTF-8||");
     assertThat(runPsql("SET search_path = sales", "\\d")).contains("sales|prices|view|wharf");
     runPsql("\\d+ sales.*", "\\dt+ sales.*", "\\dn+", "\\df", "\\du", "\\dp sales.*");
     assertThat(

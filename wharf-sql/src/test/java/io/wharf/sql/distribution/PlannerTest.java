@@ -252,7 +252,8 @@ class PlannerTest {
     assertThat(mapAll(plan.reads(), TableRead::coveredByDeletes)).containsExactly(false, true);
     assertThat(
             mapAll(plan.fragments(), fragment -> fragment.destination().getClass().getSimpleName()))
-        .containsExactly("ToExchanges", "ToExchanges", "ToExchanges", "ToMarkers", "ToDataFiles");
+        .containsExactly(
+            "ToExchanges", "ToExchanges", "ToExchanges", "ToPositionDeletes", "ToDataFiles");
   }
 
   @Test

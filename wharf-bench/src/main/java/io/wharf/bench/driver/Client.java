@@ -1,5 +1,6 @@
 package io.wharf.bench.driver;
 
+import java.util.function.Predicate;
 import io.wharf.bench.oracle.Answer;
 import io.wharf.bench.oracle.History;
 import io.wharf.bench.oracle.History.ReadEvent;
@@ -44,6 +45,11 @@ public final class Client {
 
   /** Returns whether the query was answered. */
   public boolean read(Session session, Query query) {
+    return read(session, query, _ -> false);
+  }
+
+  /** An error for which {@code errorHandler} returns true is neither retried nor recorded. */
+  boolean read(Session session, Query query, Predicate<SQLException> errorHandler) {
     long startNanos = System.nanoTime();
     for (int attempt = 0; ; attempt++) {
       try {
@@ -60,7 +66,7 @@ public final class Client {
           return true;
         }
       } catch (SQLException error) {
-        if (!prepareRetry(session, query, error, attempt, startNanos)) {
+        if (errorHandler.test(error) || !prepareRetry(session, query, error, attempt, startNanos)) {
           return false;
         }
       }

@@ -1,5 +1,6 @@
 package io.wharf.bench.driver;
 
+import java.util.stream.LongStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,8 @@ public record LoadProfile(
     Duration duration,
     Optional<Duration> mergeOffset,
     Duration afterMerge) {
+
+  private static final int BURST_RECOVERY_SECONDS = 10;
 
   /** A period with its own dashboard rate, whose latencies are also reported separately. */
   public record Burst(int startSecond, int durationSeconds, double readRate) {
@@ -44,6 +47,12 @@ public record LoadProfile(
       }
     }
     return -1;
+  }
+
+  /** Returns whether {@code second} is in a burst, or in the time allowed to recover from one. */
+  boolean expectsOverload(long second) {
+    return LongStream.rangeClosed(second - BURST_RECOVERY_SECONDS, second)
+        .anyMatch(earlierSecond -> findBurst(earlierSecond) >= 0);
   }
 
   double getReadRate(long second) {

@@ -1,5 +1,8 @@
 package io.wharf.bench.driver;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.sql.SQLException;
 import io.wharf.bench.workload.Dataset.Corrections;
 import io.wharf.bench.workload.MergeOverlap;
 import io.wharf.bench.workload.Query;
@@ -51,6 +54,7 @@ public final class OpenLoopRun {
       new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
   private final LongAdder failedReadCount = new LongAdder();
   private final LongAdder failedWriteCount = new LongAdder();
+  private final Queue<String> unexpectedRefusals = new ConcurrentLinkedQueue<>();
   private long offeredWriteCount;
   private long startNanos;
   private long startEpochMillis;
@@ -182,6 +186,10 @@ public final class OpenLoopRun {
     if (isOverloaded) {
       violations.add("reads fell more than " + MAX_BACKLOG_SECONDS + " s behind their arrivals");
     }
+    if (!unexpectedRefusals.isEmpty()) {
+      violations.add(
+          "%d reads failed with SQLSTATE 53000, the first with %s".formatted(unexpectedRefusals.size(), unexpectedRefusals.peek()));
+    }
     if (timelyCommitCount < (long) (MIN_COMMITTED_FRACTION * (double) offeredWriteCount)) {
       violations.add(
           "writes did not keep their rate: %d of %d committed in time"
@@ -205,13 +213,23 @@ public final class OpenLoopRun {
               if (isOverloaded) {
                 return;
               }
-              if (!client.read(session, query)) {
+              if (!client.read(session, query, error -> recordIfRefusal(error, arrivalNanos))) {
                 failedReadCount.increment();
+                samples.recordFailedRead(arrivalNanos - startNanos, System.nanoTime() - startNanos);
               } else if (arrivalNanos >= startNanos) {
                 samples.recordRead(
                     query.kind(), arrivalNanos - startNanos, System.nanoTime() - startNanos);
               }
             }));
+  }
+
+  /** A refusal for overload invalidates only this run, because {@code capacity} provokes it. */
+  private boolean recordIfRefusal(SQLException error, long arrivalNanos) {
+    boolean isRefusal = "53000".equals(error.getSQLState());
+    if (isRefusal && !profile.expectsOverload(getSecond(arrivalNanos))) {
+      unexpectedRefusals.add(error.toString());
+    }
+    return isRefusal;
   }
 
   private void scheduleWrites(

@@ -62,6 +62,12 @@ final class RunSamples {
     }
   }
 
+  void recordFailedRead(long arrivalNanos, long failureNanos) {
+    if (arrivalNanos >= 0) {
+      recordInSeries("failed_read", arrivalNanos, failureNanos - arrivalNanos);
+    }
+  }
+
   void recordCommit(String name, Write write, long arrivalNanos, long completedNanos) {
     totals.record(name, completedNanos - arrivalNanos);
     recordInSeries("commit", arrivalNanos, completedNanos - arrivalNanos);

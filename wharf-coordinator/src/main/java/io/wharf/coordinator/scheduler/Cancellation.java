@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -13,6 +14,9 @@ public final class Cancellation {
   private volatile long startNanos = System.nanoTime();
   private volatile boolean requested;
   private volatile boolean preempted;
+
+  /** Null unless {@link #fail} was called. */
+  private volatile @Nullable WharfException failure;
 
   /** Creates a cancellation that also fires after {@code timeout}, unless that is zero. */
   public Cancellation(Duration timeout) {
@@ -28,6 +32,11 @@ public final class Cancellation {
     requested = true;
   }
 
+  /** Ends the statement with {@code error} instead of 57014. */
+  public void fail(WharfException error) {
+    failure = error;
+  }
+
   /** While it is set, the statement's current run ends. Unlike a request, it can be cleared. */
   public void setPreempted(boolean preempted) {
     this.preempted = preempted;
@@ -38,6 +47,10 @@ public final class Cancellation {
   }
 
   public void throwIfRequested() {
+    WharfException error = failure;
+    if (error != null) {
+      throw error;
+    }
     if (preempted) {
       throw new WharfException(SqlState.QUERY_CANCELED, "the query lost its admission slot");
     }

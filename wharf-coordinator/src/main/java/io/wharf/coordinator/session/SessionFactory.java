@@ -1,5 +1,9 @@
 package io.wharf.coordinator.session;
 
+import io.wharf.coordinator.workload.LoadShedder;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.catalog.TemporarySchemas;
@@ -35,6 +39,10 @@ public final class SessionFactory {
   private final SessionDirectory directory;
   private final Monitoring monitoring;
   private final SeparatedKeyDetector separatedKeys = new SeparatedKeyDetector();
+  private final LoadingCache<String, LoadShedder> loadSheddersByUser =
+      Caffeine.newBuilder()
+          .expireAfterAccess(Duration.ofDays(1))
+          .build(userName -> new LoadShedder(userName, System::nanoTime));
 
   public SessionFactory(
       CommitService commits,
@@ -70,7 +78,7 @@ public final class SessionFactory {
         new SessionContext(
             key.processId(), user, transactions, new SessionObjects(temporarySchemas), channel);
     SessionAdmission admission =
-        new SessionAdmission(admissionQueue, transactions::holdsReservation);
+        new SessionAdmission(admissionQueue, () -> loadSheddersByUser.get(userName), transactions::holdsReservation);
     Session session =
         new Session(
             context,

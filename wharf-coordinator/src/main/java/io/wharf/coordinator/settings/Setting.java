@@ -69,6 +69,8 @@ public record Setting(
       new Setting("wharf.idempotency_key", "", false, Setting::validateIdempotencyKey);
   public static final Setting REPORT_VERSIONS =
       new Setting("wharf.report_versions", "off", false, Setting::normalizeBoolean);
+  public static final Setting LOAD_SHEDDING =
+      new Setting("wharf.load_shedding", "on", false, Setting::normalizeBoolean);
   public static final Setting RESULT_CACHE =
       new Setting("wharf.result_cache", "on", false, Setting::normalizeBoolean);
 
@@ -92,6 +94,7 @@ public record Setting(
           READ_MODE,
           IDEMPOTENCY_KEY,
           REPORT_VERSIONS,
+          LOAD_SHEDDING,
           RESULT_CACHE,
           PROGRESS_INTERVAL,
           new Setting("application_name", "", true, text -> text),

@@ -80,9 +80,16 @@ public final class StatementLifecycle {
     cancellation = own;
     long startMicroseconds = getStartMicroseconds();
     try {
-      return admitAndRun(
-              () -> bindForExecution(source, parameters, expectedColumns, startMicroseconds),
-              bound -> runOnce(bound, parameters, delivery))
+      Supplier<StatementBinder.Bound> binding =
+          () -> bindForExecution(source, parameters, expectedColumns, startMicroseconds);
+      StatementBinder.Bound first = binding.get();
+      Supplier<Results> execution =
+          () -> admitAndRun(first, binding, bound -> runOnce(bound, parameters, delivery));
+      Results results =
+          isSheddable(first)
+              ? admission.runSheddableQuery(source.computeFingerprint(), own, execution)
+              : execution.get();
+      return results
           .onResume(
               () -> {
                 own.restartTimeout();
@@ -95,8 +102,7 @@ public final class StatementLifecycle {
 
   /** A statement that has waited is bound again, because its snapshot is stale. */
   private Results admitAndRun(
-      Supplier<StatementBinder.Bound> binding, Function<StatementBinder.Bound, Results> body) {
-    StatementBinder.Bound first = binding.get();
+      StatementBinder.Bound first, Supplier<StatementBinder.Bound> binding, Function<StatementBinder.Bound, Results> body) {
     BooleanSupplier isExempt = () -> isAdministrative(first);
     AdmissionQueue.Ticket ticket =
         admission.createTicket(session.user().getRole(), isQuery(first.statement()), cancellation);
@@ -179,6 +185,14 @@ public final class StatementLifecycle {
     return session.transactions().isExplicit()
         ? TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis())
         : session.transactions().getEvaluationContext().transactionMicroseconds();
+  }
+
+  /** A refusal aborts the transaction, so it must not follow a write. */
+  private boolean isSheddable(StatementBinder.Bound bound) {
+    return isQuery(bound.statement())
+        && session.getSettings().isOn(Setting.LOAD_SHEDDING)
+        && !session.transactions().hasWritten()
+        && !isAdministrative(bound);
   }
 
   /** An administrator must be able to find and end an overload, so these are never queued. */

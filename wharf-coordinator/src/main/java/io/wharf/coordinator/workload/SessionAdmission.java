@@ -1,5 +1,6 @@
 package io.wharf.coordinator.workload;
 
+import java.util.function.Supplier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -17,13 +18,25 @@ import java.util.function.BooleanSupplier;
  */
 public final class SessionAdmission {
   private final AdmissionQueue queue;
+  private final Supplier<LoadShedder> loadShedder;
   private final BooleanSupplier holdsReservation;
   private final List<AdmissionQueue.Ticket> tickets = new ArrayList<>();
   private volatile boolean isQueued;
 
-  public SessionAdmission(AdmissionQueue queue, BooleanSupplier holdsReservation) {
+  public SessionAdmission(AdmissionQueue queue, Supplier<LoadShedder> loadShedder, BooleanSupplier holdsReservation) {
     this.queue = queue;
+    this.loadShedder = loadShedder;
     this.holdsReservation = holdsReservation;
+  }
+
+  /** Runs {@code query}, unless the user's {@link LoadShedder} refuses it with 53000. */
+  public <T> T runSheddableQuery(long fingerprint, Cancellation cancellation, Supplier<T> query) {
+    try (LoadShedder.Permit permit = loadShedder.get().requestPermit(fingerprint, cancellation)) {
+      permit.awaitGrant();
+      T result = query.get();
+      permit.recordSuccess();
+      return result;
+    }
   }
 
   /** See {@link AdmissionQueue#createTicket}. */

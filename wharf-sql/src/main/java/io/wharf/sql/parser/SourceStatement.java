@@ -5,6 +5,19 @@ import java.util.function.Consumer;
 
 /** A statement, and the part of a message that it was parsed from. */
 public record SourceStatement(Statement statement, String text) {
+  /** Returns a hash that is equal for texts that differ only in literals or in their number. */
+  public long computeFingerprint() {
+    long hash = 0;
+    TokenStream tokens = new TokenStream(text);
+    while (!tokens.isAt(Token.Kind.END)) {
+      Token token = tokens.next();
+      if (token.isLabel()) {
+        hash = 1_000_003 * hash + token.text().hashCode();
+      }
+    }
+    return hash;
+  }
+
   /** Passes each token's kind and text to {@code visitor}, without white space and comments. */
   public void visitTokens(Consumer<String> visitor) {
     TokenStream tokens = new TokenStream(text);

@@ -1,0 +1,36 @@
+package io.wharf.coordinator.workload;
+
+import java.time.Duration;
+
+/**
+ * The usual latency of the queries with one fingerprint, as a moving geometric mean. Samples are
+ * weighted by time rather than by count, so a burst barely moves it. Not thread-safe.
+ */
+final class LatencyBaseline {
+  private static final double TIME_CONSTANT_NANOS = (double) Duration.ofMinutes(1).toNanos();
+  private static final double MAX_TIME_WEIGHT = 0.125;
+  private static final int TOLERATED_SLOWDOWN = 2;
+
+  private double meanNanos = 1;
+  private long sampleCount;
+  private long lastSampleNanos;
+
+  void addSample(long latencyNanos, long nowNanos) {
+    sampleCount++;
+    double timeWeight =
+        Math.min(MAX_TIME_WEIGHT, (double) (nowNanos - lastSampleNanos) / TIME_CONSTANT_NANOS);
+    double weight = Math.max(1 / (double) sampleCount, timeWeight);
+    meanNanos *= Math.pow((double) Math.max(1, latencyNanos) / meanNanos, weight);
+    lastSampleNanos = nowNanos;
+  }
+
+  /**
+   * Returns the latency above which a query is delayed, and at least {@code minimum}. Before the
+   * first sample, no latency is.
+   */
+  long getThresholdNanos(Duration minimum) {
+    return sampleCount == 0
+        ? Long.MAX_VALUE
+        : Math.max(minimum.toNanos(), (long) (TOLERATED_SLOWDOWN * meanNanos));
+  }
+}

@@ -3,7 +3,11 @@ package io.wharf.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.wharf.error.CancellationScope;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.S3ObjectStore;
 import io.wharf.storage.S3Options;
@@ -116,6 +120,29 @@ final class StoreServerTest {
     assertThat(clients.getLast().list(""))
         .extracting(ObjectStore.ObjectInfo::name)
         .containsExactly("lost");
+  }
+
+  @Test
+  void cancellationEndsTheBackoffOfThrottledCall() throws IOException {
+    URI endpoint = URI.create("http://127.0.0.1:" + servers.getFirst().getPort());
+    try (S3ObjectStore store =
+        new S3ObjectStore("lake", "", StoreServer.getClientOptions(endpoint))) {
+      servers.getFirst().setFaults(new StoreFaults(0, 0, 100, 0, 0, 0));
+      WharfException cancellation =
+          new WharfException(SqlState.QUERY_CANCELED, "task was canceled");
+      Runnable check =
+          () -> {
+            if (store.isThrottled()) {
+              throw cancellation;
+            }
+          };
+
+      Throwable failure =
+          CancellationScope.callWithCheck(
+              check, () -> catchThrowable(() -> store.put("a", List.of(ByteBuffer.allocate(1)))));
+
+      assertThat(failure).isSameAs(cancellation);
+    }
   }
 
   @Test

@@ -146,15 +146,17 @@ public final class S3ObjectStore implements ObjectStore {
                   .key(key)
                   .uploadId(uploadId)
                   .multipartUpload(upload -> upload.parts(completed)));
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       // removeAbandonedWrites aborted the upload.
-      if (hasStatus(e, NOT_FOUND) && attempt < MAX_CONFLICT_ATTEMPTS) {
+      if (e instanceof SdkException reply
+          && hasStatus(reply, NOT_FOUND)
+          && attempt < MAX_CONFLICT_ATTEMPTS) {
         putMultipart(key, parts, attempt + 1);
         return;
       }
       try {
         abortUpload(key, uploadId);
-      } catch (SdkException abortFailure) {
+      } catch (RuntimeException abortFailure) {
         e.addSuppressed(abortFailure);
       }
       throw e;

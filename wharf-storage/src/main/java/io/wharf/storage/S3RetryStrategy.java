@@ -1,7 +1,11 @@
 package io.wharf.storage;
 
+import io.wharf.error.CancellationScope;
+import io.wharf.error.Completions;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.retries.api.AcquireInitialTokenRequest;
@@ -69,9 +73,19 @@ final class S3RetryStrategy implements RetryStrategy {
           "the retry timeout of " + timeout + " has expired", token, request.failure());
     }
     int attempt = token.attempt() + 1;
+    sleepUnlessCanceled(BACKOFF.computeDelay(attempt));
     return RefreshRetryTokenResponse.create(
-        new Token(token.defaultToken(), token.startNanos(), attempt),
-        BACKOFF.computeDelay(attempt));
+        new Token(token.defaultToken(), token.startNanos(), attempt), Duration.ZERO);
+  }
+
+  /** The SDK's own sleep would not notice that the calling task is canceled. */
+  private static void sleepUnlessCanceled(Duration delay) {
+    CancellationScope.throwIfCanceled();
+    boolean _ =
+        Completions.await(
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS),
+            CancellationScope::throwIfCanceled);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.wharf.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.error.CancellationScope;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.rpc.NodeAddress;
@@ -197,7 +198,7 @@ final class RelayingObjectStore extends ForwardingObjectStore {
           lastAnsweredStartNanos = startNanos;
           return reply;
         },
-        Thread::startVirtualThread);
+        CancellationScope::startThread);
   }
 
   private CompletableFuture<StoreReply> callThrough(NodeAddress peer, RelayStoreCall call) {
@@ -231,6 +232,7 @@ final class RelayingObjectStore extends ForwardingObjectStore {
             case RUNNING -> {}
           }
         }
+        CancellationScope.throwIfCanceled();
         if (!isRelayed && isUnresponsive()) {
           isRelayed = true;
           peers.forEach(peer -> routes.add(callThrough(peer, call)));

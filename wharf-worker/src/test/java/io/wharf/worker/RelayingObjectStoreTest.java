@@ -1,7 +1,11 @@
 package io.wharf.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.wharf.error.CancellationScope;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.storage.ForwardingObjectStore;
@@ -17,6 +21,32 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class RelayingObjectStoreTest {
+  @Test
+  void cancellationEndsTheWaitForUnansweredCall() {
+    CompletableFuture<byte[]> reply =
+        new CompletableFuture<byte[]>().completeOnTimeout(new byte[0], 30, TimeUnit.SECONDS);
+    ObjectStore stalledStore =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public byte[] get(String name) {
+            return reply.join();
+          }
+        };
+    WharfException cancellation = new WharfException(SqlState.QUERY_CANCELED, "task was canceled");
+    Runnable check =
+        () -> {
+          throw cancellation;
+        };
+    try (RpcNode rpc = new RpcNode(new NodeAddress("worker", 0), RpcNode.ANY_WAREHOUSE, "", null)) {
+      ObjectStore store = new RelayingObjectStore(stalledStore, rpc, List.of());
+
+      Throwable failure =
+          CancellationScope.callWithCheck(check, () -> catchThrowable(() -> store.get("a")));
+
+      assertThat(failure).isSameAs(cancellation);
+    }
+  }
+
   @Test
   void doesNotRelayThrottledCall() throws IOException {
     ObjectStore throttledStore =

@@ -1,6 +1,5 @@
 package io.wharf.bench.driver;
 
-import java.util.function.Predicate;
 import io.wharf.bench.oracle.Answer;
 import io.wharf.bench.oracle.History;
 import io.wharf.bench.oracle.History.ReadEvent;
@@ -26,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**

@@ -1,9 +1,9 @@
 package io.wharf.bench.driver;
 
-import java.util.stream.LongStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * The arrival rates of one open-loop run, per second. Offsets count from the end of the warm-up.

@@ -1,14 +1,12 @@
 package io.wharf.bench.driver;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.sql.SQLException;
 import io.wharf.bench.workload.Dataset.Corrections;
 import io.wharf.bench.workload.MergeOverlap;
 import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Query.Kind;
 import io.wharf.bench.workload.StatementGenerator;
 import io.wharf.bench.workload.Write;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,7 +14,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -188,7 +188,8 @@ public final class OpenLoopRun {
     }
     if (!unexpectedRefusals.isEmpty()) {
       violations.add(
-          "%d reads failed with SQLSTATE 53000, the first with %s".formatted(unexpectedRefusals.size(), unexpectedRefusals.peek()));
+          "%d reads failed with SQLSTATE 53000, the first with %s"
+              .formatted(unexpectedRefusals.size(), unexpectedRefusals.peek()));
     }
     if (timelyCommitCount < (long) (MIN_COMMITTED_FRACTION * (double) offeredWriteCount)) {
       violations.add(

@@ -1,11 +1,11 @@
 package io.wharf.coordinator.scheduler;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Ends one statement at a client's request or at its timeout. Waits poll it. Thread-safe. */
 public final class Cancellation {

@@ -1,9 +1,7 @@
 package io.wharf.coordinator.session;
 
-import io.wharf.coordinator.workload.LoadShedder;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.time.Duration;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.catalog.TemporarySchemas;
@@ -20,12 +18,14 @@ import io.wharf.coordinator.statement.StatementRunner;
 import io.wharf.coordinator.transaction.SeparatedKeyDetector;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.workload.AdmissionQueue;
+import io.wharf.coordinator.workload.LoadShedder;
 import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.coordinator.workload.SessionAdmission;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.model.Role;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -78,7 +78,8 @@ public final class SessionFactory {
         new SessionContext(
             key.processId(), user, transactions, new SessionObjects(temporarySchemas), channel);
     SessionAdmission admission =
-        new SessionAdmission(admissionQueue, () -> loadSheddersByUser.get(userName), transactions::holdsReservation);
+        new SessionAdmission(
+            admissionQueue, () -> loadSheddersByUser.get(userName), transactions::holdsReservation);
     Session session =
         new Session(
             context,

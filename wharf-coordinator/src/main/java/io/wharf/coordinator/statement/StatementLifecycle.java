@@ -89,12 +89,11 @@ public final class StatementLifecycle {
           isSheddable(first)
               ? admission.runSheddableQuery(source.computeFingerprint(), own, execution)
               : execution.get();
-      return results
-          .onResume(
-              () -> {
-                own.restartTimeout();
-                cancellation = own;
-              });
+      return results.onResume(
+          () -> {
+            own.restartTimeout();
+            cancellation = own;
+          });
     } finally {
       binder.resetReadBarrier();
     }
@@ -102,7 +101,9 @@ public final class StatementLifecycle {
 
   /** A statement that has waited is bound again, because its snapshot is stale. */
   private Results admitAndRun(
-      StatementBinder.Bound first, Supplier<StatementBinder.Bound> binding, Function<StatementBinder.Bound, Results> body) {
+      StatementBinder.Bound first,
+      Supplier<StatementBinder.Bound> binding,
+      Function<StatementBinder.Bound, Results> body) {
     BooleanSupplier isExempt = () -> isAdministrative(first);
     AdmissionQueue.Ticket ticket =
         admission.createTicket(session.user().getRole(), isQuery(first.statement()), cancellation);

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.workload;
 
-import java.util.function.Supplier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -8,6 +7,7 @@ import io.wharf.table.model.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * One session's tickets in the admission queue. Confined to its thread, except for {@link
@@ -23,7 +23,8 @@ public final class SessionAdmission {
   private final List<AdmissionQueue.Ticket> tickets = new ArrayList<>();
   private volatile boolean isQueued;
 
-  public SessionAdmission(AdmissionQueue queue, Supplier<LoadShedder> loadShedder, BooleanSupplier holdsReservation) {
+  public SessionAdmission(
+      AdmissionQueue queue, Supplier<LoadShedder> loadShedder, BooleanSupplier holdsReservation) {
     this.queue = queue;
     this.loadShedder = loadShedder;
     this.holdsReservation = holdsReservation;

@@ -60,7 +60,8 @@ class AdmissionQueueTest {
       assertRefused(waiting::awaitSlot, SqlState.INSUFFICIENT_RESOURCES);
     }
     assertThatThrownBy(() -> enterAndWait(ANALYST)).hasMessageContaining("--queue-timeout");
-    SessionAdmission reserving = new SessionAdmission(queue, () -> new LoadShedder("analyst", clockNanos::get), () -> true);
+    SessionAdmission reserving =
+        new SessionAdmission(queue, () -> new LoadShedder("analyst", clockNanos::get), () -> true);
     Ticket exempt = reserving.createTicket(ANALYST, false, new Cancellation(Duration.ZERO));
     assertThat(reserving.acquireSlot(exempt, () -> false)).isFalse();
     assertThat(exempt.hasSlot()).isTrue();

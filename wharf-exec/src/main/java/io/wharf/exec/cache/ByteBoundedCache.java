@@ -2,10 +2,11 @@ package io.wharf.exec.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.error.CancellationScope;
+import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
@@ -125,12 +126,12 @@ public final class ByteBoundedCache {
     CompletableFuture<Object> ownLoad = new CompletableFuture<>();
     CompletableFuture<Object> otherLoad = runningLoads.putIfAbsent(key, ownLoad);
     if (otherLoad != null) {
-      try {
-        return key.getValueClass().cast(MorselScheduler.callBlocking(otherLoad::join));
-      } catch (CompletionException e) {
-        // The failure may be particular to the other task, such as its cancellation.
-        return loader.get();
-      }
+      CompletableFuture<Boolean> isLoaded = otherLoad.handle((_, failure) -> failure == null);
+      // A failure may be particular to the other task, such as its cancellation.
+      return MorselScheduler.callBlocking(
+              () -> Completions.await(isLoaded, CancellationScope::throwIfCanceled))
+          ? key.getValueClass().cast(otherLoad.join())
+          : loader.get();
     }
     try {
       V value = find(key);
@@ -141,7 +142,7 @@ public final class ByteBoundedCache {
       ownLoad.complete(value);
       return value;
     } catch (RuntimeException | Error e) {
-      ownLoad.completeExceptionally(new CompletionException(e));
+      ownLoad.completeExceptionally(e);
       throw e;
     } finally {
       runningLoads.remove(key, ownLoad);

@@ -1,5 +1,7 @@
 package io.wharf.exec.cache;
 
+import io.wharf.error.CancellationScope;
+import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
@@ -198,7 +200,8 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
       CompletableFuture<Boolean> completion = new CompletableFuture<>();
       CompletableFuture<Boolean> earlier = runningRequests.putIfAbsent(request, completion);
       if (earlier != null
-          && MorselScheduler.callBlocking(earlier::join)
+          && MorselScheduler.callBlocking(
+              () -> Completions.await(earlier, CancellationScope::throwIfCanceled))
           && tryReadDisk(entry, offset, length, target)) {
         return;
       }

@@ -12,6 +12,7 @@ import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import io.wharf.vector.BatchSplitter;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
@@ -180,7 +181,8 @@ public final class SeriesOperator implements Producer {
       }
       runtime.checkpoint();
       Batch inputs = Gatherer.gatherBatch(gatherers, batch, inputRows, 0, values.getRowCount());
-      boolean needsInput = downstream.accept(Batches.appendColumns(inputs, values.getView()));
+      boolean needsInput =
+          BatchSplitter.emitSlices(Batches.appendColumns(inputs, values.getView()), downstream);
       values.reset();
       return needsInput;
     }

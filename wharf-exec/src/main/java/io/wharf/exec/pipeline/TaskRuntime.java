@@ -1,5 +1,6 @@
 package io.wharf.exec.pipeline;
 
+import io.wharf.error.CancellationScope;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.morsel.MorselSource;
@@ -128,7 +129,8 @@ public final class TaskRuntime {
   }
 
   <T> T callAsDriver(Supplier<T> action) {
-    return ScopedValue.where(CURRENT, this).call(action::get);
+    return ScopedValue.where(CURRENT, this)
+        .call(() -> CancellationScope.callWithCheck(context::checkCanceled, action));
   }
 
   boolean isSaturated() {

@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import io.wharf.error.CancellationScope;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ByteRange;
@@ -36,7 +37,7 @@ final class ChunkPrefetch implements RangeReader {
                     .filter(range -> range.getLength() <= MAX_BYTES)
                     .map(range -> startFetch(input, range))
                     .toList(),
-            Thread::startVirtualThread);
+            CancellationScope::startThread);
   }
 
   private static Part startFetch(RangeReader input, ByteRange range) {
@@ -50,7 +51,7 @@ final class ChunkPrefetch implements RangeReader {
           }
           return content;
         };
-    return new Part(range, CompletableFuture.supplyAsync(fetch, Thread::startVirtualThread));
+    return new Part(range, CompletableFuture.supplyAsync(fetch, CancellationScope::startThread));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.wharf.exec.scan;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -122,7 +123,8 @@ public final class KeySetStore {
           for (List<Chunk> group : groups) {
             permits.acquireUninterruptibly();
             reads.add(
-                CompletableFuture.supplyAsync(() -> readChunks(group), Thread::startVirtualThread)
+                CompletableFuture.supplyAsync(
+                        () -> readChunks(group), CancellationScope::startThread)
                     .whenComplete((_, _) -> permits.release()));
           }
           return reads.stream().map(Completions::join).toList();

@@ -1,5 +1,6 @@
 package io.wharf.exec.write;
 
+import io.wharf.error.CancellationScope;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.TableDefinition;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Where and how one task writes objects.
@@ -48,13 +50,15 @@ public record WriteContext(
 
   <T> T callStore(StoreCall<T> action) {
     task.checkCanceled();
-    return MorselScheduler.callBlocking(
+    Supplier<T> call =
         () -> {
           try {
             return action.call();
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
-        });
+        };
+    return CancellationScope.callWithCheck(
+        task::checkCanceled, () -> MorselScheduler.callBlocking(call));
   }
 }

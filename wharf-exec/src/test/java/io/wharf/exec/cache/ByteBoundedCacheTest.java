@@ -33,7 +33,7 @@ final class ByteBoundedCacheTest {
                     new TextKey(1),
                     () -> {
                       second.start();
-                      while (second.isAlive() && second.getState() != Thread.State.WAITING) {
+                      while (second.isAlive() && second.getState() != Thread.State.TIMED_WAITING) {
                         Thread.onSpinWait();
                       }
                       return firstLoader.get();

@@ -152,6 +152,28 @@ class PlanExecutorTest extends OperatorTestBase {
     assertThat(readSeries(expand)).containsExactly(0, 0, 4, 5);
   }
 
+  @Test
+  void seriesDividesRepeatedWideRowByBytes() {
+    Value payload = Value.of("x".repeat(Batch.MAX_STRING_BYTES / 2));
+    List<Expression> row =
+        List.of(
+            PlanFixture.createConstant(1),
+            PlanFixture.createConstant(16),
+            new Expression.Constant(Type.TEXT, payload));
+    List<Variable> columns = row.stream().map(value -> fixture.allocate(value.type())).toList();
+    PlanNode series =
+        new PlanNode.Series(
+            new PlanNode.Values(List.of(row), columns),
+            columns.get(0),
+            columns.get(1),
+            columns.get(0),
+            fixture.allocate(Type.BIGINT),
+            false);
+
+    assertThat(fixture.execute(series)).hasSize(16).allMatch(values -> values.contains(payload));
+    assertThat(fixture.getMaxBatchRowCount()).isEqualTo(2);
+  }
+
   private long[] readSeries(PlanNode root) {
     return fixture.execute(root).stream()
         .mapToLong(row -> ((Value.LongValue) row.getLast()).value())

@@ -45,6 +45,7 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
   private final Path spillDirectory;
   private final AtomicInteger spillFileCount = new AtomicInteger();
   private final AtomicInteger sinkCount = new AtomicInteger();
+  private final AtomicInteger maxBatchRowCount = new AtomicInteger();
   private final AtomicLong checksBeforeCancellation = new AtomicLong(Long.MAX_VALUE);
   private MemoryPool pool = new MemoryPool("statement", AMPLE_BYTES);
   private int taskIndex;
@@ -98,6 +99,10 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
     return spillFileCount.get();
   }
 
+  public int getMaxBatchRowCount() {
+    return maxBatchRowCount.get();
+  }
+
   public int getSinkCount() {
     return sinkCount.get();
   }
@@ -110,6 +115,7 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
     pool = new MemoryPool("statement", memoryBytes);
     spillFileCount.set(0);
     sinkCount.set(0);
+    maxBatchRowCount.set(0);
     List<List<Value>> rows = Collections.synchronizedList(new ArrayList<>());
     AtomicInteger finishedCount = new AtomicInteger();
     Supplier<BatchSink> outputs =
@@ -120,6 +126,7 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
             public boolean accept(Batch batch) {
               assertThat(batch.rowCount()).isBetween(1, Batch.MAX_ROWS);
               assertThat(batch.columns()).hasSameSizeAs(root.outputs());
+              maxBatchRowCount.accumulateAndGet(batch.rowCount(), Math::max);
               rows.addAll(RandomRows.toRows(batch));
               return true;
             }

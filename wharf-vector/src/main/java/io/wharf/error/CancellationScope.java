@@ -1,0 +1,32 @@
+package io.wharf.error;
+
+import java.util.function.Supplier;
+
+/**
+ * Carries a task's cancellation check to the waits below it, such as the backoff of a store call,
+ * whose interfaces know no task. A check throws once its task is canceled, on any thread.
+ */
+public final class CancellationScope {
+  private static final ScopedValue<Runnable> CHECK = ScopedValue.newInstance();
+
+  private CancellationScope() {}
+
+  public static <T> T callWithCheck(Runnable check, Supplier<T> action) {
+    return ScopedValue.where(CHECK, check).call(action::get);
+  }
+
+  /** Does nothing outside a scope. */
+  public static void throwIfCanceled() {
+    getCheck().run();
+  }
+
+  /** Runs {@code action} on a new virtual thread, in the caller's scope. */
+  public static void startThread(Runnable action) {
+    ScopedValue.Carrier carrier = ScopedValue.where(CHECK, getCheck());
+    Thread.startVirtualThread(() -> carrier.run(action));
+  }
+
+  private static Runnable getCheck() {
+    return CHECK.orElse(() -> {});
+  }
+}

@@ -32,3 +32,20 @@ looks exactly like a recurring keyless write beside a correct retry, which it re
 
 A retry that lost the race at the committer was at first not recognized as a repetition, so the rest of its batch ran. The session now checks whether the
 log entry holds its own statement.
+
+## A plain SET behind a pool
+
+The first detector lived in each coordinator's memory, so it missed a retry on another coordinator or after a restart. None of these options was timed.
+
+| Option | Outcome |
+|---|---|
+| Refuse a SET that its transaction does not use | Complete, but it breaks the released form on direct connections |
+| Report "in transaction" after the SET, so that the pool pins the session | Drivers then omit their own BEGIN, and the client's next transaction is not atomic |
+| Send pending keys to the peers | Needs every peer during a failover, and loses the record when all restart |
+| Log the SET, and let the committer compare digests | Chosen. A plain SET costs a commit, so `bench` now sets its key in the write's transaction |
+
+The first version refused any second equal write while a retry was unclaimed, so one abandoned key blocked unrelated recurring statements. The
+earlier write must now have started between two SETs of the key.
+
+One history stays undecidable: session A runs `SET k; X; SET k`, and session B runs `W` after each SET. That is a direct client's retry beside a
+recurring write, or a pooled client whose key was taken by X. Wharf accepts it.

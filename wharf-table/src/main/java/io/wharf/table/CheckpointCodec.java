@@ -57,6 +57,7 @@ public final class CheckpointCodec {
       checkpoint.addResidualCopies(
           ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
     }
+    checkpoint.setKeyAnnouncements(IdempotencyCodec.encodeAnnouncements(snapshot.keyAnnouncements));
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
@@ -98,6 +99,8 @@ public final class CheckpointCodec {
         editor.warehouseWatermark = watermark;
       }
     }
+    editor.keyAnnouncements =
+        IdempotencyCodec.decodeAnnouncements(checkpoint.getKeyAnnouncements());
     editor.idempotencyKeys =
         IdempotencyCodec.decodeKeys(checkpoint.getResultsList(), checkpoint.getTimestampMillis());
     return editor.build();

@@ -82,6 +82,7 @@ public final class ObjectReferences {
           Change.RaiseWatermark _,
           Change.Erase _,
           Change.AdvancePurge _,
+          Change.IdempotencyChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,

@@ -10,6 +10,7 @@ import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.KeyAnnouncements;
 import io.wharf.table.model.Reservation;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ public final class Snapshot {
   final PMap<Long, List<ErasureBatch>> erasures;
   final ResidualCopies residualCopies;
   final IdempotencyKeys idempotencyKeys;
+  final KeyAnnouncements keyAnnouncements;
 
   /** Returns the state before entry 0. */
   public static Snapshot createEmpty(UUID warehouseId) {
@@ -61,6 +63,7 @@ public final class Snapshot {
     erasures = TreePMap.empty();
     residualCopies = ResidualCopies.EMPTY;
     idempotencyKeys = IdempotencyKeys.EMPTY;
+    keyAnnouncements = KeyAnnouncements.EMPTY;
   }
 
   Snapshot(SnapshotEditor editor) {
@@ -78,6 +81,7 @@ public final class Snapshot {
     erasures = editor.erasures;
     residualCopies = editor.residualCopies;
     idempotencyKeys = editor.idempotencyKeys;
+    keyAnnouncements = editor.keyAnnouncements;
   }
 
   public UUID getWarehouseId() {
@@ -133,6 +137,10 @@ public final class Snapshot {
   /** Returns null if there is no such view. */
   public @Nullable ViewDefinition findView(String schemaName, String name) {
     return namespace.views().get(new RelationNames.RelationName(schemaName, name));
+  }
+
+  public KeyAnnouncements getKeyAnnouncements() {
+    return keyAnnouncements;
   }
 
   public IdempotencyKeys getIdempotencyKeys() {

@@ -18,6 +18,7 @@ import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.KeyAnnouncements;
 import io.wharf.table.model.PositionDeleteDigest;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.Securable;
@@ -50,6 +51,7 @@ public final class SnapshotEditor {
   PMap<Long, List<ErasureBatch>> erasures;
   ResidualCopies residualCopies;
   IdempotencyKeys idempotencyKeys;
+  KeyAnnouncements keyAnnouncements;
 
   /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
   public SnapshotEditor(Snapshot base) {
@@ -67,6 +69,7 @@ public final class SnapshotEditor {
     erasures = base.erasures;
     residualCopies = base.residualCopies;
     idempotencyKeys = base.idempotencyKeys;
+    keyAnnouncements = base.keyAnnouncements;
   }
 
   /** Starts the entry after that of {@code previous}. */
@@ -97,6 +100,7 @@ public final class SnapshotEditor {
     }
     release(summary.id());
     if (summary.idempotencyKey() != null) {
+      keyAnnouncements = keyAnnouncements.commitKey(summary.idempotencyKey().name());
       CommitOutcome.Committed result =
           new CommitOutcome.Committed(sequence, position, summary.commandTag(), summary.rowCount());
       idempotencyKeys =
@@ -167,6 +171,9 @@ public final class SnapshotEditor {
         }
       }
       case Change.AdvancePurge step -> advancePurge(step);
+      case Change.IdempotencyChange step ->
+          keyAnnouncements =
+              keyAnnouncements.applyChange(step, idempotencyKeys, sequence, timestampMillis);
       case Change.AddResidualCopies added -> residualCopies = residualCopies.addCopies(added);
       case Change.RemoveResidualCopies removed -> removeResidualCopies(removed);
       case Change.Truncate(long tableId) -> {
@@ -429,5 +436,6 @@ public final class SnapshotEditor {
       }
     }
     idempotencyKeys = idempotencyKeys.removeExpired(timestampMillis);
+    keyAnnouncements = keyAnnouncements.removeExpired(timestampMillis);
   }
 }

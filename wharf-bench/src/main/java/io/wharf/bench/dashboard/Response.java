@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * The result of a request.
@@ -27,15 +26,17 @@ public record Response(
   static Response executeRequest(Session session, Request request) throws SQLException {
     boolean isRead = request.kind().isRead();
     boolean reportsOrder = session.dialect.reportsOrder();
-    if (reportsOrder && !isRead) {
-      OrderReports.setKey(session, UUID.randomUUID());
-    }
+
     try (Statement statement = session.getConnection().createStatement()) {
       long sentNanos = System.nanoTime();
       List<List<Object>> rows =
           isRead
               ? Rows.read(statement, request.sql())
-              : List.of(List.of(statement.executeLargeUpdate(request.sql())));
+              : List.of(
+                  List.of(
+                      reportsOrder
+                          ? OrderReports.executeKeyedWrite(statement, request.sql())
+                          : statement.executeLargeUpdate(request.sql())));
       long completedNanos = System.nanoTime();
       Optional<LogPosition> position =
           reportsOrder

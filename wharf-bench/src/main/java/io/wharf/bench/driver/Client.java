@@ -81,12 +81,12 @@ public final class Client {
       OptionalLong sentNanos = OptionalLong.empty();
       try {
         session.closeIfBroken(connectionErrorCount.sum());
-        PreparedStatement statement = session.bind(write.getSql(), write.getParameters());
-        if (session.dialect.reportsOrder()) {
-          OrderReports.setKey(session, key);
-        }
+        PreparedStatement statement =
+            session.dialect.reportsOrder()
+                ? OrderReports.bindKeyedWrite(session, key, write)
+                : session.bind(write.getSql(), write.getParameters());
         sentNanos = OptionalLong.of(System.nanoTime());
-        long rowCount = executeWrite(statement);
+        long rowCount = executeWrite(statement, session.dialect.reportsOrder());
         long completedNanos = System.nanoTime();
         Optional<LogPosition> position =
             session.dialect.reportsOrder()
@@ -154,10 +154,10 @@ public final class Client {
     return List.copyOf(failures);
   }
 
-  private long executeWrite(PreparedStatement statement) throws SQLException {
+  private long executeWrite(PreparedStatement statement, boolean hasKey) throws SQLException {
     maxInFlightWriteCount.accumulate(inFlightWriteCount.incrementAndGet());
     try {
-      return statement.executeLargeUpdate();
+      return hasKey ? OrderReports.executeKeyedWrite(statement) : statement.executeLargeUpdate();
     } finally {
       inFlightWriteCount.decrementAndGet();
     }

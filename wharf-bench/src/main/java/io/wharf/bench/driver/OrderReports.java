@@ -2,15 +2,20 @@ package io.wharf.bench.driver;
 
 import io.wharf.bench.oracle.History.WriteEvent;
 import io.wharf.bench.oracle.LogPosition;
+import io.wharf.bench.workload.Write;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The notices and statements by which Wharf reports each statement's position in its log. */
 public final class OrderReports {
@@ -23,11 +28,34 @@ public final class OrderReports {
     statement.execute("SET wharf.report_versions = on");
   }
 
-  /** Gives the session's next write the idempotency key {@code key}. */
-  public static void setKey(Session session, UUID key) throws SQLException {
-    try (Statement statement = session.getConnection().createStatement()) {
-      statement.execute("SET wharf.idempotency_key = '%s'".formatted(key));
-    }
+  /**
+   * Binds a write that sets the idempotency key {@code key} in its own transaction, which takes no
+   * further commit or round trip. {@link #executeKeyedWrite} runs it.
+   */
+  static PreparedStatement bindKeyedWrite(Session session, UUID key, Write write)
+      throws SQLException {
+    List<@Nullable Object> parameters = new ArrayList<>(write.getParameters());
+    parameters.addFirst(key.toString());
+    return session.bind(
+        "SELECT set_config('wharf.idempotency_key', ?, true); " + write.getSql(), parameters);
+  }
+
+  /** Returns the write's row count. */
+  static long executeKeyedWrite(PreparedStatement statement) throws SQLException {
+    statement.execute();
+    return getSecondRowCount(statement);
+  }
+
+  /** Runs {@code sql} with a new idempotency key, and returns its row count. */
+  public static long executeKeyedWrite(Statement statement, String sql) throws SQLException {
+    statement.execute(
+        "SET LOCAL wharf.idempotency_key = '%s'; %s".formatted(UUID.randomUUID(), sql));
+    return getSecondRowCount(statement);
+  }
+
+  private static long getSecondRowCount(Statement statement) throws SQLException {
+    statement.getMoreResults();
+    return statement.getLargeUpdateCount();
   }
 
   public static LogPosition getSnapshot(Statement statement) throws SQLException {

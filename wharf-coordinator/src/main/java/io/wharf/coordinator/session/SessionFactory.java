@@ -15,7 +15,6 @@ import io.wharf.coordinator.statement.SessionContext;
 import io.wharf.coordinator.statement.SessionObjects;
 import io.wharf.coordinator.statement.StatementLifecycle;
 import io.wharf.coordinator.statement.StatementRunner;
-import io.wharf.coordinator.transaction.SeparatedKeyDetector;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.LoadShedder;
@@ -38,7 +37,6 @@ public final class SessionFactory {
   private final AdmissionQueue admissionQueue;
   private final SessionDirectory directory;
   private final Monitoring monitoring;
-  private final SeparatedKeyDetector separatedKeys = new SeparatedKeyDetector();
   private final LoadingCache<String, LoadShedder> loadSheddersByUser =
       Caffeine.newBuilder()
           .expireAfterAccess(Duration.ofDays(1))
@@ -68,11 +66,7 @@ public final class SessionFactory {
     SessionUser user = new SessionUser(commits, userName);
     TransactionController transactions =
         new TransactionController(
-            commits,
-            separatedKeys,
-            channel,
-            user,
-            createSettings(user.getRole(), startupParameters));
+            commits, channel, user, createSettings(user.getRole(), startupParameters));
     SessionDirectory.Key key = directory.createKey();
     SessionContext context =
         new SessionContext(

@@ -2,7 +2,6 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
-import io.wharf.coordinator.transaction.DigestBuilder;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
 import io.wharf.exec.copy.RejectedRow;
@@ -12,6 +11,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.HiveLayout;
+import io.wharf.table.model.DigestBuilder;
 import io.wharf.worker.LocalInputs;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,7 +2,6 @@ package io.wharf.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.coordinator.transaction.DigestBuilder;
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.Command;
@@ -10,6 +9,7 @@ import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
+import io.wharf.table.model.DigestBuilder;
 import io.wharf.text.TextCodec;
 import java.time.ZoneOffset;
 import java.util.List;

@@ -60,7 +60,7 @@ public final class TransactionController {
   private final CommitService commits;
   private final ClientChannel channel;
   private final TransactionCommitter committer;
-  private final SeparatedKeyDetector separatedKeys;
+  private final KeyAnnouncer keyAnnouncer;
   private final SessionUser user;
   private final List<Savepoint> savepoints = new ArrayList<>();
 
@@ -95,15 +95,13 @@ public final class TransactionController {
   /** Null unless the last transaction was found committed in autocommit mode. */
   private @Nullable RepeatedBatch repeatedBatch;
 
-  private boolean hasPendingKey;
+  /** Whether the transaction has set the idempotency key for the session. */
+  private boolean hasSetSessionKey;
 
   public TransactionController(
-      CommitService commits,
-      SeparatedKeyDetector separatedKeys,
-      ClientChannel channel,
-      SessionUser user,
-      Settings startupSettings) {
-    this.separatedKeys = separatedKeys;
+      CommitService commits, ClientChannel channel, SessionUser user, Settings startupSettings) {
+
+    this.keyAnnouncer = new KeyAnnouncer(commits);
     this.commits = commits;
     this.committer = new TransactionCommitter(commits, channel);
     this.channel = channel;
@@ -123,13 +121,15 @@ public final class TransactionController {
     if (setting.equals(Setting.ROLE) && value != null) {
       user.checkRoleSetting(value);
     }
+    if (setting.equals(Setting.IDEMPOTENCY_KEY) && (value == null || value.isEmpty())) {
+      keyAnnouncer.releaseKey(getCurrentKeyName());
+    }
     updateSettings(previous -> previous.with(setting, value, local));
     if (setting.equals(Setting.IDEMPOTENCY_KEY)) {
       isKeyInDoubt &= local;
       endBatch();
-      if (!getCurrentKeyName().isEmpty()) {
-        separatedKeys.recordSet(getCurrentKeyName());
-      }
+      hasSetSessionKey |= !local;
+      keyAnnouncer.endScript();
     }
   }
 
@@ -186,7 +186,7 @@ public final class TransactionController {
   /** Begins a transaction, unless one is open. */
   public void beginImplicit() {
     if (initialState == null) {
-      removePendingKey();
+
       initialState = captureState();
       startMicroseconds = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
       updateSettings(SessionSettings::beginTransaction);
@@ -261,6 +261,9 @@ public final class TransactionController {
       return null;
     }
     lastOperation = write.operation();
+    if (keyState.digest().durableCount() == 1) {
+      keyAnnouncer.beginWrite(keyName);
+    }
     IdempotencyKeys.Entry repeated = keyState.repeated();
     if (repeated != null) {
       return new WriteResult(repeated.result().commandTag(), repeated.result().rowCount());
@@ -282,9 +285,7 @@ public final class TransactionController {
               + " transaction: turn autocommit off, or RESET wharf.idempotency_key to write without a key");
     }
     endBatch();
-    if (keyState.digest().durableCount() == 1) {
-      separatedKeys.checkWrite(user.getRole().name(), keyName, keyState.digest(), committedKeys);
-    }
+
     return null;
   }
 
@@ -315,6 +316,10 @@ public final class TransactionController {
         throw new IllegalStateException(
             "a statement recorded changes, but returned no WriteResult");
       }
+      String sessionKey = settings.session().get(Setting.IDEMPOTENCY_KEY);
+      if (hasSetSessionKey && !sessionKey.isEmpty()) {
+        keyAnnouncer.announceKey(IdempotencyKey.qualifyName(user.getRole(), sessionKey));
+      }
     } catch (RuntimeException e) {
       rollBack();
       throw e;
@@ -334,7 +339,6 @@ public final class TransactionController {
   /** Rolls back, and ends the session. */
   public void close() {
     rollBack();
-    removePendingKey();
   }
 
   /** Handles an error of the current statement. */
@@ -391,12 +395,24 @@ public final class TransactionController {
     if (key == null && !hasChanges()) {
       return;
     }
+    Change declaration =
+        keyState.digest().durableCount() == 0
+            ? null
+            : keyAnnouncer.declareWrite(
+                user.getRole(), key == null ? "" : key.name(), keyState.digest());
+    if (declaration != null) {
+      getTransaction().record(List.of(), List.of(declaration));
+    }
     CommitRequest request = getTransaction().toRequest(write.commandTag(), write.rowCount(), key);
     boolean wasRepeated =
         trackConflict(
             () -> committer.commit(request, keyState.repeated(), getSettings(), cancellation));
     if (key != null && key.name().equals(getCurrentKeyName())) {
-      changeSetting(Setting.IDEMPOTENCY_KEY, "", false);
+      updateSettings(previous -> previous.with(Setting.IDEMPOTENCY_KEY, "", false));
+      isKeyInDoubt = false;
+    }
+    if (key != null && !isExplicit()) {
+      keyAnnouncer.beginScript(key.name(), wasRepeated);
     }
     if (wasRepeated && !isExplicit()) {
       repeatedBatch = new RepeatedBatch(lastOperation, channel.markReceivedMessages());
@@ -445,17 +461,7 @@ public final class TransactionController {
     savepoints.clear();
     updateSettings(SessionSettings::endTransaction);
     status = TransactionStatus.IDLE;
-    hasPendingKey = !getSettings().get(Setting.IDEMPOTENCY_KEY).isEmpty();
-    if (hasPendingKey) {
-      separatedKeys.addPendingKey(this, user.getRole().name(), getCurrentKeyName());
-    }
-  }
-
-  private void removePendingKey() {
-    if (hasPendingKey) {
-      separatedKeys.removePendingKey(this);
-      hasPendingKey = false;
-    }
+    hasSetSessionKey = false;
   }
 
   private void requireExplicit(String commandName) {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.transaction;
 
+import io.wharf.table.model.DigestBuilder;
 import io.wharf.table.model.IdempotencyKey;
 
 /**

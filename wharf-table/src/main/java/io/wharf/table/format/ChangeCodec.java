@@ -77,6 +77,8 @@ public final class ChangeCodec {
                       .setTableId(erase.tableId())
                       .setKeyCount(erase.keyCount()));
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
+          case Change.IdempotencyChange step ->
+              stored.setIdempotency(IdempotencyCodec.encodeChange(step));
           case Change.AddResidualCopies added ->
               stored.setAddResidualCopies(
                   ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
@@ -148,6 +150,7 @@ public final class ChangeCodec {
       case ERASE ->
           new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
       case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
+      case IDEMPOTENCY -> IdempotencyCodec.decodeChange(stored.getIdempotency());
       case ADD_RESIDUAL_COPIES -> ErasureCodec.decodeAddedCopies(stored.getAddResidualCopies());
       case REMOVE_RESIDUAL_COPIES ->
           ErasureCodec.decodeRemovedCopies(stored.getRemoveResidualCopies());

@@ -23,8 +23,19 @@ public record IdempotencyKey(String name, String digest, boolean aborted) {
     return getOwnerPrefix().equals(qualifyName(role, ""));
   }
 
+  /**
+   * Returns whether the key was committed by writes whose chained digest is {@code writesDigest}.
+   */
+  boolean coversWrites(String writesDigest) {
+    return digest.endsWith(DigestBuilder.computeDigest(name, writesDigest));
+  }
+
   String getOwnerPrefix() {
-    Matcher prefix = OWNER_PREFIX.matcher(name);
+    return getOwnerPrefix(name);
+  }
+
+  static String getOwnerPrefix(String keyName) {
+    Matcher prefix = OWNER_PREFIX.matcher(keyName);
     return prefix.lookingAt() ? prefix.group() : "";
   }
 

@@ -219,10 +219,9 @@ class IdempotencyTest extends InProcessClusterTest {
 
   @Test
   void refusesRemainderOfBatchWhoseRetryOverlapsTheFirstCommit() {
-    first.execute(setKey());
     second.execute(setKey());
     Pause pause = cluster.pauseNextCall(StoreCall::appendsToLog);
-    CompletableFuture<String> firstRun = first.startExecution(INSERT);
+    CompletableFuture<String> firstRun = first.startExecution(setKey() + "; " + INSERT);
     pause.awaitCall();
     CompletableFuture<String> retry = second.startExecution(INSERT);
     SqlClient observer = cluster.connect(1);
@@ -251,14 +250,52 @@ class IdempotencyTest extends InProcessClusterTest {
   /** Each argument tells whether a pool sends that run's write to the session of its SET. */
   @ParameterizedTest
   @CsvSource({"true, false", "false, true", "false, false"})
-  void refusesRetryIfPoolSeparatedKeyFromWrite(boolean isFirstRunKeyed, boolean isRetryKeyed) {
-    SqlClient pooled = connect(0);
+  void refusesRetryIfPoolSeparatedKeyFromWrite(boolean isFirstRunKeyed, boolean isRetryKeyed)
+      throws IOException {
     first.execute(setKey());
-    (isFirstRunKeyed ? first : pooled).execute(INCREMENT);
-    first.execute(setKey());
-    assertThat((isRetryKeyed ? first : pooled).tryExecute(INCREMENT)).isEqualTo("55000");
-    pooled.execute(INSERT);
+    (isFirstRunKeyed ? first : connect(1)).execute(INCREMENT);
+    connect(0).execute("VACUUM RETAIN '0 seconds'");
+    cluster.restartCoordinators();
+    first = connect(0);
+    second = connect(1);
+    second.execute(setKey());
+
+    assertThat((isRetryKeyed ? second : first).tryExecute(INCREMENT)).isEqualTo("55000");
+    second.execute(setKey());
+    assertThat((isRetryKeyed ? second : first).tryExecute(INCREMENT)).isEqualTo("55000");
+    first.execute(INSERT);
     assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void refusesRetryIfPoolDiscardsTheKey() {
+    first.execute(setKey(), "DISCARD ALL");
+    second.execute(INCREMENT);
+    first.execute(setKey(), "DISCARD ALL");
+
+    assertThat(second.tryExecute(INCREMENT)).isEqualTo("55000");
+  }
+
+  @Test
+  void refusesSeparatedFirstRunThatCommitsAfterItsRetry() {
+    first.execute(setKey());
+    second.execute("BEGIN", INSERT);
+    first.execute(setKey(), INSERT);
+
+    assertThat(second.tryExecute("COMMIT")).isEqualTo("55000");
+    assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void resentScriptAppliesOnlyTheWritesThatItsFirstRunDidNotReach() {
+    first.execute(setKey(), INSERT, "SELECT 1", INCREMENT);
+    second.execute(setKey(), INSERT, "SELECT 1");
+
+    assertThat(second.tryExecute(INCREMENT)).isEqualTo("55000");
+    second.execute("DELETE FROM t WHERE id = 2");
+    assertThat(second.query(ROWS)).isEqualTo("1 1, 3 0, 4 0");
+    second.execute("RESET wharf.idempotency_key", INCREMENT);
+    assertDurableResult(ROWS, "1 2, 3 0, 4 0");
   }
 
   @Test

@@ -1,4 +1,4 @@
-package io.wharf.coordinator.transaction;
+package io.wharf.table.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,7 +24,7 @@ public final class DigestBuilder {
     }
   }
 
-  static String computeDigest(String... parts) {
+  public static String computeDigest(String... parts) {
     DigestBuilder builder = new DigestBuilder();
     List.of(parts).forEach(builder::addText);
     return builder.build();

@@ -92,7 +92,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             readPredicates);
     Compactor compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(configuration.coordinators(), node, membership, commits);
-    this.rollups = new RollupCache(commits, scheduler, monitoring.metrics());
+    this.rollups = RollupCache.start(commits, scheduler, node.rpc(), monitoring.metrics());
     this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.storeReader());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
@@ -119,7 +119,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
         new StatementExecutor(scheduler, fileFinder, readPredicates, systemTables);
     KeyConstraints keyConstraints = new KeyConstraints(executor);
     ModificationRunner modifications =
-        new ModificationRunner(executor, keyConstraints, scheduler, node.externalFiles());
+        new ModificationRunner(executor, keyConstraints, scheduler, rollups, node.externalFiles());
     AdoptionService adoptions =
         new AdoptionService(
             scheduler,

@@ -43,7 +43,14 @@ class ArchitectureTest {
   /** The {@link ManagedCache} that owns each of them invalidates it. */
   private static final Set<String> OWNED_CACHES =
       Set.of(
-          "ByteBoundedCache", "ChunkedKeys", "DiskCache", "FileBundler", "LogStore", "RollupStore");
+          "ByteBoundedCache",
+          "ChunkedKeys",
+          "DiskCache",
+          "FileBundler",
+          "HotRollups",
+          "LogStore",
+          "PreparedChanges",
+          "RollupStore");
 
   /** They end with a task, expire on a timer within seconds, or follow the purges in the log. */
   private static final Set<String> SELF_INVALIDATING_CACHES =

@@ -157,6 +157,9 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       case ScanVersion.Difference difference ->
           selections.computeIfAbsent(
               new Selection(tableId, difference), _ -> subtractRows(tableId, difference));
+      case ScanVersion.Deleted _ ->
+          throw new IllegalArgumentException(
+              "no statement scans the deleted rows of table " + tableId);
     };
   }
 

@@ -35,7 +35,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -287,13 +286,19 @@ public final class CommitService implements ManagedCache, AutoCloseable {
 
   /** Returns whether this node should run maintenance. Briefly, two nodes may both think so. */
   public boolean isCommitter() {
+    return listResponsiveCoordinators().indexOf(runtime.transport().getAddress()) == 0;
+  }
+
+  /** Returns the listed coordinators that respond, beginning with the one that runs maintenance. */
+  public List<NodeAddress> listResponsiveCoordinators() {
     Snapshot known = log.getLatest();
     Predicate<String> isAlive =
         node -> known.getCoordinators().active().contains(node) && follower.isResponsive(node);
     return Stream.concat(Stream.of(known.getCommitter()), known.getCoordinators().active().stream())
         .filter(isAlive)
-        .findFirst()
-        .equals(Optional.of(follower.getAddress()));
+        .distinct()
+        .map(NodeAddress::parse)
+        .toList();
   }
 
   /**

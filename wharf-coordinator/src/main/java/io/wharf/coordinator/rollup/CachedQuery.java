@@ -22,14 +22,17 @@ import java.util.stream.IntStream;
 /** The plan of a query in which cached states replace fragments. Confined to the query's thread. */
 public final class CachedQuery {
   private final RollupStore store;
+  private final HotRollups hotRollups;
   private final PlanInputs inputs;
   private final List<Fragment> fragments;
   private final Map<String, BatchSource> sourcesByName = new HashMap<>();
   private final Map<Integer, RollupLookup.Counts> countsByFragmentId = new HashMap<>();
   private final List<RollupSelection> candidates = new ArrayList<>();
 
-  CachedQuery(RollupStore store, List<Fragment> fragments, PlanInputs inputs) {
+  CachedQuery(
+      RollupStore store, HotRollups hotRollups, List<Fragment> fragments, PlanInputs inputs) {
     this.store = store;
+    this.hotRollups = hotRollups;
     this.inputs = inputs;
     this.fragments = new ArrayList<>(fragments);
   }
@@ -45,7 +48,7 @@ public final class CachedQuery {
         executor.apply(fragments, PlanInputs.ofFiles(inputs.fileLister(), localInputs, null));
     for (RollupSelection candidate : candidates) {
       candidate.offerKeys(
-          store, execution.summarizeExchangeBytes(candidate.plan().exchange().id()));
+          store, hotRollups, execution.summarizeExchangeBytes(candidate.getExchange().id()));
     }
     return execution;
   }
@@ -66,14 +69,14 @@ public final class CachedQuery {
     candidates.add(selection);
   }
 
-  /** Feeds {@code output} to the consumer of {@code plan}, without an exchange if possible. */
-  void replaceFragment(RollupPlan plan, BatchSource output, RollupLookup.Counts counts) {
-    Fragment fragment = plan.fragment();
+  /** Feeds {@code output} to the consumer of {@code selection}, without an exchange if possible. */
+  void replaceFragment(RollupSelection selection, BatchSource output, RollupLookup.Counts counts) {
+    Fragment fragment = selection.fragment();
     String name = "rollup " + fragment.id();
     sourcesByName.put(name, output);
     countsByFragmentId.put(fragment.id(), counts);
     int index = Lists.mapAll(fragments, Fragment::id).indexOf(fragment.id());
-    int consumerIndex = findInlinableConsumer(plan);
+    int consumerIndex = findInlinableConsumer(selection);
     if (consumerIndex < 0) {
       fragments.set(index, moveToCoordinator(fragment, createInput(name, fragment.root())));
     } else {
@@ -83,11 +86,13 @@ public final class CachedQuery {
     }
   }
 
-  /** Returns the index of the fragment whose only leaf is the output of {@code plan}, or -1. */
-  private int findInlinableConsumer(RollupPlan plan) {
-    Exchange exchange = plan.exchange();
+  /**
+   * Returns the index of the fragment whose only leaf is the output of {@code selection}, or -1.
+   */
+  private int findInlinableConsumer(RollupSelection selection) {
+    Exchange exchange = selection.getExchange();
     if (!exchange.filter().equals(Expression.TRUE)
-        || !exchange.columns().equals(plan.aggregate().outputs())) {
+        || !exchange.columns().equals(selection.plan().aggregate().outputs())) {
       return -1;
     }
     for (int index = 0; index < fragments.size(); index++) {

@@ -1,21 +1,22 @@
 package io.wharf.coordinator.rollup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches the rows of changes in the background, and bounds the heap of those that are kept. A
- * change that exceeds a budget is discarded, which only makes queries scan its partition.
- * Thread-safe.
+ * Fetches in the background the changed rows that no write has shared, and bounds the heap of all
+ * changes. A change that exceeds a budget is discarded, which only makes queries scan its
+ * partition. Thread-safe.
  */
 final class ChangeFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeFetcher.class);
@@ -50,6 +51,7 @@ final class ChangeFetcher {
     int runningCount;
   }
 
+  private final RollupRuntime runtime;
   private final ChangeScanner scanner;
   private final long maxRetainedBytes;
   private final LongAdder discardedCount = new LongAdder();
@@ -71,16 +73,18 @@ final class ChangeFetcher {
   private double availableFileCount = FILES_PER_SECOND * BURST_SECONDS;
 
   @GuardedBy("this")
-  private long refillNanos = System.nanoTime();
+  private long refillNanos;
 
-  ChangeFetcher(ChangeScanner scanner, long maxRetainedBytes) {
-    this.scanner = scanner;
+  ChangeFetcher(RollupRuntime runtime, long maxRetainedBytes) {
+    this.runtime = runtime;
+    this.scanner = new ChangeScanner(runtime);
+    this.refillNanos = runtime.clock().getNanos();
     this.maxRetainedBytes = maxRetainedBytes;
   }
 
   /** Queues or discards each of {@code requests}, those of recently used partitions first. */
   synchronized void submit(List<Request> requests) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = runtime.clock().getNanos();
     availableFileCount =
         Math.min(
             FILES_PER_SECOND * BURST_SECONDS,
@@ -114,6 +118,10 @@ final class ChangeFetcher {
     return discardedCount.sum();
   }
 
+  long getFetchedFileCount() {
+    return scanner.getScannedFileCount();
+  }
+
   synchronized void releaseClosedTables() {
     retained.removeIf(fetched -> fetched.table().isClosed());
     retainedBytes = retained.stream().mapToLong(Fetched::retainedBytes).sum();
@@ -125,7 +133,7 @@ final class ChangeFetcher {
       TrackedTable table = queue.requests.getFirst().change().partition.table;
       List<Request> requests = new ArrayList<>();
       int fileCount = 0;
-      int rowCount = 0;
+      long rowCount = 0;
       while (fileCount < FILES_PER_FETCH
           && rowCount < ROWS_PER_FETCH
           && !queue.requests.isEmpty()
@@ -136,27 +144,23 @@ final class ChangeFetcher {
         rowCount += request.change().rowCount;
       }
       queue.runningCount++;
-      Thread.startVirtualThread(() -> fetchRows(queue, table, requests));
+      runtime.executor().execute(() -> fetchRows(queue, table, requests));
     }
   }
 
   private void fetchRows(FetchQueue queue, TrackedTable table, List<Request> requests) {
     try {
       if (!table.isClosed()) {
-        long bytes = scanner.readChanges(table, requests);
-        retainRows(
-            new Fetched(
-                table,
-                requests.stream().map(Request::change).toList(),
-                bytes + (long) PartitionChange.OVERHEAD_BYTES * requests.size()));
+
+        List<PartitionChange.Rows> results =
+            scanner.readChanges(table, Lists.mapAll(requests, Request::files), null);
+        for (int index = 0; index < requests.size(); index++) {
+          requests.get(index).change().rows.complete(Optional.of(results.get(index)));
+        }
+        retainChanges(table, Lists.mapAll(requests, Request::change));
       }
     } catch (RuntimeException e) {
-      WharfException failure = WharfException.from(e);
-      LOGGER.info(
-          "could not fetch changed rows of table {} for the rollup cache: {}",
-          table.definition.name(),
-          failure.getMessage(),
-          failure.getSqlState() == SqlState.INTERNAL_ERROR ? e : null);
+      table.logFailure(LOGGER, "fetch changed rows", WharfException.from(e));
     } finally {
       requests.stream().filter(request -> !request.change().rows.isDone()).forEach(this::discard);
       synchronized (this) {
@@ -166,10 +170,14 @@ final class ChangeFetcher {
     }
   }
 
-  private synchronized void retainRows(Fetched fetched) {
-    if (fetched.table().isClosed()) {
+  /** Accounts for {@code changes} whose rows are complete, and discards the oldest if necessary. */
+  synchronized void retainChanges(TrackedTable table, List<PartitionChange> changes) {
+    if (table.isClosed() || changes.isEmpty()) {
       return;
     }
+    Fetched fetched =
+        new Fetched(
+            table, changes, changes.stream().mapToLong(PartitionChange::getRetainedBytes).sum());
     retained.addLast(fetched);
     retainedBytes += fetched.retainedBytes();
     while (retainedBytes > maxRetainedBytes) {

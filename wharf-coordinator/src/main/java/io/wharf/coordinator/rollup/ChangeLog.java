@@ -3,8 +3,10 @@ package io.wharf.coordinator.rollup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.wharf.error.WharfException;
+import io.wharf.protocol.rollup.ChangeKey;
+import io.wharf.rpc.Clock;
 import io.wharf.schema.TableDefinition;
+import io.wharf.sql.collection.Lists;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.log.AppliedEntry;
@@ -15,6 +17,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -25,18 +29,18 @@ import org.jspecify.annotations.Nullable;
  * changed or that they are unknown. Thread-safe.
  */
 final class ChangeLog {
-  /** Changes are not fetched for a partition or a column that no rollup has used for this long. */
+  /** Changes are not fetched for a partition that no rollup has used for this long. */
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
-
-  /** The most rows that are fetched for one log entry, in one partition and in one table. */
-  private static final int MAX_PARTITION_ROW_COUNT = 16_384;
-
-  private static final int MAX_TABLE_ROW_COUNT = 65_536;
 
   /** A snapshot is published just before its entry's listeners run. */
   private static final long LISTENER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private final Clock clock;
   private final ChangeFetcher fetcher;
+  private final PreparedChanges prepared;
+
+  @GuardedBy("this")
+  private CompletableFuture<Void> nextEntry = new CompletableFuture<>();
 
   @GuardedBy("this")
   private final Map<Long, TrackedTable> tables = new HashMap<>();
@@ -53,11 +57,16 @@ final class ChangeLog {
   @GuardedBy("this")
   private long closedTableCount;
 
+  @GuardedBy("this")
+  private long purgeSequence;
+
   /** The state after the last recorded entry; null before {@link #start}. */
   @GuardedBy("this")
   private @Nullable Snapshot snapshot;
 
-  ChangeLog(ChangeFetcher fetcher) {
+  ChangeLog(Clock clock, ChangeFetcher fetcher, PreparedChanges prepared) {
+    this.clock = clock;
+    this.prepared = prepared;
     this.fetcher = fetcher;
   }
 
@@ -77,32 +86,65 @@ final class ChangeLog {
       recordCommits(entry.commits(), sequence);
       snapshot = entry.snapshot();
     }
-    notifyAll();
+    nextEntry.complete(null);
+    nextEntry = new CompletableFuture<>();
+  }
+
+  /** Returns the state after the last recorded entry. */
+  synchronized Snapshot getSnapshot() {
+    return requireNonNull(snapshot);
   }
 
   /** Returns null unless the table is tracked at {@code sequence}, with all entries up to it. */
-  synchronized @Nullable TrackedTable trackTable(long tableId, long sequence) {
-    long deadlineNanos = System.nanoTime() + LISTENER_TIMEOUT_NANOS;
-    while (requireNonNull(snapshot).getSequence() < sequence) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (remainingNanos <= 0) {
-        return null;
+  @Nullable TrackedTable trackTable(long tableId, long sequence) {
+    return awaitSequence(sequence) ? trackRecordedTable(tableId, sequence) : null;
+  }
+
+  /** Also returns null for a message from before the last purge, which may hold purged values. */
+  @Nullable TrackedTable trackTableOfPeer(long tableId, long sequence) {
+    TrackedTable table = trackTable(tableId, sequence);
+    synchronized (this) {
+      return sequence >= purgeSequence ? table : null;
+    }
+  }
+
+  synchronized void recordPurge() {
+    purgeSequence = getSnapshot().getSequence();
+    closeTables(_ -> true);
+  }
+
+  private boolean awaitSequence(long sequence) {
+    long deadlineNanos = clock.getNanos() + LISTENER_TIMEOUT_NANOS;
+    while (true) {
+      CompletableFuture<Void> entry;
+      synchronized (this) {
+        if (getSnapshot().getSequence() >= sequence) {
+          return true;
+        }
+        entry = nextEntry;
       }
-      try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
-      } catch (InterruptedException e) {
-        throw WharfException.from(e);
+      if (!clock.awaitCompletion(entry, deadlineNanos - clock.getNanos())) {
+        return false;
       }
     }
-    Snapshot newest = requireNonNull(snapshot);
-    TableState state = newest.findTable(tableId);
+  }
+
+  private synchronized @Nullable TrackedTable trackRecordedTable(long tableId, long sequence) {
+    TableState state = getSnapshot().findTable(tableId);
     if (state == null) {
       return null;
     }
     // The rows have not changed since, so the log may as well start there.
     long version = getVersion(tableId);
-    TrackedTable table = tables.computeIfAbsent(tableId, _ -> new TrackedTable(state, version));
+    TrackedTable table =
+        tables.computeIfAbsent(tableId, _ -> new TrackedTable(state, version, clock.getNanos()));
     return table.startSequence <= sequence ? table : null;
+  }
+
+  /** Returns null if a joined table has changed since the recorded snapshot {@code sequence}. */
+  @Nullable List<Long> findJoinedVersions(RollupPlan plan, long sequence) {
+    List<Long> versions = Lists.mapAll(plan.listJoinedScans(), scan -> getVersion(scan.tableId()));
+    return versions.stream().anyMatch(version -> version > sequence) ? null : versions;
   }
 
   /**
@@ -145,7 +187,7 @@ final class ChangeLog {
 
   @GuardedBy("this")
   private void recordCommits(List<CommitRecord> commits, long sequence) {
-    Map<TrackedTable, List<FileChange>> changesByTable = new HashMap<>();
+
     for (CommitRecord commit : commits) {
       for (Change change : commit.changes()) {
         if (change instanceof Change.CreateTable(TableDefinition definition)) {
@@ -160,17 +202,11 @@ final class ChangeLog {
             lastChangeSequences.put(tableId, sequence);
             TrackedTable table = tables.get(tableId);
             if (table != null) {
-              List<FileChange> files =
-                  changesByTable.computeIfAbsent(table, _ -> new ArrayList<>());
-              write.addedFiles().forEach(file -> files.add(new FileChange(file, null)));
-              write
-                  .positionDeletes()
-                  .forEach(
-                      (fileId, positionDeletes) ->
-                          files.add(
-                              new FileChange(
-                                  requireNonNull(commit.markedFiles().get(fileId)),
-                                  positionDeletes)));
+              recordWrite(
+                  table,
+                  FileChange.splitWrite(
+                      write, fileId -> requireNonNull(commit.markedFiles().get(fileId))),
+                  sequence);
             }
           }
           case Change.AlterTable _, Change.Truncate _ -> {
@@ -188,36 +224,40 @@ final class ChangeLog {
         }
       }
     }
-    changesByTable.forEach((table, changes) -> recordChanges(table, changes, sequence));
   }
 
-  private void recordChanges(TrackedTable table, List<FileChange> changes, long sequence) {
-    Map<Partition, List<FileChange>> changesByPartition = new HashMap<>();
-    for (FileChange change : changes) {
-      Partition partition = table.addPartition(change.file());
-      if (partition != null) {
-        changesByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(change);
-      }
-    }
-    boolean isFetchable =
-        !table.isClosed() && FileChange.sumRowCounts(changes) <= MAX_TABLE_ROW_COUNT;
-    long nowNanos = System.nanoTime();
+  private void recordWrite(
+      TrackedTable table, Map<ChangeKey, List<FileChange>> changes, long sequence) {
+    boolean isSmall =
+        changes.values().stream().mapToLong(FileChange::sumRowCounts).sum()
+            <= ChangeScanner.MAX_TABLE_ROW_COUNT;
+    long nowNanos = clock.getNanos();
+    List<PartitionChange> completed = new ArrayList<>();
     List<ChangeFetcher.Request> requests = new ArrayList<>();
-    changesByPartition.forEach(
-        (partition, files) -> {
-          long rowCount = FileChange.sumRowCounts(files);
-          long idleNanos = partition.getIdleNanos(nowNanos);
-          if (isFetchable
-              && rowCount <= MAX_PARTITION_ROW_COUNT
-              && idleNanos < IDLE_TIMEOUT.toNanos()
-              && files.stream().allMatch(FileChange::hasInlinePositions)) {
-            PartitionChange change = new PartitionChange(partition, sequence, (int) rowCount);
-            partition.appendChange(change);
-            requests.add(new ChangeFetcher.Request(change, files, idleNanos));
-          } else {
+    changes.forEach(
+        (key, files) -> {
+          Partition partition = table.addPartition(files.getFirst().file());
+          if (partition == null) {
+            return;
+          }
+          if (!partition.isActive(nowNanos)) {
             partition.truncateLog(sequence);
+            return;
+          }
+          PartitionChange change =
+              new PartitionChange(
+                  partition, sequence, key, FileChange.sumRowCounts(files), nowNanos);
+          partition.appendChange(change);
+          PartitionChange.Rows rows = prepared.takeRows(table, key);
+          if (rows == null && isSmall && ChangeScanner.canRead(files)) {
+            requests.add(
+                new ChangeFetcher.Request(change, files, partition.getIdleNanos(nowNanos)));
+          } else {
+            change.rows.complete(Optional.ofNullable(rows));
+            completed.add(change);
           }
         });
+    fetcher.retainChanges(table, completed);
     fetcher.submit(requests);
   }
 }

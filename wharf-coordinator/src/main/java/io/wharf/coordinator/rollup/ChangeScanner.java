@@ -3,12 +3,7 @@ package io.wharf.coordinator.rollup;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Cancellation;
-import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
-import io.wharf.coordinator.scheduler.ResultCursor;
-import io.wharf.coordinator.scheduler.Scheduler;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
@@ -17,16 +12,13 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.VariableAllocator;
 import io.wharf.storage.file.DataFile;
-import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.text.DateOrder;
 import io.wharf.vector.Batch;
-import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.LongColumn;
 import io.wharf.worker.LocalInputs;
 import java.time.Duration;
@@ -35,15 +27,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Reads changed rows on the workers that cache their files. Thread-safe. */
+/** Reads changed rows on the nodes that cache their files. Thread-safe. */
 final class ChangeScanner {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final long MAX_STRING_BYTES = 8 << 20;
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** The most rows that are read of one write, in its table and in one partition. */
+  static final int MAX_TABLE_ROW_COUNT = 65_536;
+
+  private static final int MAX_PARTITION_ROW_COUNT = 16_384;
 
   /** The scan has no expressions. */
   private static final EvaluationContext EVALUATION =
@@ -51,71 +48,104 @@ final class ChangeScanner {
 
   private record RowAddress(long fileId, long position) {}
 
-  private final Scheduler scheduler;
+  private final RollupRuntime runtime;
+  private final LongAdder scannedFileCount = new LongAdder();
 
-  ChangeScanner(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  ChangeScanner(RollupRuntime runtime) {
+    this.runtime = runtime;
   }
 
-  /** Completes the changes of {@code requests} with the used columns, and returns their bytes. */
-  long readChanges(TrackedTable table, List<ChangeFetcher.Request> requests) {
-    List<Field> fields = table.listUsedFields(System.nanoTime());
-    Batch scanned =
-        scanFiles(
-            table.definition,
-            Lists.concatenate(fields, List.of(Field.FILE_ID, Field.POSITION)),
-            selectChangedRows(requests));
-    long[] fileIds = ((LongColumn) scanned.getColumn(fields.size())).values();
-    long[] positions = ((LongColumn) scanned.getColumn(fields.size() + 1)).values();
-    Map<RowAddress, Integer> rowIndexes = HashMap.newHashMap(scanned.rowCount());
-    for (int row = 0; row < scanned.rowCount(); row++) {
-      rowIndexes.put(new RowAddress(fileIds[row], positions[row]), row);
-    }
-    Batch batch = Batches.copy(scanned.selectColumns(Buffers.createRange(0, fields.size())));
-    long bytes =
-        Batches.getRetainedBytes(batch) + (long) PartitionChange.OVERHEAD_BYTES * fields.size();
-    for (ChangeFetcher.Request request : requests) {
+  /** Returns whether the changes of one partition are small enough for {@link #readChanges}. */
+  static boolean canRead(List<FileChange> files) {
+    return FileChange.sumRowCounts(files) <= MAX_PARTITION_ROW_COUNT
+        && files.stream().allMatch(FileChange::hasInlinePositions);
+  }
+
+  /**
+   * Returns the used columns of each of {@code changes}. It scans the rows that are not captured.
+   */
+  List<PartitionChange.Rows> readChanges(
+      TrackedTable table, List<List<FileChange>> changes, @Nullable CapturedRows captured) {
+    CapturedRows known =
+        captured != null && captured.table.equals(table)
+            ? captured
+            : new CapturedRows(table, table.listUsedFields(runtime.clock().getNanos()));
+    scanMissingRows(known, changes.stream().flatMap(List::stream).toList());
+    Map<RowAddress, Integer> rowIndexes = indexRows(known);
+    List<Field> fields = known.fields;
+    Batch batch =
+        Batches.copy(known.getRows().selectColumns(Buffers.createRange(0, fields.size())));
+    long batchBytes = estimateBytes(batch);
+    List<PartitionChange.Rows> results = new ArrayList<>();
+    for (List<FileChange> files : changes) {
       IntStream.Builder removed = IntStream.builder();
       IntStream.Builder added = IntStream.builder();
-      for (FileChange change : request.files()) {
+      for (FileChange change : files) {
         IntStream.Builder rows = change.positionDeletes() == null ? added : removed;
         for (int position : change.getPositions().toArray()) {
           rows.add(requireNonNull(rowIndexes.get(new RowAddress(change.file().id(), position))));
         }
       }
-      PartitionChange.Rows rows =
+      results.add(
           new PartitionChange.Rows(
-              fields, batch, removed.build().toArray(), added.build().toArray());
-      request.change().rows.complete(Optional.of(rows));
-      bytes += (long) Integer.BYTES * request.change().rowCount;
+              fields, batch, batchBytes, removed.build().toArray(), added.build().toArray()));
     }
-    return bytes;
+    return results;
   }
 
-  /** Returns versions of the changed files in which exactly the changed rows are live. */
-  private static List<FileVersion> selectChangedRows(List<ChangeFetcher.Request> requests) {
-    Map<Long, List<FileChange>> changesByFileId =
-        requests.stream()
-            .flatMap(request -> request.files().stream())
-            .collect(Collectors.groupingBy(change -> change.file().id()));
+  long getScannedFileCount() {
+    return scannedFileCount.sum();
+  }
+
+  static long estimateBytes(Batch copy) {
+    return Batches.getRetainedBytes(copy)
+        + (long) PartitionChange.OVERHEAD_BYTES * copy.columns().length;
+  }
+
+  private static Map<RowAddress, Integer> indexRows(CapturedRows known) {
+    Batch rows = known.getRows();
+    long[] fileIds = ((LongColumn) rows.getColumn(known.fields.size())).values();
+    long[] positions = ((LongColumn) rows.getColumn(known.fields.size() + 1)).values();
+    Map<RowAddress, Integer> rowIndexes = HashMap.newHashMap(rows.rowCount());
+    for (int row = 0; row < rows.rowCount(); row++) {
+      rowIndexes.put(new RowAddress(fileIds[row], positions[row]), row);
+    }
+    return rowIndexes;
+  }
+
+  private void scanMissingRows(CapturedRows known, List<FileChange> changes) {
+    Set<RowAddress> addresses = indexRows(known).keySet();
+    Map<Long, DataFile> files = new HashMap<>();
+    Map<Long, RoaringBitmap> missingPositions = new HashMap<>();
+    boolean readsOnlyNewFiles = true;
+    for (FileChange change : changes) {
+      long fileId = change.file().id();
+      for (int position : change.getPositions().toArray()) {
+        if (!addresses.contains(new RowAddress(fileId, position))) {
+          files.put(fileId, change.file());
+          missingPositions.computeIfAbsent(fileId, _ -> new RoaringBitmap()).add(position);
+          readsOnlyNewFiles &= change.positionDeletes() == null;
+        }
+      }
+    }
     List<FileVersion> versions = new ArrayList<>();
-    for (List<FileChange> changes : changesByFileId.values()) {
-      DataFile file = changes.getFirst().file();
-      RoaringBitmap skipped = RoaringBitmap.bitmapOfRange(0, file.rowCount());
-      changes.forEach(change -> skipped.andNot(change.getPositions()));
-      skipped.runOptimize();
-      versions.add(
-          new FileVersion(
-              file,
-              FileVersion.UNASSIGNED,
-              FileVersion.UNASSIGNED,
-              DeletionVector.of(skipped),
-              false));
+    missingPositions.forEach(
+        (fileId, positions) ->
+            versions.add(FileChange.selectRows(requireNonNull(files.get(fileId)), positions)));
+    if (!versions.isEmpty()) {
+      scannedFileCount.add(versions.size());
+      // No worker has cached a new file.
+      scanFiles(
+          known,
+          versions,
+          readsOnlyNewFiles ? Fragment.Distribution.SINGLE : Fragment.Distribution.SOURCE);
     }
-    return versions;
   }
 
-  private Batch scanFiles(TableDefinition table, List<Field> fields, List<FileVersion> files) {
+  private void scanFiles(
+      CapturedRows known, List<FileVersion> files, Fragment.Distribution distribution) {
+    TableDefinition table = known.table.definition;
+    List<Field> fields = CapturedRows.listColumns(known.fields);
     VariableAllocator allocator = new VariableAllocator(0);
     List<PlanNode.ScanColumn> columns =
         Lists.mapAll(
@@ -133,23 +163,13 @@ final class ChangeScanner {
             List.of(),
             false,
             Lists.mapAll(columns, PlanNode.ScanColumn::variable));
-    BatchBuilder rows = new BatchBuilder(Expressions.getTypes(scan.outputs()));
-    // A query at the newest snapshot waits for these rows, so the priority is not BACKGROUND.
-    try (Execution execution =
-        scheduler.execute(
-            List.of(new Fragment(0, scan, Fragment.Distribution.SOURCE, new Fragment.ToClient())),
+    // A write or a query waits for these rows, so the priority is not BACKGROUND.
+    runtime
+        .runners()
+        .createRunner(EVALUATION, Priority.INTERACTIVE, new Cancellation(TIMEOUT))
+        .runPlan(
+            List.of(new Fragment(0, scan, distribution, new Fragment.ToClient())),
             PlanInputs.ofFiles((_, _) -> files, LocalInputs.NONE, null),
-            scheduler.createContext(EVALUATION, 0, Priority.INTERACTIVE, false),
-            new Cancellation(TIMEOUT))) {
-      ResultCursor cursor = execution.openCursor();
-      for (Batch batch = cursor.nextBatch(); batch != null; batch = cursor.nextBatch()) {
-        rows.append(batch);
-        if (rows.getStringBytes() > MAX_STRING_BYTES) {
-          throw WharfException.format(
-              SqlState.PROGRAM_LIMIT_EXCEEDED, "their strings exceed %d bytes", MAX_STRING_BYTES);
-        }
-      }
-    }
-    return rows.getView();
+            known::appendRows);
   }
 }

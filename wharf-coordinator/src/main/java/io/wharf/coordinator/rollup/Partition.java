@@ -8,10 +8,12 @@ import io.wharf.type.DateTimes;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.Period;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ final class Partition implements ScanFilter.StatisticsSource {
   /** Beyond this many days from 1970, the microseconds of a period's bounds may overflow. */
   private static final long MAX_BOUNDED_DAY = 1_000_000;
 
+  /** A hot rollup renews its claim on a partition well within this time. */
+  private static final Duration MAINTENANCE_TIMEOUT = Duration.ofSeconds(30);
+
   final TrackedTable table;
   final List<Value> values;
   private final List<ColumnStatistics> statistics = new ArrayList<>();
@@ -35,9 +40,13 @@ final class Partition implements ScanFilter.StatisticsSource {
   private long logStartSequence;
 
   /** When a query last used an entry of this partition. */
-  private volatile long lastUseNanos = System.nanoTime() - ChangeLog.IDLE_TIMEOUT.toNanos();
+  private volatile long lastUseNanos;
+
+  private volatile long lastMaintenanceNanos;
 
   Partition(TrackedTable table, List<Value> values) {
+    this.lastUseNanos = table.creationNanos - ChangeLog.IDLE_TIMEOUT.toNanos();
+    this.lastMaintenanceNanos = lastUseNanos;
     this.table = table;
     this.values = values;
     this.logStartSequence = table.startSequence;
@@ -61,6 +70,21 @@ final class Partition implements ScanFilter.StatisticsSource {
       }
     }
     return null;
+  }
+
+  static List<List<Value>> listValues(Collection<Partition> partitions) {
+    return partitions.stream().map(partition -> partition.values).toList();
+  }
+
+  /** Notes that a hot rollup keeps an entry of this partition. */
+  void recordMaintenance(long nowNanos) {
+    lastMaintenanceNanos = nowNanos;
+  }
+
+  /** Returns whether the changes of this partition are worth logging. */
+  boolean isActive(long nowNanos) {
+    return getIdleNanos(nowNanos) < ChangeLog.IDLE_TIMEOUT.toNanos()
+        || nowNanos - lastMaintenanceNanos < MAINTENANCE_TIMEOUT.toNanos();
   }
 
   void recordUse(long nowNanos) {

@@ -5,26 +5,27 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.result.GroupStates;
-import io.wharf.schema.Field;
 import io.wharf.sql.collection.Lists;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the states of the partitions of one fragment in one snapshot: in entries as they are, in
- * entries with their changed rows applied, and last by a scan.
+ * Finds the states of the partitions of one fragment in one snapshot: in the entries of a hot
+ * rollup, then in those of its own key, and last by a scan. It applies the changes since each
+ * entry's snapshot.
  *
  * <p>Invariant: a slot has states at most once, and they are exactly those of the snapshot.
  */
@@ -41,33 +42,66 @@ final class RollupLookup {
   private static final int MAX_CHANGED_ROW_COUNT = 1 << 17;
 
   private static final long MAX_STATE_BYTES = 16 << 20;
-  private static final long MAX_ENTRY_BYTES = 1 << 20;
 
   /** Partitions by how their states were found. {@code hitCount} includes {@code updatedCount}. */
   record Counts(int hitCount, int updatedCount, int scannedCount) {}
 
+  private final RollupRuntime runtime;
   private final RollupStore store;
   private final RollupPlan plan;
   private final List<RollupStore.Slot> slots;
   private final Cancellation cancellation;
   private final long sequence;
-  private final List<Field> fields;
+
   private final StateRunner runner;
+  private final EntryUpdater updater;
+  private final Map<Partition, EntryUpdater.Source> hotSources = new HashMap<>();
   private final Map<RollupStore.Slot, GroupStates> statesBySlot = new LinkedHashMap<>();
-  private int changedRowCount;
+
   private int updatedCount;
   private int scannedCount;
 
   /** Creates the lookup of {@code slots}, of which there is at least one. */
   RollupLookup(
-      RollupStore store, RollupPlan plan, List<RollupStore.Slot> slots, RollupStatement statement) {
+      RollupRuntime runtime,
+      RollupStore store,
+      RollupPlan plan,
+      List<RollupStore.Slot> slots,
+      RollupStatement statement) {
+    this.runtime = runtime;
     this.store = store;
     this.plan = plan;
     this.slots = slots;
     this.cancellation = statement.cancellation();
     this.sequence = statement.snapshot().getSequence();
-    this.fields = plan.listFields();
-    this.runner = new StateRunner(plan, statement);
+    this.runner = StateRunner.create(plan, statement);
+    this.updater =
+        new EntryUpdater(
+            runner,
+            sequence,
+            change ->
+                runtime.awaitCompletion(
+                    change.rows, change.creationNanos + FETCH_TIMEOUT.toNanos(), cancellation),
+            MAX_CHANGED_ROW_COUNT);
+  }
+
+  /** Offers the entries of {@code partitions} in a hot {@code rollup} that serves {@code key}. */
+  void addHotEntries(
+      HotRollup rollup, RollupStore.Key key, List<Partition> partitions, PreparedChanges prepared) {
+    UnaryOperator<GroupStates> selector = rollup.createSelector(key);
+    EntryUpdater.DeltaFinder deltas =
+        change -> {
+          StateDelta delta = prepared.findDelta(rollup, change);
+          return delta == null ? null : delta.mapStates(selector);
+        };
+    for (Partition partition : partitions) {
+      RollupStore.Entry entry = rollup.findEntry(partition);
+      if (entry != null) {
+        RollupStore.Entry selected =
+            new RollupStore.Entry(entry.sequence(), selector.apply(entry.states()));
+        hotSources.put(partition, new EntryUpdater.Source(partition, selected, deltas));
+      }
+    }
   }
 
   Counts getCounts() {
@@ -76,11 +110,15 @@ final class RollupLookup {
 
   /** Returns the output of the fragment, or null if the fragment itself must run. */
   @Nullable BatchSource findOutput() {
-    long nowNanos = System.nanoTime();
-    slots.getFirst().partition().table.recordUse(fields, nowNanos);
-    slots.forEach(slot -> slot.partition().recordUse(nowNanos));
-    readEntries(slots);
-    readEntries(awaitRunningScans());
+    // Changes are not read for a plan that has only filled its entries, and may never run again.
+    if (!hotSources.isEmpty() || slots.stream().anyMatch(slot -> store.findEntry(slot) != null)) {
+      long nowNanos = runtime.clock().getNanos();
+      slots.getFirst().partition().table.recordUse(plan.listFields(), nowNanos);
+      slots.forEach(slot -> slot.partition().recordUse(nowNanos));
+    }
+    readEntries(slots, slot -> Optional.ofNullable(hotSources.get(slot.partition())));
+    readEntries(listMisses(), this::findOwnEntry);
+    readEntries(awaitRunningScans(), this::findOwnEntry);
     // Of more misses than one query may fetch, each query caches a part.
     List<RollupStore.Slot> misses =
         listMisses().stream().limit(MAX_STATE_BYTES / slots.getFirst().rollup().scanBytes).toList();
@@ -99,99 +137,46 @@ final class RollupLookup {
   private boolean fitsLimits() {
     return sumStates(GroupStates::retainedBytes) <= MAX_STATE_BYTES
         && statesBySlot.values().stream()
-            .allMatch(states -> states.retainedBytes() <= MAX_ENTRY_BYTES);
+            .allMatch(states -> states.retainedBytes() <= RollupStore.MAX_ENTRY_BYTES);
   }
 
   private long sumStates(ToLongFunction<GroupStates> figure) {
     return statesBySlot.values().stream().mapToLong(figure).sum();
   }
 
-  private void readEntries(List<RollupStore.Slot> candidates) {
-    List<RollupStore.Slot> outdated = new ArrayList<>();
-    List<StateRunner.Update> updates = new ArrayList<>();
-    for (RollupStore.Slot slot : candidates) {
-      RollupStore.Entry entry = store.findEntry(slot);
-      if (entry == null) {
-        continue;
-      }
-      List<PartitionChange.Rows> rows = awaitChangedRows(slot.partition(), entry.sequence());
-      if (rows != null && rows.isEmpty()) {
-        statesBySlot.put(slot, entry.states());
-      } else if (rows != null) {
-        outdated.add(slot);
-        updates.add(new StateRunner.Update(entry.states(), rows, sequence < entry.sequence()));
-      }
-    }
-    if (!updates.isEmpty()) {
-      updateEntries(outdated, updates);
-    }
+  private Optional<EntryUpdater.Source> findOwnEntry(RollupStore.Slot slot) {
+    return Optional.ofNullable(store.findEntry(slot))
+        .map(
+            entry ->
+                new EntryUpdater.Source(slot.partition(), entry, EntryUpdater.DeltaFinder.NONE));
   }
 
-  /** Returns the rows that differ from {@code entrySequence}, or null if any is unavailable. */
-  private @Nullable List<PartitionChange.Rows> awaitChangedRows(
-      Partition partition, long entrySequence) {
-    List<PartitionChange> changes = partition.findChanges(entrySequence, sequence);
-    if (changes == null) {
-      return null;
-    }
-    int rowCount = changes.stream().mapToInt(change -> change.rowCount).sum();
-    if (changedRowCount + rowCount > MAX_CHANGED_ROW_COUNT) {
-      return null;
-    }
-    List<PartitionChange.Rows> allRows = new ArrayList<>();
-    for (PartitionChange change : changes) {
-      long deadlineNanos = change.creationNanos + FETCH_TIMEOUT.toNanos();
-      PartitionChange.Rows rows =
-          awaitCompletion(change.rows, deadlineNanos) ? change.rows.join().orElse(null) : null;
-      if (rows == null || !rows.fields().containsAll(fields)) {
-        return null;
-      }
-      allRows.add(rows);
-    }
-    changedRowCount += rowCount;
-    return allRows;
-  }
-
-  private void updateEntries(List<RollupStore.Slot> outdated, List<StateRunner.Update> updates) {
-    List<Optional<GroupStates>> results;
-    try {
-      results = runner.applyUpdates(updates);
-    } catch (WharfException e) {
-      // The row that failed may not be in the snapshot, so only a scan can tell.
-      cancellation.throwIfRequested();
-      LOGGER.debug("scanning, because applying changed rows failed with {}", e.getSqlState());
-      return;
-    }
-    for (int index = 0; index < outdated.size(); index++) {
-      GroupStates states = results.get(index).orElse(null);
-      if (states != null) {
-        statesBySlot.put(outdated.get(index), states);
-        store.putEntry(outdated.get(index), new RollupStore.Entry(sequence, states));
-        updatedCount++;
-      }
-    }
+  private void readEntries(
+      List<RollupStore.Slot> candidates,
+      Function<RollupStore.Slot, Optional<EntryUpdater.Source>> finder) {
+    Map<RollupStore.Slot, EntryUpdater.Source> sources = new LinkedHashMap<>();
+    candidates.forEach(slot -> finder.apply(slot).ifPresent(source -> sources.put(slot, source)));
+    updater.updateEntries(
+        sources,
+        (slot, states, isUpdated) -> {
+          statesBySlot.put(slot, states);
+          if (isUpdated) {
+            store.updateEntry(slot, new RollupStore.Entry(sequence, states));
+            updatedCount++;
+          }
+        });
   }
 
   /** Returns the misses, if another query has just scanned one of them, and otherwise none. */
   private List<RollupStore.Slot> awaitRunningScans() {
-    long deadlineNanos = System.nanoTime() + SHARED_SCAN_TIMEOUT.toNanos();
+    long deadlineNanos = runtime.clock().getNanos() + SHARED_SCAN_TIMEOUT.toNanos();
     List<RollupStore.Slot> misses = listMisses();
     boolean hasWaited = false;
     for (RollupStore.Slot slot : misses) {
       CompletableFuture<Void> scan = store.findRunningScan(slot);
-      hasWaited |= scan != null && awaitCompletion(scan, deadlineNanos);
+      hasWaited |= scan != null && runtime.awaitCompletion(scan, deadlineNanos, cancellation);
     }
     return hasWaited ? misses : List.of();
-  }
-
-  private boolean awaitCompletion(CompletableFuture<?> future, long deadlineNanos) {
-    long remainingNanos = future.isDone() ? 0 : deadlineNanos - System.nanoTime();
-    return remainingNanos <= 0
-        ? future.isDone()
-        : cancellation.await(
-            future
-                .thenApply(_ -> true)
-                .completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS));
   }
 
   /** Returns false if the states are not worth caching. */

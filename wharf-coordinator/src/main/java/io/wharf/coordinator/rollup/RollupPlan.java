@@ -9,38 +9,37 @@ import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.PartitionTransforms;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.plan.Assignment;
-import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
+import io.wharf.vector.BatchSink;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fragment whose output is the union of its outputs for any division of its scan's rows, and the
- * plans that compute those for partitions and for changed rows.
+ * An aggregation whose output is the union of its outputs for any division of its scan's rows, and
+ * the plans that compute those for partitions and for changed rows.
  *
  * @param extended {@code aggregate} with the states of {@link GroupStates}
  */
-record RollupPlan(
-    Fragment fragment,
-    Exchange exchange,
-    PlanNode.Aggregate aggregate,
-    PlanNode.Aggregate extended,
-    PlanNode.Scan scan) {
-  /** Added variables count down from here. Those of a statement are not negative. */
-  private static final int FIRST_VARIABLE_ID = -2;
+record RollupPlan(PlanNode.Aggregate aggregate, PlanNode.Aggregate extended, PlanNode.Scan scan) {
+  /**
+   * The keys of lifted columns count down from here, so that a lifted plan can get further tags.
+   */
+  private static final int FIRST_LIFTED_VARIABLE_ID = Integer.MIN_VALUE / 2;
 
   /** An aggregation that also groups by {@code tags}, which tell whose states a row holds. */
   record Tagged(PlanNode.Aggregate root, List<Variable> tags) {}
@@ -66,9 +65,17 @@ record RollupPlan(
             && !scan.replicated()
             && isTableFunction(scan)
             && PlanKeys.isReproducible(aggregate)
-        ? new RollupPlan(
-            fragment, destination.exchanges().getFirst(), aggregate, extend(aggregate), scan)
+        ? of(aggregate)
         : null;
+  }
+
+  /** Requires an {@code aggregate} that {@link #tryCreate} has accepted, with any scan filter. */
+  static RollupPlan of(PlanNode.Aggregate aggregate) {
+    PlanNode leaf = aggregate;
+    while (!(leaf instanceof PlanNode.Scan scan)) {
+      leaf = PlanNodes.getChildren(leaf).getFirst();
+    }
+    return new RollupPlan(aggregate, extend(aggregate), scan);
   }
 
   /** Returns whether the rows of {@code node} depend only on the current rows of a table. */
@@ -108,64 +115,88 @@ record RollupPlan(
     return table.partitioning().stream().allMatch(field -> findGroupKey(field) != null);
   }
 
-  /** Returns the plan whose tags are the partition values. */
-  Tagged planPartitions(TableDefinition table) {
-    List<PlanNode.ScanColumn> columns = new ArrayList<>(scan.columns());
-    Set<Variable> outputs = new LinkedHashSet<>(scan.outputs());
+  /**
+   * Returns the plan whose scan has only {@code conjuncts}, and whose last keys are {@code
+   * columns}.
+   */
+  RollupPlan liftColumns(List<Expression> conjuncts, List<Variable> columns) {
+    ScanExtender extender =
+        new ScanExtender(
+            scan.withFilter(Expressions.combineConjuncts(conjuncts)), FIRST_LIFTED_VARIABLE_ID);
+    List<Variable> keys = Lists.mapAll(columns, extender::addTag);
+    return of(addKeys(aggregate, extender.extendPlan(aggregate.input()), keys));
+  }
+
+  /**
+   * Returns what keeps those groups of a result of {@link #liftColumns} that satisfy {@code
+   * conjuncts}, without the keys of the lifted {@code columns}. A group may then occur repeatedly.
+   */
+  UnaryOperator<GroupStates> createSelector(
+      List<Expression> conjuncts, List<Variable> columns, EvaluationContext context) {
+    if (columns.isEmpty()) {
+      return states -> states;
+    }
+    List<Variable> outputs = extended.outputs();
+    int firstKeyIndex = extended.keys().size() - columns.size();
+    Map<Variable, Expression> keysByColumn = new HashMap<>();
+    columns.forEach(
+        column -> keysByColumn.put(column, outputs.get(firstKeyIndex + columns.indexOf(column))));
+    UnaryOperator<BatchSink> filter =
+        RowOperators.compile(
+            new PlanNode.Filter(
+                extended,
+                ExpressionAnalysis.substitute(
+                    Expressions.combineConjuncts(conjuncts), keysByColumn)),
+            context);
+    int[] keptIndexes =
+        IntStream.range(0, outputs.size())
+            .filter(index -> index < firstKeyIndex || index >= extended.keys().size())
+            .toArray();
+    return states ->
+        GroupStates.collect(
+            sink ->
+                states
+                    .batches()
+                    .forEach(
+                        filter.apply(batch -> sink.accept(batch.selectColumns(keptIndexes)))
+                            ::accept));
+  }
+
+  /** Returns the plan whose tags are the partition values, and whose scan reads {@code version}. */
+  Tagged planPartitions(TableDefinition table, ScanVersion version) {
+    ScanExtender extender =
+        new ScanExtender(scan.withVersion(version), ScanExtender.FIRST_VARIABLE_ID);
     List<Variable> tags = new ArrayList<>();
-    List<Assignment> addedTags = new ArrayList<>();
-    int nextId = FIRST_VARIABLE_ID;
     for (PartitionField partition : table.partitioning()) {
       Variable tag = findGroupKey(partition);
       if (tag == null) {
-        Field field = table.getField(partition.fieldId());
-        Variable column = findColumn(columns, field.id());
-        if (column == null) {
-          column = new Variable(nextId--, field.name(), field.type());
-          columns.add(new PlanNode.ScanColumn(column, field));
-        }
-        outputs.add(column);
-        Expression value = PartitionTransforms.applyTransform(partition, column);
-        tag = new Variable(nextId--, "partition", value.type());
-        addedTags.add(new Assignment(tag, value));
+        Variable column = extender.addColumn(table.getField(partition.fieldId()));
+        tag = extender.addTag(PartitionTransforms.applyTransform(partition, column));
       }
       tags.add(tag);
     }
-    if (addedTags.isEmpty()) {
-      return new Tagged(extended, tags);
-    }
-    PlanNode leaf =
-        new PlanNode.Project(
-            new PlanNode.Scan(
-                scan.scanId(),
-                scan.tableId(),
-                scan.tableName(),
-                scan.version(),
-                columns,
-                scan.filter(),
-                List.of(),
-                false,
-                List.copyOf(outputs)),
-            Lists.concatenate(Plans.assignAll(scan.outputs(), scan.outputs()), addedTags));
-    return new Tagged(groupByTags(leaf, Lists.mapAll(addedTags, Assignment::variable)), tags);
+    return new Tagged(
+        addKeys(extended, extender.extendPlan(extended.input()), extender.listTags()), tags);
   }
 
   /** Returns the plan of a local input that has the columns of {@link #listFields}, then a tag. */
   Tagged planChanges() {
-    Variable tag = new Variable(FIRST_VARIABLE_ID, "tag", Type.BIGINT);
+    Variable tag = new Variable(ScanExtender.FIRST_VARIABLE_ID, "tag", Type.BIGINT);
     List<Variable> inputs =
         Lists.concatenate(
             Lists.mapAll(scan.columns(), PlanNode.ScanColumn::variable), List.of(tag));
     PlanNode rows =
         new PlanNode.ExternalInput(
             "changed rows", IntStream.range(0, inputs.size()).boxed().toList(), false, 0, inputs);
-    return new Tagged(
-        groupByTags(new PlanNode.Filter(rows, scan.filter()), List.of(tag)), List.of(tag));
+    PlanNode input =
+        ScanExtender.replaceScan(
+            extended.input(), new PlanNode.Filter(rows, scan.filter()), List.of(tag));
+    return new Tagged(addKeys(extended, input, List.of(tag)), List.of(tag));
   }
 
   /** Returns the key of the aggregation that is the value of {@code partition}, or null. */
   private @Nullable Variable findGroupKey(PartitionField partition) {
-    Variable column = findColumn(scan.columns(), partition.fieldId());
+    Variable column = ScanExtender.findColumn(scan.columns(), partition.fieldId());
     return column != null
             && partition.transform() == PartitionField.Transform.IDENTITY
             && aggregate.keys().contains(column)
@@ -174,43 +205,9 @@ record RollupPlan(
         : null;
   }
 
-  private static @Nullable Variable findColumn(List<PlanNode.ScanColumn> columns, int fieldId) {
-    return columns.stream()
-        .filter(column -> column.field().id() == fieldId)
-        .map(PlanNode.ScanColumn::variable)
-        .findFirst()
-        .orElse(null);
-  }
-
-  private PlanNode.Aggregate groupByTags(PlanNode leaf, List<Variable> tags) {
+  private static PlanNode.Aggregate addKeys(
+      PlanNode.Aggregate node, PlanNode input, List<Variable> keys) {
     return new PlanNode.Aggregate(
-        replaceScan(extended.input(), leaf, tags),
-        Lists.concatenate(extended.keys(), tags),
-        extended.calls(),
-        extended.step());
-  }
-
-  /** Replaces the scan under {@code node} by {@code leaf}, and passes its {@code tags} up. */
-  private static PlanNode replaceScan(PlanNode node, PlanNode leaf, List<Variable> tags) {
-    if (node instanceof PlanNode.Scan) {
-      return leaf;
-    }
-    PlanNode input = replaceScan(PlanNodes.getChildren(node).getFirst(), leaf, tags);
-    if (node instanceof PlanNode.Join join) {
-      return join.withInputs(input, join.right())
-          .withOutputs(Lists.concatenate(join.outputs(), tags));
-    }
-    if (node instanceof PlanNode.Project project) {
-      return new PlanNode.Project(
-          input, Lists.concatenate(project.assignments(), Plans.assignAll(tags, tags)));
-    }
-    if (node instanceof PlanNode.Expand expand) {
-      List<Expression> values = List.copyOf(tags);
-      return new PlanNode.Expand(
-          input,
-          Lists.mapAll(expand.projections(), row -> Lists.concatenate(row, values)),
-          Lists.concatenate(expand.outputs(), tags));
-    }
-    return new PlanNode.Filter(input, ((PlanNode.Filter) node).predicate());
+        input, Lists.concatenate(node.keys(), keys), node.calls(), node.step());
   }
 }

@@ -3,9 +3,10 @@ package io.wharf.coordinator.rollup;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.result.CachedAggregation;
+import io.wharf.exec.result.GroupStates;
 import io.wharf.exec.scan.ScanFilter;
 import io.wharf.schema.TableDefinition;
-import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param filesPerPartition the average of the table
  */
 record RollupSelection(
+    Fragment fragment,
     RollupPlan plan,
     TrackedTable table,
     Map<RollupStore.Key, List<Partition>> partitionsByKey,
@@ -54,10 +56,9 @@ record RollupSelection(
     if (table == null || hasAmbiguousPartitions(table.definition)) {
       return null;
     }
-    List<Long> joinedVersions =
-        Lists.mapAll(plan.listJoinedScans(), scan -> log.getVersion(scan.tableId()));
+    List<Long> joinedVersions = log.findJoinedVersions(plan, sequence);
     Collection<Partition> partitions = table.listPartitions();
-    if (partitions == null || joinedVersions.stream().anyMatch(version -> version > sequence)) {
+    if (partitions == null || joinedVersions == null) {
       return null;
     }
     ScanFilter filter = new ScanFilter(plan.scan(), Map.of());
@@ -82,6 +83,7 @@ record RollupSelection(
     return selected.isEmpty()
         ? null
         : new RollupSelection(
+            fragment,
             plan,
             table,
             partitionsByKey,
@@ -89,6 +91,10 @@ record RollupSelection(
             Math.ceilDiv(
                 requireNonNull(statement.snapshot().findTable(tableId)).getFileCount(),
                 partitions.size()));
+  }
+
+  Exchange getExchange() {
+    return ((Fragment.ToExchanges) fragment.destination()).exchanges().getFirst();
   }
 
   private static long countRows(PlanNode.Scan scan, RollupStatement statement) {
@@ -106,7 +112,7 @@ record RollupSelection(
    * Unless it groups by partition, each task would output its groups once for each of its
    * partitions.
    */
-  void offerKeys(RollupStore store, LongSummaryStatistics taskBytes) {
+  void offerKeys(RollupStore store, HotRollups hotRollups, LongSummaryStatistics taskBytes) {
     long scanBytes =
         plan.groupsByPartition(table.definition)
             ? taskBytes.getSum() / partitionCount
@@ -114,12 +120,31 @@ record RollupSelection(
     if (taskBytes.getCount() > 0 && scanBytes <= MAX_SCAN_BYTES) {
       partitionsByKey.keySet().stream()
           .filter(key -> !store.predictsRejection(key, scanBytes))
-          .forEach(key -> store.admitRollup(key, Math.max(1, scanBytes)));
+          .forEach(
+              key -> {
+                var _ = store.admitRollup(key, Math.max(1, scanBytes));
+                hotRollups.recordUse(key, requireNonNull(partitionsByKey.get(key)));
+              });
     }
   }
 
-  /** Returns a slot for each partition, or none if no key is admitted or one is rejected. */
-  List<RollupStore.Slot> listSlots(RollupStore store) {
+  /** Returns the hot rollup of each key that has one with entries. */
+  Map<RollupStore.Key, HotRollup> findHotRollups(HotRollups hotRollups) {
+    Map<RollupStore.Key, HotRollup> found = new HashMap<>();
+    for (RollupStore.Key key : partitionsByKey.keySet()) {
+      HotRollup rollup = hotRollups.findServingRollup(key);
+      if (rollup != null && rollup.hasEntries()) {
+        found.put(key, rollup);
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Returns a slot for each partition, or none if one key is rejected, or if none is admitted or
+   * hot.
+   */
+  List<RollupStore.Slot> listSlots(RollupStore store, Collection<HotRollup> hotRollups) {
     long scanBytes = 0;
     for (RollupStore.Key key : partitionsByKey.keySet()) {
       RollupStore.Rollup rollup = store.findRollup(key);
@@ -127,6 +152,12 @@ record RollupSelection(
         return List.of();
       }
       scanBytes = Math.max(scanBytes, rollup == null ? 0 : rollup.scanBytes);
+    }
+    if (scanBytes == 0) {
+      for (HotRollup rollup : hotRollups) {
+        long entryBytes = rollup.summarizeStates(GroupStates::retainedBytes).getMax();
+        scanBytes = Math.clamp(entryBytes * filesPerPartition, 1, MAX_SCAN_BYTES);
+      }
     }
     List<RollupStore.Slot> slots = new ArrayList<>();
     if (scanBytes > 0) {

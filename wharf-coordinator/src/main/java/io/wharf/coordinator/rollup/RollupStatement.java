@@ -1,24 +1,20 @@
 package io.wharf.coordinator.rollup;
 
 import io.wharf.coordinator.scheduler.Cancellation;
-import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.sql.plan.EvaluationContext;
-import io.wharf.sql.plan.Fragment;
 import io.wharf.table.Snapshot;
-import java.util.List;
-import java.util.function.BiFunction;
 
 /**
  * What the cache needs of a query.
  *
  * @param snapshot a committed one
  * @param inputs those of the query's own plan
- * @param executor runs a plan with the query's settings and limits
+ * @param runner runs a plan with the query's settings and limits
  */
 public record RollupStatement(
     Snapshot snapshot,
     EvaluationContext.Conventions conventions,
     PlanInputs inputs,
-    BiFunction<List<Fragment>, PlanInputs, Execution> executor,
+    PlanRunner runner,
     Cancellation cancellation) {}

@@ -13,11 +13,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The admitted rollups and their entries, bounded in bytes. Thread-safe. */
 final class RollupStore {
+  static final long MAX_ENTRY_BYTES = 1 << 20;
+
   private static final long MAX_KEY_BYTES = 8 << 20;
   private static final int MAX_REJECTED_SHAPE_COUNT = 1024;
   private static final int ENTRY_OVERHEAD_BYTES = 200;
@@ -38,6 +39,14 @@ final class RollupStore {
     /** Equal for keys that differ only in their filters. A collision only delays an admission. */
     int getShapeHash() {
       return Objects.hash(table, plan);
+    }
+
+    Key withConjuncts(List<Expression> newConjuncts) {
+      return new Key(table, plan, newConjuncts, joinedVersions, conventions);
+    }
+
+    long estimateBytes() {
+      return PlanKeys.estimateBytes(plan) + PlanKeys.estimateBytes(conjuncts);
     }
   }
 
@@ -60,7 +69,11 @@ final class RollupStore {
   record Slot(Rollup rollup, Partition partition) {}
 
   /** The states of a partition in the snapshot {@code sequence}. */
-  record Entry(long sequence, GroupStates states) {}
+  record Entry(long sequence, GroupStates states) {
+    Entry chooseLater(Entry other) {
+      return sequence > other.sequence ? this : other;
+    }
+  }
 
   private final Cache<Key, Rollup> rollups;
   private final Cache<Slot, Entry> entries;
@@ -80,13 +93,7 @@ final class RollupStore {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(keyBytes)
-            .weigher(
-                (Key key, Rollup _) ->
-                    Math.clamp(
-                        PlanKeys.estimateBytes(key.plan())
-                            + PlanKeys.estimateBytes(key.conjuncts()),
-                        0,
-                        Integer.MAX_VALUE))
+            .weigher((Key key, Rollup _) -> Math.clamp(key.estimateBytes(), 0, Integer.MAX_VALUE))
             .build();
     entries =
         Caffeine.newBuilder()
@@ -129,13 +136,15 @@ final class RollupStore {
 
   /** Stores {@code entry}, unless a later one is cached or its table is closed. */
   void putEntry(Slot slot, Entry entry) {
-    entries
-        .asMap()
-        .merge(
-            slot, entry, (cached, added) -> cached.sequence() > added.sequence() ? cached : added);
+    entries.asMap().merge(slot, entry, Entry::chooseLater);
     if (slot.partition().table.isClosed()) {
       entries.invalidate(slot);
     }
+  }
+
+  /** Like {@link #putEntry}, but only if {@code slot} has an entry. */
+  void updateEntry(Slot slot, Entry entry) {
+    entries.asMap().computeIfPresent(slot, (_, cached) -> cached.chooseLater(entry));
   }
 
   /** Returns what completes when a query has scanned {@code slot}, or null if none is. */
@@ -161,8 +170,10 @@ final class RollupStore {
   }
 
   long getRetainedBytes() {
-    return Stream.of(rollups, entries)
-        .mapToLong(cache -> cache.policy().eviction().orElseThrow().weightedSize().orElseThrow())
-        .sum();
+    return getWeight(rollups) + getWeight(entries);
+  }
+
+  static long getWeight(Cache<?, ?> cache) {
+    return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 }

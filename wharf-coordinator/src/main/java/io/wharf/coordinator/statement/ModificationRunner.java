@@ -2,6 +2,9 @@ package io.wharf.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.coordinator.rollup.CapturedRows;
+import io.wharf.coordinator.rollup.RollupCache;
+import io.wharf.coordinator.rollup.RowCapture;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
@@ -12,6 +15,7 @@ import io.wharf.protocol.task.TaskOutput;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.DataFile;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a statement that changes rows: reserves its read set if it is long or a retry, executes its
@@ -35,16 +40,19 @@ public final class ModificationRunner {
   private final StatementExecutor executor;
   private final KeyConstraints keyConstraints;
   private final Scheduler scheduler;
+  private final RollupCache rollups;
   private final ExternalFiles externalFiles;
 
   public ModificationRunner(
       StatementExecutor executor,
       KeyConstraints keyConstraints,
       Scheduler scheduler,
+      RollupCache rollups,
       ExternalFiles externalFiles) {
     this.executor = executor;
     this.keyConstraints = keyConstraints;
     this.scheduler = scheduler;
+    this.rollups = rollups;
     this.externalFiles = externalFiles;
   }
 
@@ -91,14 +99,20 @@ public final class ModificationRunner {
       }
     }
     PlanInputs inputs = kind.createInputs(executor.createInputs(scope));
+    RowCapture capture =
+        scope.profilesOperators() || Reservations.isLong(plan, scope.catalog())
+            ? null
+            : rollups.planCapture(modification.table(), plan.fragments());
+    List<Fragment> fragments = capture == null ? plan.fragments() : capture.getFragments();
     Execution execution =
         prediction == null
-            ? executor.execute(scope, plan.fragments(), inputs)
-            : prediction.execute(scope, plan.fragments(), inputs);
+            ? executor.execute(scope, fragments, inputs)
+            : prediction.execute(scope, fragments, inputs);
     try {
       observer.accept(plan, execution);
       kind.reportInput(execution);
-      WriteResult write = recordChanges(scope, kind, plan, execution, implicitReads);
+      CapturedRows captured = capture == null ? null : capture.readRows(execution);
+      WriteResult write = recordChanges(scope, kind, plan, execution, implicitReads, captured);
       if (!modification.returning().isEmpty()) {
         return Results.ofExecution(statement.resultColumns(), execution, _ -> write.commandTag())
             .withWrite(write);
@@ -153,7 +167,8 @@ public final class ModificationRunner {
       ModificationKind kind,
       DistributedPlan plan,
       Execution execution,
-      List<ScanRead> implicitReads) {
+      List<ScanRead> implicitReads,
+      @Nullable CapturedRows captured) {
     LogicalStatement.Modification modification = kind.modification();
     WrittenRows rows = WrittenRows.collect(execution);
     List<ScanRead> reads = new ArrayList<>(executor.describeReads(scope, plan, execution));
@@ -164,10 +179,16 @@ public final class ModificationRunner {
                 : read);
     TableDefinition table = modification.table();
     List<Change> changes = new ArrayList<>(kind.listInitialChanges());
+    RollupCache.Preparation preparation = _ -> {};
     if (rows.rowCount() > 0) {
-      changes.add(
+      Change.WriteRows write =
           new Change.WriteRows(
-              table.id(), table.schemaVersion(), rows.files(), rows.positionDeletes()));
+              table.id(), table.schemaVersion(), rows.files(), rows.positionDeletes());
+      changes.add(write);
+      TableState base = scope.catalog().getSnapshot().findTable(table.id());
+      if (base != null) {
+        preparation = rollups.prepareWrite(base, write, captured);
+      }
     }
     scheduler.warmFiles(
         table.id(),
@@ -191,6 +212,7 @@ public final class ModificationRunner {
         (kind.commandName().equals("INSERT") ? "INSERT 0" : kind.commandName())
             + " "
             + rows.rowCount();
+    preparation.awaitEnd(scope.cancellation());
     scope.transactions().recordChanges(reads, changes);
     return new WriteResult(commandTag, rows.rowCount());
   }

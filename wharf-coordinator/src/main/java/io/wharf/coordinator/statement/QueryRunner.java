@@ -1,6 +1,7 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.rollup.CachedQuery;
+import io.wharf.coordinator.rollup.PlanRunner;
 import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.rollup.RollupStatement;
 import io.wharf.coordinator.scheduler.Execution;
@@ -70,8 +71,9 @@ public final class QueryRunner {
                 scope.catalog().getSnapshot(),
                 scope.transactions().getEvaluationContext().getConventions(),
                 executor.createInputs(scope),
-                (fragments, inputs) ->
-                    executor.execute(scope.withoutProfiling(), fragments, inputs),
+                PlanRunner.of(
+                    (fragments, inputs) ->
+                        executor.execute(scope.withoutProfiling(), fragments, inputs)),
                 scope.cancellation()));
     Execution execution =
         query.execute((fragments, inputs) -> executor.execute(scope, fragments, inputs));

@@ -14,6 +14,7 @@ import io.wharf.vector.LongColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,22 +75,23 @@ public record GroupStates(List<Batch> batches, int groupCount, long rowCount, lo
 
   /** Copies the groups that have rows from an aggregator of {@link #extendAggregate}. */
   public static GroupStates copyOf(GroupedAggregator aggregator) {
-    List<Batch> batches = new ArrayList<>();
     aggregator.prepareOutput();
-    aggregator
-        .openStates()
-        .emitAll(
-            states -> {
-              long[] rowCounts = getRowCounts(states);
-              int[] groups =
-                  IntStream.range(0, states.rowCount())
-                      .filter(group -> rowCounts[group] > 0)
-                      .toArray();
-              if (groups.length > 0) {
-                batches.add(Batches.copy(Batches.gather(states, groups, 0, groups.length)));
-              }
-              return true;
-            });
+    return collect(sink -> aggregator.openStates().emitAll(sink));
+  }
+
+  /** Copies the groups that have rows from the batches that {@code producer} emits. */
+  public static GroupStates collect(Consumer<BatchSink> producer) {
+    List<Batch> batches = new ArrayList<>();
+    producer.accept(
+        states -> {
+          long[] rowCounts = getRowCounts(states);
+          int[] groups =
+              IntStream.range(0, states.rowCount()).filter(group -> rowCounts[group] > 0).toArray();
+          if (groups.length > 0) {
+            batches.add(Batches.copy(Batches.gather(states, groups, 0, groups.length)));
+          }
+          return true;
+        });
     int groupCount = 0;
     long rowCount = 0;
     long bytes = 0;

@@ -76,6 +76,13 @@ public final class MorselReader implements BatchSource.Reader {
           if (!readBundle(selection, version)) {
             return false;
           }
+        } else if (scan.readsDeletedRows()) {
+          List<RoaringBitmap> parts =
+              scan.cache.getDeletedPositions(version.deleted(), scan.storeBytes);
+          if (!readFile(
+              version, parts.size() == 1 ? parts.getFirst() : RoaringBitmap.or(parts.iterator()))) {
+            return false;
+          }
         } else if (morsel.positions() == null && TinyFile.isTiny(version.file())) {
           tinyRows = tinyRows == null ? new TinyFileRows(scan) : tinyRows;
           if (!tinyRows.tryAppend(version, workspace.selectedRows) && !readFile(version)) {

@@ -9,6 +9,7 @@ import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
@@ -100,8 +101,10 @@ public final class TableScan implements BatchSource {
     this.filter = new ScanFilter(node, keySets);
     this.outputIndexes = filter.getColumnIndexes(node.outputs());
     this.hotColumns = new boolean[node.columns().size()];
-    for (FileVersion version : bundleSmallFiles(files)) {
-      if (version.getLiveRowCount() > 0 && filter.mayMatch(version.file())) {
+    for (FileVersion version : readsDeletedRows() ? files : bundleSmallFiles(files)) {
+      int rowCount =
+          readsDeletedRows() ? version.deleted().cardinality() : version.getLiveRowCount();
+      if (rowCount > 0 && filter.mayMatch(version.file())) {
         this.files.add(version);
       }
     }
@@ -112,6 +115,10 @@ public final class TableScan implements BatchSource {
         !context.modifiesRows()
             || node.columns().size() <= BundleColumns.MAX_EAGER_COLUMN_COUNT
             || this.files.size() <= MAX_ADMITTED_COPY_FILES;
+  }
+
+  boolean readsDeletedRows() {
+    return node.version() instanceof ScanVersion.Deleted;
   }
 
   /** Returns whether the scan may add the footer and columns of {@code file} to the cache. */

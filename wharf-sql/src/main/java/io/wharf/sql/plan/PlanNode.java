@@ -55,6 +55,19 @@ public sealed interface PlanNode {
           newOutputs);
     }
 
+    public Scan withVersion(ScanVersion newVersion) {
+      return new Scan(
+          scanId,
+          tableId,
+          tableName,
+          newVersion,
+          columns,
+          filter,
+          dynamicFilters,
+          replicated,
+          outputs);
+    }
+
     public Scan withFilter(Expression newFilter) {
       return new Scan(
           scanId,
@@ -142,6 +155,7 @@ public sealed interface PlanNode {
   enum Step {
     SINGLE,
     PARTIAL,
+
     INTERMEDIATE,
     FINAL
   }

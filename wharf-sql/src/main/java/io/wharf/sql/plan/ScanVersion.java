@@ -34,6 +34,14 @@ public sealed interface ScanVersion {
     }
   }
 
+  /** The deleted rows of the files that the coordinator lists. No SQL statement reads them. */
+  record Deleted() implements ScanVersion {
+    @Override
+    public String toString() {
+      return "deleted rows";
+    }
+  }
+
   /**
    * The rows of {@code included} whose file and position are not live in {@code excluded}. That
    * includes rows that a rewrite has only moved.

@@ -1,0 +1,43 @@
+package io.wharf.coordinator.rollup;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.sql.collection.Lists;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import java.util.List;
+
+/** Rows of a table with their addresses: some fields, then the file id and the position. */
+public final class CapturedRows {
+  private static final long MAX_STRING_BYTES = 8 << 20;
+
+  final TrackedTable table;
+  final List<Field> fields;
+  private final BatchBuilder rows;
+
+  CapturedRows(TrackedTable table, List<Field> fields) {
+    this.table = table;
+    this.fields = fields;
+    this.rows = new BatchBuilder(Lists.mapAll(listColumns(fields), Field::type));
+  }
+
+  static List<Field> listColumns(List<Field> fields) {
+    return Lists.concatenate(fields, List.of(Field.FILE_ID, Field.POSITION));
+  }
+
+  /** Returns false once the strings exceed their limit. */
+  boolean appendRows(Batch batch) {
+    rows.append(batch);
+    return rows.getStringBytes() <= MAX_STRING_BYTES;
+  }
+
+  /** Throws 54000 if the strings have exceeded their limit. */
+  Batch getRows() {
+    if (rows.getStringBytes() > MAX_STRING_BYTES) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "the changed strings exceed %d bytes", MAX_STRING_BYTES);
+    }
+    return rows.getView();
+  }
+}

@@ -1,0 +1,233 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Hot rollups change no answer, and neither their queries nor commits cause scans. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class HotRollupTest extends RollupTestBase {
+  /** More uses than a plan needs to become hot. */
+  private static final int USE_COUNT = 17;
+
+  private static final int PARTITION_COUNT = DAY_COUNT + 1;
+
+  private static final String QUERY =
+      "SELECT kind, count(*), sum(amount), avg(wide) FROM events WHERE site = %d GROUP BY 1";
+
+  /** The first changes more rows of a partition than a small write may. */
+  private static final List<String> LARGE_WRITES =
+      List.of(
+          insertEvents(ROW_COUNT, 90_000),
+          "UPDATE events SET amount = amount + 1, site = (site + 1) % 19 WHERE id % 3 > 0",
+          "MERGE INTO events e USING (SELECT DISTINCT id FROM events) s ON e.id = s.id + 9 WHEN MATCHED AND e.site < 2 THEN DELETE WHEN MATCHED THEN UPDATE SET day = 4 - day WHEN NOT MATCHED THEN INSERT (id, site) VALUES (s.id + 9, 3)",
+          "DELETE FROM events WHERE id > " + ROW_COUNT);
+
+  @BeforeEach
+  void awaitEmptyCaches() {
+    Concurrency.waitUntil(
+        "dropped tables are released", () -> sumMetric("wharf_rollup_bytes") == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day", "kind, month(moment)", ""})
+  void answersAreIdenticalWithTheCacheOnAndOff(String partitioning) {
+    createEvents(partitioning);
+    Random random = new Random(SEED + partitioning.length());
+    List<SqlClient> clients = List.of(client, cluster.connect(1));
+    Random warmUpRandom = new Random(SEED);
+    String range = RANGES.get(random.nextInt(RANGES.size()));
+    Concurrency.waitUntil(
+        "the other coordinator has entries",
+        () -> {
+          String rows = drawRows(warmUpRandom, range);
+          QUERIES.forEach(query -> client.execute(query.formatted(rows, "sites")));
+
+          return readMetric(1, "wharf_rollup_hot_entries") >= (partitioning.isEmpty() ? 6 : 24);
+        });
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      try (SqlClient reader = cluster.connect(random.nextInt(2))) {
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM sites");
+        List<Long> versions = new ArrayList<>();
+        for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {
+          versions.add(client.queryLong("SELECT max(sequence) FROM system.commits"));
+          runInRandomTransaction(
+              clients.get(random.nextInt(2)), drawStatement(random, versions), random);
+        }
+        if (round % 2 == 0) {
+          runInRandomTransaction(
+              clients.get(random.nextInt(2)),
+              LARGE_WRITES.get(round / 2 % LARGE_WRITES.size()),
+              random);
+        }
+        for (String query : QUERIES) {
+          SqlClient session = random.nextInt(3) == 0 ? reader : clients.get(random.nextInt(2));
+          assertSameAnswer(session, query.formatted(drawRows(random, range), "sites"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void oneScanOfEachPartitionServesAllValuesAndCoordinators() {
+    createEvents("day");
+    double filledCount = sumMetric("wharf_rollup_filled_partitions_total");
+    String query =
+        "SELECT kind, sum(amount) FROM events WHERE day >= %d AND site IN (%d, 2) GROUP BY 1";
+    IntStream.range(0, USE_COUNT).forEach(site -> client.execute(query.formatted(3, 3 + site % 5)));
+    awaitEntries(PARTITION_COUNT);
+
+    assertHitsWithRightAnswers(query.formatted(0, 18));
+    assertThat(sumMetric("wharf_rollup_filled_partitions_total"))
+        .isEqualTo(filledCount + PARTITION_COUNT);
+  }
+
+  @Test
+  void smallWritesShareTheirRows() {
+    createHotRollup();
+    double fetchedCount = sumMetric("wharf_rollup_fetched_files_total");
+    for (String write :
+        List.of(
+            "DELETE FROM events WHERE id % 101 = 3",
+            "UPDATE events SET site = 3, day = 1 WHERE id % 103 = 4",
+            "DELETE FROM events WHERE id % 107 = 3 RETURNING id",
+            insertEvents(ROW_COUNT + 1, 100))) {
+      commitWhenPrepared(write);
+      assertHitsWithRightAnswers(QUERY.formatted(3));
+    }
+    assertThat(sumMetric("wharf_rollup_fetched_files_total")).isEqualTo(fetchedCount);
+  }
+
+  @Test
+  void aDeleteReturnsItsRowsFromItsOwnTasks() {
+    createHotRollup();
+    double scannedCount = sumMetric("wharf_rollup_prepared_files_total");
+
+    commitWhenPrepared("DELETE FROM events WHERE id % 101 = 3");
+    assertThat(sumMetric("wharf_rollup_prepared_files_total")).isEqualTo(scannedCount);
+
+    commitWhenPrepared("DELETE FROM events WHERE id = 22 RETURNING id");
+    assertThat(sumMetric("wharf_rollup_prepared_files_total")).isEqualTo(scannedCount + 1);
+  }
+
+  @Test
+  void largeWritesCauseNoScanAfterTheirCommit() {
+    createHotRollup();
+    double filledCount = sumMetric("wharf_rollup_filled_partitions_total");
+    for (String write : LARGE_WRITES) {
+      commitWhenPrepared(write);
+      assertHitsWithRightAnswers(QUERY.formatted(3));
+    }
+    assertThat(sumMetric("wharf_rollup_filled_partitions_total")).isEqualTo(filledCount);
+  }
+
+  @Test
+  void preparedWritesSurviveARewriteOfTheirFiles() {
+    createHotRollup();
+    for (String write : LARGE_WRITES) {
+      client.execute(insertEvents(1, 10), "BEGIN", write);
+      cluster.connect(1).execute("OPTIMIZE events");
+      client.execute("COMMIT");
+      assertSameAnswer(client, QUERY.formatted(3));
+    }
+  }
+
+  @Test
+  void aRowThatOnlyALiftedFilterExcludesRaisesNoError() {
+    createEvents("day");
+    String query = "SELECT sum(100 / id) FROM events WHERE site = %d";
+    IntStream.range(0, USE_COUNT).forEach(site -> client.execute(query.formatted(site)));
+    awaitEntries(PARTITION_COUNT);
+
+    client.execute(
+        "INSERT INTO events (id, day, site) SELECT 0, 1, 1 FROM generate_series(1, 1000)");
+
+    assertThat(client.tryExecute(query.formatted(1))).isEqualTo("22012");
+    Concurrency.waitUntil(
+        "the rollup is rejected",
+        () -> {
+          assertSameAnswer(client, query.formatted(2));
+          return sumMetric("wharf_rollup_hot_entries") == 0;
+        });
+  }
+
+  /** It runs last, because the committer may repeat the purge's eviction a moment later. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aPurgeLeavesNothing() {
+    createHotRollup();
+    commitWhenPrepared(LARGE_WRITES.getFirst());
+    client.execute("BEGIN", "DELETE FROM events WHERE id = 7", "ROLLBACK");
+    client.execute("ERASE FROM events WHERE id = 7", "OPTIMIZE events PURGE", "VACUUM events");
+
+    assertThat(sumMetric("wharf_rollup_bytes")).isZero();
+  }
+
+  private static String drawRows(Random random, String range) {
+    return "events WHERE %s AND site %s AND kind = 'k%d'"
+        .formatted(
+            range,
+            random.nextBoolean()
+                ? "= " + random.nextInt(20)
+                : "IN (%d, %d, NULL)".formatted(random.nextInt(20), random.nextInt(20)),
+            1 + random.nextInt(3));
+  }
+
+  /** The transaction may also have a prepared write that it rolls back. */
+  private static void runInRandomTransaction(SqlClient session, String statement, Random random) {
+    if (random.nextBoolean() || !statement.matches("(?s)(INSERT|UPDATE|DELETE|MERGE).*")) {
+      session.execute(statement);
+      return;
+    }
+    session.execute(
+        "BEGIN",
+        statement,
+        "SAVEPOINT s",
+        "DELETE FROM events WHERE id % 89 = " + random.nextInt(3));
+    session.execute(random.nextBoolean() ? "ROLLBACK TO s" : "RELEASE s", "COMMIT");
+  }
+
+  private void createHotRollup() {
+    createEvents("day");
+    IntStream.range(0, USE_COUNT).forEach(site -> client.execute(QUERY.formatted(site)));
+    awaitEntries(PARTITION_COUNT);
+  }
+
+  private static void awaitEntries(int entryCount) {
+    Concurrency.waitUntil(
+        "both coordinators have all entries",
+        () -> sumMetric("wharf_rollup_hot_entries") == 2 * entryCount);
+  }
+
+  /** The write itself would wait only briefly. */
+  private void commitWhenPrepared(String write) {
+    client.execute("BEGIN", write);
+    Concurrency.waitUntil(
+        "the write is prepared", () -> readMetric("wharf_rollup_preparations") == 0);
+    client.execute("COMMIT");
+  }
+
+  private static void assertHitsWithRightAnswers(String query) {
+    for (int index = 0; index < 2; index++) {
+      try (SqlClient session = cluster.connect(index)) {
+        assertThat(session.query("EXPLAIN ANALYZE " + query))
+            .containsPattern("rollup cache .* scanned: 0");
+        assertSameAnswer(session, query);
+      }
+    }
+  }
+
+  private static double sumMetric(String name) {
+    return readMetric(0, name) + readMetric(1, name);
+  }
+}

@@ -476,7 +476,7 @@ class IcebergTest {
     assertThat(
             warehouse.queryRow(
                 "SELECT state, (SELECT count(*) FROM erased) FROM system.erasures WHERE table_name = 'erased'"))
-        .isEqualTo("purged 19999");
+        .isEqualTo("residual 19999");
   }
 
   @Test

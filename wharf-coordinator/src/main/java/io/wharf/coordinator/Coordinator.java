@@ -61,6 +61,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
   private final PeriodicTask temporaryTableSweep;
   private final Monitoring monitoring;
   private final RollupCache rollups;
+  private final Compactor compactor;
   private final Purger purger;
   private final SessionDirectory sessions;
   private final SessionFactory sessionFactory;
@@ -90,7 +91,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             configuration.coordinators(),
             previousListIsStopped,
             readPredicates);
-    Compactor compactor = new Compactor(commits, scheduler);
+    this.compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(configuration.coordinators(), node, membership, commits);
     this.rollups = RollupCache.start(commits, scheduler, node.rpc(), monitoring.metrics());
     this.purger = new Purger(commits, compactor, node, membership, monitoring);
@@ -208,6 +209,10 @@ public final class Coordinator implements SessionService, AutoCloseable {
   public void startDraining() {
     node.reporter().markDraining();
     commits.startDraining();
+  }
+
+  public Compactor getCompactor() {
+    return compactor;
   }
 
   public Purger getPurger() {

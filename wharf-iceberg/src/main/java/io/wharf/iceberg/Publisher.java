@@ -2,10 +2,13 @@ package io.wharf.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -80,6 +83,21 @@ final class Publisher {
     return nowMillis + getRetentionMillis(table) / RENEWALS_PER_RETENTION < leaseExpiryMillis;
   }
 
+  /** Other engines rely on a file's partition, on required columns and on its own statistics. */
+  private static void requireTrustedFiles(TableState table) {
+    if (table.hasUntrustedFiles()) {
+      DataFile file = table.listUntrustedFiles().getFirst().file();
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot publish table \"%s\", because file \"%s\" %s",
+          table.getDefinition().name(),
+          file.objectName(),
+          file.adoption() == null
+              ? "has rows of another partition: UPDATE its rows, which moves them"
+              : "has statistics that are wrong or not yet checked: wait for the check, or run OPTIMIZE");
+    }
+  }
+
   /** Writes a lease unless the last one covers the retention, and returns whether it did. */
   boolean renewLease(TableState table, long sequence, long nowMillis) throws IOException {
     long retentionMillis = getRetentionMillis(table);
@@ -102,6 +120,7 @@ final class Publisher {
         directory.store().delete(name);
       }
     }
+    requireTrustedFiles(table);
     long eraseSequence =
         snapshot.getErasures(table.getDefinition().id()).stream()
             .filter(ErasureBatch::isInLiveFiles)

@@ -19,6 +19,8 @@ import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.SequenceRanges;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -58,6 +60,12 @@ public final class CheckpointCodec {
           ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
     }
     checkpoint.setKeyAnnouncements(IdempotencyCodec.encodeAnnouncements(snapshot.keyAnnouncements));
+    snapshot.keyReassignments.forEach(
+        (tableId, ranges) ->
+            checkpoint
+                .addKeyReassignmentsBuilder()
+                .setTableId(tableId)
+                .addAllBounds(ranges.bounds()));
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
@@ -101,6 +109,11 @@ public final class CheckpointCodec {
     }
     editor.keyAnnouncements =
         IdempotencyCodec.decodeAnnouncements(checkpoint.getKeyAnnouncements());
+    for (Stored.Checkpoint.KeyReassignments stored : checkpoint.getKeyReassignmentsList()) {
+      editor.keyReassignments =
+          editor.keyReassignments.plus(
+              stored.getTableId(), new SequenceRanges(List.copyOf(stored.getBoundsList())));
+    }
     editor.idempotencyKeys =
         IdempotencyCodec.decodeKeys(checkpoint.getResultsList(), checkpoint.getTimestampMillis());
     return editor.build();

@@ -101,6 +101,9 @@ final class FileIndex {
 
   private final long liveRowCount;
 
+  /** The subset of {@code slots} for {@link TableState#hasUntrustedFiles}. */
+  final LongPairSet untrustedSlots;
+
   /** No earlier chunk has a free slot. */
   private final int firstOpenChunk;
 
@@ -114,6 +117,7 @@ final class FileIndex {
     chunks = editor.chunks;
     groups = editor.groups;
     slots = editor.slots;
+    untrustedSlots = editor.untrustedSlots;
     liveRowCount = editor.liveRowCount;
     firstOpenChunk = editor.firstOpenChunk;
     adoptedLocations = editor.adoptedLocations;
@@ -214,6 +218,7 @@ final class FileIndex {
         keptMasks[slot / CHUNK_SLOTS] |= masks[slot / CHUNK_SLOTS] & 1L << (slot % CHUNK_SLOTS);
       }
     }
+
     return listFiles(keptMasks);
   }
 
@@ -290,6 +295,7 @@ final class FileIndex {
     private Chunk[] chunks = {};
     private LazyBounds[] groups = {};
     private LongPairSet slots = LongPairSet.EMPTY;
+    private LongPairSet untrustedSlots = LongPairSet.EMPTY;
     private long liveRowCount;
     private int firstOpenChunk;
     private LongPairSet adoptedLocations = LongPairSet.EMPTY;
@@ -302,6 +308,7 @@ final class FileIndex {
       chunks = base.chunks.clone();
       groups = base.groups;
       slots = base.slots;
+      untrustedSlots = base.untrustedSlots;
       liveRowCount = base.liveRowCount;
       firstOpenChunk = base.firstOpenChunk;
       adoptedLocations = base.adoptedLocations;
@@ -374,6 +381,15 @@ final class FileIndex {
       return true;
     }
 
+    void setTrusted(long fileId, boolean isTrusted) {
+      long slot = untrustedSlots.findValue(fileId, -1);
+      if (isTrusted && slot >= 0) {
+        untrustedSlots = untrustedSlots.minus(fileId, slot);
+      } else if (!isTrusted && slot < 0) {
+        untrustedSlots = untrustedSlots.plus(fileId, findSlot(slots, fileId));
+      }
+    }
+
     void addAdoptedLocation(UUID digest) {
       adoptedLocations =
           adoptedLocations.plus(digest.getMostSignificantBits(), digest.getLeastSignificantBits());
@@ -401,6 +417,7 @@ final class FileIndex {
         chunk.files[slot] = VACANT;
         chunk.occupiedMask &= ~(1L << slot);
         chunk.coveredMask &= chunk.occupiedMask;
+        setTrusted(fileId, true);
         slots = slots.minus(fileId, globalSlot);
         firstOpenChunk = Math.min(firstOpenChunk, globalSlot / CHUNK_SLOTS);
       } else if (previous.deleted().cardinality() == 0) {

@@ -80,6 +80,7 @@ public final class ObjectReferences {
           Change.RecordVerification _,
           Change.Release _,
           Change.RaiseWatermark _,
+          Change.ReassignEraseKey _,
           Change.Erase _,
           Change.AdvancePurge _,
           Change.IdempotencyChange _,

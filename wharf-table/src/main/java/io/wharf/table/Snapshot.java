@@ -12,6 +12,7 @@ import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
 import io.wharf.table.model.KeyAnnouncements;
 import io.wharf.table.model.Reservation;
+import io.wharf.table.model.SequenceRanges;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class Snapshot {
   final Coordinators coordinators;
   final PMap<Long, List<ErasureBatch>> erasures;
   final ResidualCopies residualCopies;
+  final PMap<Long, SequenceRanges> keyReassignments;
   final IdempotencyKeys idempotencyKeys;
   final KeyAnnouncements keyAnnouncements;
 
@@ -62,6 +64,7 @@ public final class Snapshot {
     coordinators = Coordinators.NONE;
     erasures = TreePMap.empty();
     residualCopies = ResidualCopies.EMPTY;
+    keyReassignments = TreePMap.empty();
     idempotencyKeys = IdempotencyKeys.EMPTY;
     keyAnnouncements = KeyAnnouncements.EMPTY;
   }
@@ -80,6 +83,7 @@ public final class Snapshot {
     coordinators = editor.coordinators;
     erasures = editor.erasures;
     residualCopies = editor.residualCopies;
+    keyReassignments = editor.keyReassignments;
     idempotencyKeys = editor.idempotencyKeys;
     keyAnnouncements = editor.keyAnnouncements;
   }
@@ -169,6 +173,13 @@ public final class Snapshot {
 
   public List<ErasureBatch> getErasures(long tableId) {
     return erasures.getOrDefault(tableId, List.of());
+  }
+
+  /**
+   * Returns the entries after {@code startSequence} that may have changed the erase key of a row.
+   */
+  public SequenceRanges getKeyReassignments(long tableId, long startSequence) {
+    return keyReassignments.getOrDefault(tableId, SequenceRanges.EMPTY).removeUpTo(startSequence);
   }
 
   public ResidualCopies getResidualCopies() {

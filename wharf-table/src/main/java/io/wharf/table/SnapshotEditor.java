@@ -22,6 +22,7 @@ import io.wharf.table.model.KeyAnnouncements;
 import io.wharf.table.model.PositionDeleteDigest;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.Securable;
+import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +51,7 @@ public final class SnapshotEditor {
   Coordinators coordinators;
   PMap<Long, List<ErasureBatch>> erasures;
   ResidualCopies residualCopies;
+  PMap<Long, SequenceRanges> keyReassignments;
   IdempotencyKeys idempotencyKeys;
   KeyAnnouncements keyAnnouncements;
 
@@ -68,6 +70,7 @@ public final class SnapshotEditor {
     coordinators = base.coordinators;
     erasures = base.erasures;
     residualCopies = base.residualCopies;
+    keyReassignments = base.keyReassignments;
     idempotencyKeys = base.idempotencyKeys;
     keyAnnouncements = base.keyAnnouncements;
   }
@@ -174,6 +177,7 @@ public final class SnapshotEditor {
       case Change.IdempotencyChange step ->
           keyAnnouncements =
               keyAnnouncements.applyChange(step, idempotencyKeys, sequence, timestampMillis);
+      case Change.ReassignEraseKey(long tableId) -> addKeyReassignments(tableId, sequence);
       case Change.AddResidualCopies added -> residualCopies = residualCopies.addCopies(added);
       case Change.RemoveResidualCopies removed -> removeResidualCopies(removed);
       case Change.Truncate(long tableId) -> {
@@ -285,6 +289,7 @@ public final class SnapshotEditor {
     TableDefinition definition = table.definition;
     namespace = namespace.removeTable(definition);
     tables = tables.minus(tableId);
+    keyReassignments = keyReassignments.minus(tableId);
     access = access.removeObject(Securable.ofTable(tableId));
     if (TableKeys.findEraseKey(definition) != null) {
       TableKind.TOMBSTONE_KINDS.forEach(kind -> tables = tables.minus(kind.getTableId(tableId)));
@@ -386,6 +391,21 @@ public final class SnapshotEditor {
     namespace = namespace.removeTable(table.definition).addTable(definition);
     putTable(new TableState(definition, table.files, table.nextRowId, table.columnStatistics));
     addTombstoneTables(definition);
+    if (TableKeys.findEraseKey(table.definition) == null
+        && TableKeys.findEraseKey(definition) != null) {
+      // No earlier statement has declared its changes of the column.
+      addKeyReassignments(definition.id(), 0);
+    }
+  }
+
+  private void addKeyReassignments(long tableId, long firstSequence) {
+    keyReassignments =
+        keyReassignments.plus(
+            tableId,
+            keyReassignments
+                .getOrDefault(tableId, SequenceRanges.EMPTY)
+                .removeUpTo(warehouseWatermark.snapshotSequence())
+                .addRange(firstSequence, sequence));
   }
 
   private void reserve(Reservation added) {

@@ -87,6 +87,7 @@ final class TableEditor {
     for (DataFile file : verification.files()) {
       if (files.replaceDescriptor(FileCodec.compactFile(file))) {
         boolean _ = mergeStatistics(file, true);
+        files.setTrusted(file.id(), file.isTrusted(definition));
       }
     }
     return build();
@@ -167,6 +168,7 @@ final class TableEditor {
             version.deleted(),
             version.committed()),
         firstDeleteMillis);
+    files.setTrusted(file.id(), file.isTrusted(definition));
   }
 
   private DataFile mark(long fileId, DeletionVector positionDeletes) {

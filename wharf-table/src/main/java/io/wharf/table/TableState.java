@@ -1,10 +1,13 @@
 package io.wharf.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
@@ -17,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table in one snapshot. Immutable. Invariant: every file has at least one live row. */
@@ -117,6 +121,38 @@ public final class TableState {
     return editor.build();
   }
 
+  /**
+   * Returns a table of all rows of {@code dataFiles}, for reading. Only updated rows have a row id.
+   */
+  public TableState selectDataFiles(List<DataFile> dataFiles) {
+    return selectFiles(
+        dataFiles.stream()
+            .filter(file -> file.rowCount() > 0)
+            .map(
+                file ->
+                    new FileVersion(
+                        file,
+                        FileVersion.UNASSIGNED,
+                        FileVersion.UNASSIGNED,
+                        DeletionVector.EMPTY,
+                        false))
+            .toList());
+  }
+
+  /**
+   * Returns whether a file may violate NOT NULL or its partition, because it was adopted with
+   * unchecked statistics or compacted from such a file.
+   */
+  public boolean hasUntrustedFiles() {
+    return files.untrustedSlots.getSize() > 0;
+  }
+
+  public List<FileVersion> listUntrustedFiles() {
+    List<FileVersion> untrusted = new ArrayList<>();
+    files.untrustedSlots.forEach((fileId, _) -> untrusted.add(requireNonNull(findFile(fileId))));
+    return untrusted;
+  }
+
   public Collection<SpanningIndex> getSpanningIndexes() {
     return files.spanningIndexes.values();
   }
@@ -131,16 +167,24 @@ public final class TableState {
 
   /**
    * Like {@link #prune}, but of the files that the spanning indexes {@code probedIndexIds} cover it
-   * keeps only {@code candidateFileIds}.
+   * keeps only {@code candidateFileIds}, and the untrusted ones, whose entries may derive from
+   * wrong statistics.
    */
   public List<FileVersion> pruneByIndexes(
       Map<Integer, Domain> domains, Set<Long> probedIndexIds, Collection<Long> candidateFileIds) {
-    return files.pruneByIndexes(domains, probedIndexIds, candidateFileIds);
+    Collection<Long> keptFileIds =
+        hasUntrustedFiles()
+            ? Stream.concat(
+                    candidateFileIds.stream(),
+                    listUntrustedFiles().stream().map(version -> version.file().id()))
+                .toList()
+            : candidateFileIds;
+    return files.pruneByIndexes(domains, probedIndexIds, keptFileIds);
   }
 
   /** Returns the files that no spanning index covers. */
   public List<FileVersion> listUncoveredFiles() {
-    return pruneByIndexes(Map.of(), files.spanningIndexes.keySet(), List.of());
+    return files.pruneByIndexes(Map.of(), files.spanningIndexes.keySet(), List.of());
   }
 
   TableState replaceIndexes(Change.ReplaceIndexes change) {

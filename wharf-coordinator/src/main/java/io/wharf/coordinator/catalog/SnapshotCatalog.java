@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.optimizer.DomainExtractor;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement's snapshot, as the binder, the optimizer and the scheduler read it. */
 public final class SnapshotCatalog implements Catalog, Statistics {
+  private static final int MAX_REASSIGNING_ENTRY_COUNT = 100_000;
+
   private final CatalogSources services;
   private final Snapshot snapshot;
 
@@ -84,7 +87,10 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       return null;
     }
     pastSnapshots.put(newest.getSequence(), newest);
-    return new Erasures(table.getDefinition(), newest.getSequence());
+    return new Erasures(
+        table.getDefinition(),
+        newest.getSequence(),
+        !newest.getKeyReassignments(tableId, sequence).bounds().isEmpty());
   }
 
   public Snapshot getSnapshot() {
@@ -114,6 +120,15 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   @Override
   public Catalog getVersion(long sequence) {
     return new SnapshotCatalog(services, getPastSnapshot(sequence));
+  }
+
+  @Override
+  public boolean mayViolateNotNull(long tableId, ScanVersion version) {
+    if (version instanceof ScanVersion.Difference difference) {
+      return mayViolateNotNull(tableId, difference.included());
+    }
+    TableState table = resolveSnapshot(version).findTable(tableId);
+    return table != null && table.hasUntrustedFiles();
   }
 
   @Override
@@ -154,6 +169,9 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       case ScanVersion.Written written ->
           selections.computeIfAbsent(
               new Selection(tableId, written), _ -> selectWrittenFiles(tableId));
+      case ScanVersion.Reassigned reassigned ->
+          selections.computeIfAbsent(
+              new Selection(tableId, reassigned), _ -> selectReassignedRows(tableId, reassigned));
       case ScanVersion.Difference difference ->
           selections.computeIfAbsent(
               new Selection(tableId, difference), _ -> subtractRows(tableId, difference));
@@ -185,9 +203,43 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   private @Nullable TableState findTable(long tableId, ScanVersion version) {
     if (version instanceof ScanVersion.Past(long sequence)) {
       services.commits().getLastKnownSnapshot().requireRetained(tableId, sequence);
-      return getPastSnapshot(sequence).findTable(tableId);
     }
-    return snapshot.findTable(tableId);
+    return resolveSnapshot(version).findTable(tableId);
+  }
+
+  private Snapshot resolveSnapshot(ScanVersion version) {
+    return version instanceof ScanVersion.Past(long sequence)
+        ? getPastSnapshot(sequence)
+        : snapshot;
+  }
+
+  private TableState selectReassignedRows(long tableId, ScanVersion.Reassigned range) {
+    TableState table = requireNonNull(findTable(tableId, range.end()));
+    if (countTombstones(tableId, range.start()) == countTombstones(tableId, range.end())) {
+      return table.selectFiles(List.of());
+    }
+    List<Long> sequences =
+        resolveSnapshot(range.end())
+            .getKeyReassignments(tableId, range.start().sequence())
+            .streamSequences()
+            .limit(MAX_REASSIGNING_ENTRY_COUNT + 1)
+            .boxed()
+            .toList();
+    if (sequences.size() > MAX_REASSIGNING_ENTRY_COUNT) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "cannot hide the erased rows of %s, because more than %d later commits may have changed an erase key of table \"%s\"",
+          range.start(),
+          MAX_REASSIGNING_ENTRY_COUNT,
+          table.getDefinition().name());
+    }
+    return table.selectDataFiles(services.commits().readWrittenFiles(tableId, sequences));
+  }
+
+  private long countTombstones(long tableId, ScanVersion version) {
+    TableState tombstones =
+        resolveSnapshot(version).findTable(TableKind.KEY_TOMBSTONES.getTableId(tableId));
+    return tombstones == null ? 0 : tombstones.getLiveRowCount();
   }
 
   private TableState selectWrittenFiles(long tableId) {

@@ -10,6 +10,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.Transport;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.Environment;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
@@ -345,6 +346,11 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private void forgetHistory(long sequence) {
     log.forgetHistory(sequence);
     oldSnapshots.invalidateAll();
+  }
+
+  /** See {@link CommitLog#readWrittenFiles}. */
+  public List<DataFile> readWrittenFiles(long tableId, List<Long> sequences) {
+    return callStore(() -> log.readWrittenFiles(tableId, sequences));
   }
 
   /** See {@link Validator#subtractRows}. */

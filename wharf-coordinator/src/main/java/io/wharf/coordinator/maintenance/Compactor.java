@@ -36,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -163,9 +164,9 @@ public final class Compactor {
    * Runs one round of automatic compaction. A partition whose rewrite fails backs off by itself, so
    * one damaged file does not stop the rest of a large table.
    */
-  void compactTable(TableState table, long idleSequence) {
+  public void compactTable(TableState table, long idleSequence, LongSupplier clockMillis) {
     long tableId = table.getDefinition().id();
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis = clockMillis.getAsLong();
     Set<Long> overdueFileIds =
         table.listFilesToPurge(nowMillis).stream()
             .map(version -> version.file().id())
@@ -186,7 +187,7 @@ public final class Compactor {
           if (hasSucceeded) {
             partitionBackoff.recordSuccess(partition);
           } else {
-            partitionBackoff.recordFailure(partition, System.currentTimeMillis());
+            partitionBackoff.recordFailure(partition, clockMillis.getAsLong());
           }
         });
   }

@@ -77,7 +77,8 @@ public final class MaintenanceLoop {
             "compaction",
             commits,
             FILES_PER_ROUND,
-            (_, table, idleSequence) -> compactor.compactTable(table, idleSequence)));
+            (_, table, idleSequence) ->
+                compactor.compactTable(table, idleSequence, System::currentTimeMillis)));
   }
 
   private static PeriodicTask startLoop(

@@ -125,6 +125,7 @@ public record Monitoring(
           Change.DropView _,
           Change.WriteRows _,
           Change.Truncate _,
+          Change.ReassignEraseKey _,
           Change.Erase _ ->
           true;
     };

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -75,6 +76,18 @@ public final class Execution implements AutoCloseable {
         .filter(outputClass::isInstance)
         .map(outputClass::cast)
         .toList();
+  }
+
+  /** Returns the sum of the results of the counting fragments that {@code filter} accepts. */
+  public long sumRowCounts(Predicate<Fragment> filter) {
+    return stages.stream()
+        .filter(
+            stage ->
+                stage.fragment.destination().equals(Fragment.ToExchanges.ROW_COUNT)
+                    && filter.test(stage.fragment))
+        .flatMap(stage -> stage.tasks.stream())
+        .mapToLong(task -> task.getResult().reply().output().rowCount())
+        .sum();
   }
 
   /** Returns the rows that a COPY from files skipped. */

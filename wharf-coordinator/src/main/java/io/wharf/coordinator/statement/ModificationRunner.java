@@ -11,7 +11,6 @@ import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.protocol.task.TaskOutput;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.DistributedPlan;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -201,10 +201,20 @@ public final class ModificationRunner {
           keyConstraints.checkUnique(
               scope.withChanges(changes), table, modification.uniqueCheck()));
     }
-    long skippedRowCount =
-        execution.getOutputs(TaskOutput.Exchanged.class).stream()
-            .mapToLong(TaskOutput::rowCount)
-            .sum();
+    LogicalStatement.EraseGuard guard = modification.eraseGuard();
+    Predicate<Fragment> countsKeys =
+        fragment -> guard != null && fragment.root().outputs().equals(List.of(guard.keyHash()));
+    // RESTORE inserts rows under their old row ids.
+    if (execution.sumRowCounts(countsKeys) > 0
+        || (guard != null
+            && !rows.files().isEmpty()
+            && kind.commandName().equals(BoundStatement.ModifyKind.RESTORE.name()))) {
+      scope
+          .transactions()
+          .getTransaction()
+          .record(List.of(), List.of(new Change.ReassignEraseKey(table.id())));
+    }
+    long skippedRowCount = execution.sumRowCounts(countsKeys.negate());
     if (skippedRowCount > 0) {
       scope.binding().sendNotice("skipped %d rows with erased keys".formatted(skippedRowCount));
     }

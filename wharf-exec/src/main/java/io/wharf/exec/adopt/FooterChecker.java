@@ -13,11 +13,7 @@ import io.wharf.storage.file.Adoption;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
-import io.wharf.type.DateTimes;
-import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -212,29 +208,14 @@ final class FooterChecker {
           "its footer has no complete statistics for partition column \"%s\": use an unpartitioned table, or COPY",
           field.name());
     }
-    Value value = applyTransform(partition.transform(), field.type(), statistics.minimum());
+    Value value = partition.applyTransform(field.type(), statistics.minimum());
     if (statistics.nullCount() > 0
-        || !value.equals(
-            applyTransform(partition.transform(), field.type(), statistics.maximum()))) {
+        || !value.equals(partition.applyTransform(field.type(), statistics.maximum()))) {
       throw WharfException.format(
           SqlState.INVALID_TABLE_DEFINITION,
           "its rows belong to several partitions of column \"%s\": use a coarser partitioning, or COPY",
           field.name());
     }
     return value;
-  }
-
-  private static Value applyTransform(PartitionField.Transform transform, Type type, Value value) {
-    return switch (transform) {
-      case IDENTITY -> value;
-      case DAY -> Value.of(toDate(type, value).toEpochDay());
-      case MONTH -> Value.of(toDate(type, value).withDayOfMonth(1).toEpochDay());
-      case YEAR -> Value.of(toDate(type, value).withDayOfYear(1).toEpochDay());
-    };
-  }
-
-  private static LocalDate toDate(Type type, Value value) {
-    long stored = ((Value.LongValue) value).value();
-    return LocalDate.ofEpochDay(type.kind() == TypeKind.DATE ? stored : DateTimes.getDate(stored));
   }
 }

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.plan.ScanVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +36,16 @@ public interface Catalog {
   Catalog getVersion(long sequence);
 
   /** A table's present definition, and a committed snapshot with all of its known tombstones. */
-  record Erasures(TableDefinition table, long sequence) {}
+  record Erasures(TableDefinition table, long sequence, boolean hasReassignedKeys) {}
 
   /**
    * Returns null if no ERASE on the table has committed after {@code sequence}. All calls answer
    * from one snapshot.
    */
   @Nullable Erasures findErasures(long tableId, long sequence);
+
+  /** Returns whether a row of the table in {@code version} may have NULL in a NOT NULL column. */
+  boolean mayViolateNotNull(long tableId, ScanVersion version);
 
   /** Returns the sequence of the newest snapshot at {@code epochMicroseconds}, or throws. */
   long getSequenceAt(long epochMicroseconds);

@@ -158,7 +158,8 @@ final class ModificationBuilder {
                 KeyLookups.scanTombstones(table, PlanNode.Scan.CURRENT_VERSION, state),
                 candidateEraseKeys == null
                     ? null
-                    : KeyLookups.findTombstones(table, candidateEraseKeys, state))
+                    : KeyLookups.findTombstones(table, candidateEraseKeys, state),
+                assignedFields.contains(eraseKey))
             : null;
     return new Modification(
         projection.build(),

@@ -5,14 +5,17 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
+import io.wharf.type.Type;
 import java.util.List;
 
 /**
  * Reads past versions without the rows that were erased since. A version of a row is hidden if it
- * has an erased key, or if an ERASE deleted a later version of that row. A barrier keeps hidden
- * rows out of error messages.
+ * has an erased key, or if a later version had one and the row does not now have this version's key
+ * again. A barrier keeps hidden rows out of error messages.
  */
 final class PastRows {
   private PastRows() {}
@@ -37,34 +40,96 @@ final class PastRows {
         : hideErasures(
             scan,
             erasures.table(),
-            new ScanVersion.Difference(new ScanVersion.Past(erasures.sequence()), version),
+            version,
+            new ScanVersion.Past(erasures.sequence()),
+            erasures.hasReassignedKeys(),
             state);
   }
 
-  /** Applies the tombstones in {@code tombstoneVersion}, for which {@code table} has the secret. */
+  /**
+   * Applies the tombstones from {@code start} to {@code end}, whose definition is {@code table}.
+   */
   static PlanNode hideErasures(
-      PlanNode.Scan scan, TableDefinition table, ScanVersion tombstoneVersion, BindState state) {
+      PlanNode.Scan scan,
+      TableDefinition table,
+      ScanVersion.Past start,
+      ScanVersion end,
+      boolean mayHaveReassignedKeys,
+      BindState state) {
     Field key = TableKeys.findEraseKey(table);
     if (key == null) {
       return scan;
     }
+    ScanVersion tombstoneVersion = new ScanVersion.Difference(end, start);
+    Variable rowId = KeyLookups.getColumn(scan, Field.ROW_ID);
     PlanNode rows =
         removeMatches(
             scan,
-            KeyLookups.getColumn(scan, Field.ROW_ID),
+            rowId,
             RelationBinder.createScan(
                 TableKind.ROW_TOMBSTONES.describeTable(table.id()),
                 tombstoneVersion,
                 List.of(),
                 state));
-    if (scan.columns().stream().noneMatch(column -> column.field().id() == key.id())) {
-      return new PlanNode.Barrier(rows);
+    Expression pastKey = PlanBuilders.createNull(key.type());
+    if (scan.columns().stream().anyMatch(column -> column.field().id() == key.id())) {
+      pastKey = KeyLookups.getColumn(scan, key);
+      rows =
+          removeMatches(
+              rows,
+              KeyLookups.hashKey(table, pastKey),
+              KeyLookups.scanTombstones(table, tombstoneVersion, state));
     }
-    return new PlanNode.Barrier(
-        removeMatches(
-            rows,
-            KeyLookups.hashKey(table, KeyLookups.getColumn(scan, key)),
-            KeyLookups.scanTombstones(table, tombstoneVersion, state)));
+    if (mayHaveReassignedKeys) {
+      PlanNode reassigned =
+          findReassignedRows(table, key, new ScanVersion.Reassigned(start, end), state);
+      Expression hasKeyAgain =
+          KeyLookups.equate(KeyLookups.hashKey(table, pastKey), reassigned.outputs().getLast());
+      rows =
+          KeyLookups.filterByMatch(
+              PlanNode.JoinKind.ANTI,
+              rows,
+              reassigned,
+              Expressions.combineConjuncts(
+                  List.of(
+                      KeyLookups.equate(rowId, reassigned.outputs().getFirst()),
+                      new Expression.Not(
+                          new Expression.Coalesce(
+                              List.of(hasKeyAgain, Expression.FALSE), Type.BOOLEAN)))));
+    }
+    return new PlanNode.Barrier(rows);
+  }
+
+  /**
+   * Returns the id of each row that was given an erased key in {@code range}, and the hash of its
+   * present key, which is NULL if the row is deleted.
+   */
+  private static PlanNode findReassignedRows(
+      TableDefinition table, Field key, ScanVersion.Reassigned range, BindState state) {
+    ScanVersion added = new ScanVersion.Difference(range.end(), range.start());
+    PlanNode.Scan assigned = RelationBinder.createScan(table, range, List.of(Field.ROW_ID), state);
+    PlanNode.Scan present = RelationBinder.createScan(table, added, List.of(Field.ROW_ID), state);
+    PlanNode.Scan tombstones = KeyLookups.scanTombstones(table, added, state);
+    Variable rowId = KeyLookups.getColumn(assigned, Field.ROW_ID);
+    PlanNode erased =
+        KeyLookups.filterByMatch(
+            PlanNode.JoinKind.SEMI,
+            assigned,
+            tombstones,
+            KeyLookups.equate(
+                KeyLookups.hashKey(table, KeyLookups.getColumn(assigned, key)),
+                tombstones.outputs().getFirst()));
+    Projection projection =
+        new Projection(
+            PlanBuilders.createJoin(
+                PlanNode.JoinKind.LEFT,
+                erased,
+                present,
+                KeyLookups.equate(rowId, KeyLookups.getColumn(present, Field.ROW_ID))),
+            state);
+    projection.append(rowId.name(), rowId);
+    projection.append("key_hash", KeyLookups.hashKey(table, KeyLookups.getColumn(present, key)));
+    return projection.build();
   }
 
   private static PlanNode removeMatches(PlanNode rows, Expression value, PlanNode.Scan tombstones) {

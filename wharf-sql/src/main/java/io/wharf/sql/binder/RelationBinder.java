@@ -80,9 +80,17 @@ final class RelationBinder {
   /** Returns a scan that outputs all fields of {@code table}, and then {@code systemFields}. */
   static PlanNode.Scan createScan(
       TableDefinition table, ScanVersion version, List<Field> systemFields, BindState state) {
+    List<Field> fields =
+        state.getContext().getCatalog().mayViolateNotNull(table.id(), version)
+            ? Lists.mapAll(
+                table.fields(),
+                field ->
+                    new Field(
+                        field.id(), field.name(), field.type(), true, field.defaultExpression()))
+            : table.fields();
     List<PlanNode.ScanColumn> columns =
         Lists.mapAll(
-            Lists.concatenate(table.fields(), systemFields),
+            Lists.concatenate(fields, systemFields),
             field ->
                 new PlanNode.ScanColumn(state.allocateVariable(field.name(), field.type()), field));
     return new PlanNode.Scan(

@@ -132,7 +132,7 @@ final class VersionComparison {
     }
     return later instanceof ScanVersion.Past
         ? PastRows.hideCommittedErasures(scan, past, state)
-        : PastRows.hideErasures(scan, table, new ScanVersion.Difference(later, past), state);
+        : PastRows.hideErasures(scan, table, past, later, true, state);
   }
 
   /** Also distinguishes equal values that print differently, such as 1 month and 30 days. */

@@ -83,11 +83,7 @@ final class EraseGuardPlanner {
             new Expression.Not(new Expression.IsNull(guard.keyHash())),
             List.of(operation, guard.keyHash()),
             List.of());
-    Expression isInsert =
-        new Expression.Comparison(
-            ComparisonOperator.EQUAL,
-            operation,
-            new Expression.Constant(operation.type(), Value.of(RowOperation.INSERT.getCode())));
+    Expression isInsert = testOperation(RowOperation.INSERT);
     Expression failure =
         new Expression.Fail(
             SqlState.CHECK_VIOLATION,
@@ -98,6 +94,26 @@ final class EraseGuardPlanner {
         joinMatches(JoinKind.SEMI, input, guard, List.of(operation)),
         new Expression.Case(
             List.of(new Expression.When(isInsert, Expression.TRUE)), failure, Type.BOOLEAN));
+  }
+
+  /** Returns the key hashes of the updated rows whose key changes. */
+  PlanNode selectReassignedKeys(EraseGuard guard) {
+    return changes.addExchange(
+        Exchange.Kind.ARBITRARY,
+        new Expression.And(
+            List.of(
+                new Expression.Not(new Expression.IsNull(guard.keyHash())),
+                testOperation(RowOperation.UPDATE))),
+        List.of(guard.keyHash()),
+        List.of());
+  }
+
+  private Expression testOperation(RowOperation expected) {
+    Variable operation = statement.operation();
+    return new Expression.Comparison(
+        ComparisonOperator.EQUAL,
+        operation,
+        new Expression.Constant(operation.type(), Value.of(expected.getCode())));
   }
 
   private PlanNode joinMatches(

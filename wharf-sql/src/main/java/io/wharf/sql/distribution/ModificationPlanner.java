@@ -96,6 +96,12 @@ final class ModificationPlanner {
       consumers.add(
           Map.entry(
               guard.selectSkippedRows(statement.eraseGuard()), Fragment.ToExchanges.ROW_COUNT));
+      if (statement.eraseGuard().assignsKey()) {
+        consumers.add(
+            Map.entry(
+                guard.selectReassignedKeys(statement.eraseGuard()),
+                Fragment.ToExchanges.ROW_COUNT));
+      }
     }
     if (positionDeletes != null) {
       PlanNode input =

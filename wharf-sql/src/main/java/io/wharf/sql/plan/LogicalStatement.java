@@ -66,8 +66,13 @@ public sealed interface LogicalStatement {
    * @param tombstones the scan of the table's tombstones, which is not part of the statement's root
    * @param candidates finds the tombstones of all keys that the statement may set, without running
    *     it; null if no query can
+   * @param assignsKey whether an update may change the key
    */
-  record EraseGuard(Variable keyHash, PlanNode.Scan tombstones, @Nullable KeyLookup candidates) {}
+  record EraseGuard(
+      Variable keyHash,
+      PlanNode.Scan tombstones,
+      @Nullable KeyLookup candidates,
+      boolean assignsKey) {}
 
   /**
    * Identifies the target row of every operation but INSERT.

@@ -26,6 +26,17 @@ public sealed interface ScanVersion {
     }
   }
 
+  /**
+   * A superset of the row versions that changed a row's erase key after {@code start}, up to {@code
+   * end}. It is empty if no key was erased in between.
+   */
+  record Reassigned(Past start, ScanVersion end) implements ScanVersion {
+    @Override
+    public String toString() {
+      return "erase keys assigned from " + start + " to " + end;
+    }
+  }
+
   /** The files that the statement has written, in the checks that follow it. */
   record Written() implements ScanVersion {
     @Override

@@ -12,6 +12,7 @@ import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -108,6 +109,11 @@ public final class FakeSession implements BindContext, Catalog {
   @Override
   public Catalog getVersion(long sequence) {
     return this;
+  }
+
+  @Override
+  public boolean mayViolateNotNull(long tableId, ScanVersion version) {
+    return false;
   }
 
   @Override

@@ -4,10 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +77,51 @@ public record DataFile(
   /** Returns false if the statistics in the file's footer may be wrong, and so are ignored. */
   public boolean hasTrustedStatistics() {
     return adoption == null || adoption.verification() == Adoption.Verification.PASSED;
+  }
+
+  /**
+   * Returns false if the file's statistics may be wrong, or show rows of another partition. A
+   * rewrite of a file with wrong statistics can produce the latter.
+   */
+  public boolean isTrusted(TableDefinition table) {
+    if (adoption != null || partitionValues.isEmpty()) {
+      return hasTrustedStatistics();
+    }
+    for (ColumnStatistics column : statistics) {
+      for (int index = 0; index < table.partitioning().size(); index++) {
+        PartitionField partition = table.partitioning().get(index);
+        if (partition.fieldId() == column.fieldId()
+            && contradictsPartition(
+                column,
+                table.getField(column.fieldId()).type(),
+                partition,
+                partitionValues.get(index))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean contradictsPartition(
+      ColumnStatistics column, Type type, PartitionField partition, Value expected) {
+    if (column.nullCount() >= 0 && column.nullCount() != (expected.isNull() ? rowCount : 0)) {
+      return true;
+    }
+    if (expected.isNull() || column.minimum().isNull() || column.maximum().isNull()) {
+      return false;
+    }
+    if (expected instanceof Value.LongValue) {
+      return !partition.applyTransform(type, column.minimum()).equals(expected)
+          || !partition.applyTransform(type, column.maximum()).equals(expected);
+    }
+    ColumnStatistics widest =
+        ParquetFooter.truncateBounds(
+            type, ColumnStatistics.ofConstant(column.fieldId(), expected, rowCount));
+    return (!widest.minimum().isNull()
+            && Ordering.compare(type, column.minimum(), widest.minimum()) < 0)
+        || (!widest.maximum().isNull()
+            && Ordering.compare(type, column.maximum(), widest.maximum()) > 0);
   }
 
   public static long createId() {

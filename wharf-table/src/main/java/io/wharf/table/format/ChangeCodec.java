@@ -79,6 +79,7 @@ public final class ChangeCodec {
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
           case Change.IdempotencyChange step ->
               stored.setIdempotency(IdempotencyCodec.encodeChange(step));
+          case Change.ReassignEraseKey(long tableId) -> stored.setReassignEraseKey(tableId);
           case Change.AddResidualCopies added ->
               stored.setAddResidualCopies(
                   ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
@@ -151,6 +152,7 @@ public final class ChangeCodec {
           new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
       case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
       case IDEMPOTENCY -> IdempotencyCodec.decodeChange(stored.getIdempotency());
+      case REASSIGN_ERASE_KEY -> new Change.ReassignEraseKey(stored.getReassignEraseKey());
       case ADD_RESIDUAL_COPIES -> ErasureCodec.decodeAddedCopies(stored.getAddResidualCopies());
       case REMOVE_RESIDUAL_COPIES ->
           ErasureCodec.decodeRemovedCopies(stored.getRemoveResidualCopies());

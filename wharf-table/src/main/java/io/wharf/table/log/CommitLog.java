@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -15,6 +17,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -184,6 +188,25 @@ public final class CommitLog {
       retained = history.findChanges(sequence);
     }
     return retained != null ? retained : logStore.readChanges(sequence);
+  }
+
+  /**
+   * Returns the files that Wharf wrote for the table's statements in the entries {@code sequences}.
+   */
+  public List<DataFile> readWrittenFiles(long tableId, List<Long> sequences) {
+    Map<Long, DataFile> filesById = new ConcurrentSkipListMap<>();
+    environment.runInParallel(
+        sequences,
+        sequence -> {
+          for (Change change : readChanges(sequence).changes()) {
+            if (change instanceof Change.WriteRows write && write.tableId() == tableId) {
+              write.addedFiles().stream()
+                  .filter(file -> file.adoption() == null)
+                  .forEach(file -> filesById.put(file.id(), file));
+            }
+          }
+        });
+    return List.copyOf(filesById.values());
   }
 
   /** Returns the decoded size of the entries that this node has applied since it started. */

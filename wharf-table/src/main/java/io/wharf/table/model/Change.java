@@ -173,6 +173,9 @@ public sealed interface Change {
   record RemoveResidualCopies(long tableId, long sequence, List<ResidualCopy> copies)
       implements Change {}
 
+  /** Declares that the statement has given an existing row of a table another erase key. */
+  record ReassignEraseKey(long tableId) implements Change {}
+
   /** A change to the {@link KeyAnnouncements}. */
   sealed interface IdempotencyChange extends Change {}
 

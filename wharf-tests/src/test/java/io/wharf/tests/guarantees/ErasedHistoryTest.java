@@ -2,6 +2,9 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.table.Snapshot;
+import io.wharf.table.log.CommitLog;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,72 @@ class ErasedHistoryTest extends InProcessClusterTest {
     assertThat(first.execute("RESTORE TABLE t TO VERSION AS OF " + start)).isZero();
     first.execute("OPTIMIZE t PURGE", "VACUUM t");
     assertDurableResult("SELECT * FROM t", "3 30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET customer = 42 WHERE id < 3; DELETE FROM t WHERE id < 3",
+        "BEGIN; UPDATE t SET customer = 42 WHERE id < 3; DELETE FROM t WHERE id < 3; COMMIT",
+        "MERGE INTO t USING (VALUES (1), (2), (4)) s (id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET customer = 42 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 42); OPTIMIZE t; DELETE FROM t WHERE id <> 3"
+      })
+  void hidesHistoryOfRowsThatWereDeletedBeforeErase(String statements) throws IOException {
+    long start = createKeyedTable();
+    first.execute(statements.split("; "));
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    cluster.restartCoordinators();
+    first = connect(0);
+    second = connect(1);
+    first.execute("ERASE FROM t WHERE customer = 42");
+
+    assertThat(second.query("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("3 30");
+    assertThat(queryChanges("id", start)).isEmpty();
+    first.execute("RESTORE TABLE t TO VERSION AS OF " + start);
+    assertDurableResult("SELECT * FROM t", "3 30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesEarlierVersionsOfReassignedRowUnlessItHasThatKeyAgain(boolean setsEraseKeyLater) {
+    first.execute(
+        "CREATE TABLE t (id integer, customer integer)"
+            + (setsEraseKeyLater ? "" : " WITH (erase_key = 'customer')"),
+        "INSERT INTO t VALUES (1, NULL), (2, 20), (3, 30)");
+    long start = getVersion();
+    first.execute(
+        "UPDATE t SET customer = 42", "UPDATE t SET customer = CASE WHEN id > 1 THEN 30 END");
+    long corrected = getVersion();
+    first.execute(
+        setsEraseKeyLater ? "ALTER TABLE t SET (erase_key = 'customer')" : "SELECT 1",
+        "ERASE FROM t WHERE customer = 42");
+
+    assertThat(second.query("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("3 30");
+    assertThat(second.query("SELECT * FROM t FOR VERSION AS OF " + corrected + " ORDER BY id"))
+        .isEqualTo("1 null, 2 30, 3 30");
+  }
+
+  @Test
+  void restoreCountsAsReassignmentAndAssignmentOfEqualKeyDoesNot() {
+    long start = createKeyedTable();
+    first.execute("UPDATE t SET customer = customer + id - id");
+    Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
+    assertThat(
+            snapshot
+                .getKeyReassignments(
+                    snapshot.findTable(getSchemaName(), "t").getDefinition().id(), 0)
+                .bounds())
+        .isEmpty();
+
+    first.execute("UPDATE t SET customer = NULL WHERE id = 2");
+    long anonymized = getVersion();
+    first.execute(
+        "RESTORE TABLE t TO VERSION AS OF " + start,
+        "TRUNCATE t",
+        "ERASE FROM t WHERE customer = 20");
+
+    assertThat(second.query("SELECT id FROM t FOR VERSION AS OF " + anonymized + " ORDER BY id"))
+        .isEqualTo("1, 3");
   }
 
   @Test

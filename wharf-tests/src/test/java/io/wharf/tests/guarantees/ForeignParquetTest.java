@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.maintenance.MaintenanceCommits;
+import io.wharf.iceberg.RestCatalog;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.file.Adoption;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** ADD FILES and COPY with the files and directories of other writers. */
@@ -356,6 +358,92 @@ class ForeignParquetTest {
       }
     }
     assertThat(client.execute("DELETE FROM t WHERE id = 7")).isEqualTo(1);
+  }
+
+  @Test
+  void distrustsNotNullAndPartitionThatWrongStatisticsImplied() throws Exception {
+    Path path = writeFile("a.parquet", "FROM (VALUES (1, 1), (2, 1), (3, 1)) r(id, part)");
+    client.execute(
+        "CREATE TABLE t (id integer NOT NULL, part integer) WITH (partitioning = 'part', erase_key = 'id', auto_compaction = false)",
+        formatAddFiles(""));
+    CommitService commits = cluster.getCommits();
+    TableState table = commits.getFreshSnapshot().findTable("public", "t");
+    client.execute("TRUNCATE t", "ERASE FROM t WHERE id = 4");
+    writeFile("a.parquet", "FROM (VALUES (1, 1), (NULL, 1), (3, 2), (4, 1)) r(id, part)");
+    editFooter(
+        path,
+        footer ->
+            footer
+                .getRow_groups()
+                .getFirst()
+                .getColumns()
+                .forEach(
+                    column -> {
+                      var bounds = column.getMeta_data().getStatistics();
+                      bounds.setNull_count(0).setMax_value(bounds.getMin_value());
+                    }));
+    var stored =
+        FileCodec.encodeFile(table.getFiles().getFirst().file()).toBuilder()
+            .setId(DataFile.createId())
+            .setRowCount(4)
+            .setByteSize(Files.size(path));
+    stored.getAdoptionBuilder().clearVerification();
+    TableDefinition definition = table.getDefinition();
+    MaintenanceCommits.tryCommit(
+        commits,
+        commits.getFreshSnapshot(),
+        "ALTER TABLE",
+        new Change.WriteRows(
+            definition.id(),
+            definition.schemaVersion(),
+            List.of(FileCodec.decodeFile(stored.build())),
+            Map.of()));
+    RestCatalog catalog = new RestCatalog(commits, cluster.store, "/store/");
+    Supplier<RestCatalog.Reply> loadTable =
+        () ->
+            catalog.handleRequest(
+                "GET", List.of("v1", "namespaces", "public", "tables", "t"), null, "wharf");
+
+    assertThat(client.query("SELECT count(id), count(*) FROM t")).isEqualTo("3 4");
+    assertThat(client.query("SELECT 1 WHERE 7 NOT IN (SELECT id FROM t)")).isEmpty();
+    assertThat(
+            client.query(
+                "SELECT part FROM t WHERE part + 10 NOT IN (SELECT id FROM t) AND part > 0"))
+        .isEmpty();
+    assertThat(loadTable.get().toString()).contains("statistics that are wrong");
+    assertThat(client.execute("DELETE FROM t WHERE id IS NULL")).isOne();
+    client.execute("ERASE FROM t LIKE t", "OPTIMIZE t");
+    assertThat(loadTable.get().toString()).contains("rows of another partition");
+    client.execute("UPDATE t SET part = part");
+
+    assertThat(loadTable.get().toString()).contains("current-snapshot-id");
+    assertThat(client.query("SELECT * FROM t ORDER BY id")).isEqualTo("1 1, 3 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "repeat('é', 40)",
+        "repeat(chr(1114111), 9)",
+        "''::text",
+        "NULL::integer",
+        "true",
+        "'NaN'::float8",
+        "-0.0::float8",
+        "0.1::real",
+        "1.5::numeric(30, 1)",
+        "gen_random_uuid()",
+        "'a '::char(4)",
+        "decode(repeat('ff', 40), 'hex')",
+        "now()"
+      })
+  void trustsPartitionsOfOwnFiles(String value) {
+    client.execute(
+        "CREATE TABLE t WITH (partitioning = 'v, month(created)') AS SELECT %s AS v, '1969-12-31 23:59Z'::timestamptz AS created"
+            .formatted(value));
+
+    assertThat(cluster.getCommits().getFreshSnapshot().findTable("public", "t").hasUntrustedFiles())
+        .isFalse();
   }
 
   private String formatAddFiles(String pattern) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.Coordinator;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.erasure.Purger;
+import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.iceberg.IcebergImporter;
@@ -174,6 +175,10 @@ final class InProcessCluster implements AutoCloseable {
 
   Purger getPurger() {
     return coordinators[0].getPurger();
+  }
+
+  Compactor getCompactor() {
+    return coordinators[0].getCompactor();
   }
 
   void removeInterceptor() {

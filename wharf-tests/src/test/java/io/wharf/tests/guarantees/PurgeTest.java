@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
 import io.wharf.coordinator.erasure.Purger;
+import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.iceberg.RestCatalog;
 import io.wharf.protocol.cache.LocalDirectoryId;
@@ -23,6 +24,7 @@ import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.table.Environment;
+import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.log.CommitLog;
@@ -45,6 +47,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -315,6 +318,54 @@ class PurgeTest {
         .isEqualTo("closed 1 t, purged 4 healthy3");
     assertThat(purger.countOverdueBatches(nowMillis + Duration.ofDays(29).toMillis())).isZero();
     assertThat(purger.countOverdueBatches(nowMillis + Duration.ofDays(31).toMillis())).isOne();
+  }
+
+  @Test
+  void damagedPartitionDelaysNeitherPurgeNorCompactionOfOthers() throws IOException {
+    List<String> damagedNames =
+        getTable().getFiles().stream().map(version -> version.file().objectName()).toList();
+    client.execute(
+        "INSERT INTO t SELECT n, n % 2, '', 1 + n / 2 FROM generate_series(0, 7) n",
+        "DELETE FROM t WHERE id = 9", "ERASE FROM t WHERE customer = 0");
+    cluster.close();
+    for (String name : damagedNames) {
+      cluster.store.delete(name);
+    }
+    cluster = new InProcessCluster(directory.resolve("restarted"), cluster.store);
+    client = cluster.connect(0);
+
+    assertThat(client.tryExecute("OPTIMIZE t PURGE")).isEqualTo("58P01");
+    assertThat(getTable().listFilesWithErasedRows(Long.MAX_VALUE))
+        .singleElement()
+        .matches(version -> damagedNames.contains(version.file().objectName()));
+
+    AtomicInteger readCount = new AtomicInteger();
+    cluster.setInterceptor(
+        call -> {
+          if (damagedNames.contains(call.objectName())) {
+            readCount.incrementAndGet();
+          }
+          return call.action().call();
+        });
+
+    Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
+
+    long lateMillis = snapshot.getTimestampMillis() + Duration.ofDays(31).toMillis();
+    Compactor compactor = cluster.getCompactor();
+    compactor.compactTable(getTable(), 0, () -> lateMillis);
+    assertThat(readCount.getAndSet(0)).isPositive();
+
+    client.execute(
+        "INSERT INTO t VALUES (-3, 1, '', 9), (-4, 1, '', 9)",
+        "DELETE FROM t WHERE part = 9 AND id = -3");
+    compactor.compactTable(getTable(), 0, () -> lateMillis + 1000);
+    assertThat(readCount).as("reads of the partition that is backing off").hasValue(0);
+    assertThat(getTable().listFilesToPurge(lateMillis))
+        .singleElement()
+        .matches(version -> damagedNames.contains(version.file().objectName()));
+
+    compactor.compactTable(getTable(), 0, () -> lateMillis + 3000);
+    assertThat(readCount).hasPositiveValue();
   }
 
   @Test

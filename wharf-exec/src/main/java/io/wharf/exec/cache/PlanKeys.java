@@ -4,6 +4,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.time.ZoneId;
@@ -67,7 +68,7 @@ public final class PlanKeys {
                 case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
                 default -> false;
               };
-      default -> false;
+      case Variable _, Expression.Constant _, Expression.Parameter _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> false;
     };
   }
 }

@@ -41,7 +41,7 @@ final class LiteralConversions {
                   && target.isString()
                   && !target.isBlankPadded()
                   && (target.precision() == 0 || bytes.length <= target.precision());
-          default -> false;
+          case Value.NullValue _, Value.DoubleValue _, Value.Int128Value _ -> false;
         };
     return unchanged ? new Constant(target, value) : expression;
   }

@@ -82,7 +82,7 @@ final class ReadSets {
         yield keepsSide
             && keepsAllRows(onLeft ? join.left() : join.right(), predicate, target, simplifier);
       }
-      default -> false;
+      case PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, PlanNode.Barrier _, PlanNode.Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> false;
     };
   }
 

@@ -291,7 +291,7 @@ public final class CardinalityEstimator {
               case Value.Int128Value(long high, long low) ->
                   (double) Intervals.normalizeHigh(high, low) * Intervals.MICROSECONDS_PER_DAY
                       + (double) Intervals.normalizeLow(low);
-              default -> 0;
+              case Value.NullValue _, Value.DoubleValue _, Value.BytesValue _ -> 0;
             };
         return stepSize == 0 ? 1 : ((double) stop - (double) start) / stepSize + 1;
       }
@@ -356,7 +356,7 @@ public final class CardinalityEstimator {
               case Comparison comparison when comparison.operator() == ComparisonOperator.EQUAL ->
                   PATTERN_SELECTIVITY;
               case Call _, IsNull _ -> PATTERN_SELECTIVITY;
-              default -> DEFAULT_SELECTIVITY;
+              case Variable _, Constant _, Expression.Parameter _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> DEFAULT_SELECTIVITY;
             };
       }
     }

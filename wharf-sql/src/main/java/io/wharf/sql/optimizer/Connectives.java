@@ -75,7 +75,7 @@ final class Connectives {
             case GREATER_OR_EQUAL -> new Comparison(ComparisonOperator.LESS, left, right);
             case NOT_DISTINCT -> new Not(operand);
           };
-      default -> new Not(operand);
+      case Variable _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Subquery _ -> new Not(operand);
     };
   }
 
@@ -89,7 +89,7 @@ final class Connectives {
           conjoin(mapAll(operands, operand -> findImplied(operand, variables)));
       case Or(var operands) ->
           disjoin(mapAll(operands, operand -> findImplied(operand, variables)));
-      default ->
+      case Variable _, Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Fail _, Expression.Subquery _ ->
           usesOnly(predicate, variables) && !mayFail(predicate) ? predicate : Expression.TRUE;
     };
   }

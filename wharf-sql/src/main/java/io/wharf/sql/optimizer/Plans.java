@@ -241,7 +241,7 @@ public final class Plans {
                   !aggregate.calls().stream().allMatch(Plans::isOrderIndependent)
                       || aggregate.input().outputs().stream()
                           .anyMatch(variable -> variable.type().hasUnequalEquivalents());
-              default -> hasExpression(node, ExpressionAnalysis::isVolatile);
+              case Scan _, Values _, PlanNode.Series _, Filter _, Barrier _, Project _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, Sort _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> hasExpression(node, ExpressionAnalysis::isVolatile);
             });
   }
 
@@ -253,7 +253,7 @@ public final class Plans {
           findOrdering(PlanNodes.getChildren(node).getFirst()).stream()
               .takeWhile(key -> node.outputs().contains(key.variable()))
               .toList();
-      default -> List.of();
+      case Scan _, ExternalInput _, Values _, PlanNode.Series _, Filter _, Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> List.of();
     };
   }
 

@@ -6,6 +6,7 @@ import static io.wharf.type.Decimals.getIntegerDigits;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Variable;
 import io.wharf.text.TimeUnitName;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
@@ -102,7 +103,7 @@ final class NumericResultTypes {
           Math.clamp(value, 0, Type.MAX_DECIMAL_PRECISION);
       case Expression.Cast cast when cast.operand().type().isInteger() ->
           getRoundedScale(operandType, cast.operand());
-      default -> operandType.scale();
+      case Variable _, Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> operandType.scale();
     };
   }
 

@@ -7,7 +7,9 @@ import io.wharf.type.Int128;
 import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
@@ -33,7 +35,7 @@ final class ValueValidator {
           Utf8.validate(strings.data(), strings.starts()[i], strings.ends()[i]);
         }
       }
-      default -> {}
+      case DoubleColumn _, Int128Column _, BytesColumn _ -> {}
     }
   }
 

@@ -111,13 +111,20 @@ final class Rebase {
 
   /** Returns whether {@code own} copies rows or keys that a purge has just stopped looking for. */
   private static boolean mayRestorePurgedRows(Change own, Change.AdvancePurge step) {
-    return switch (own) {
-      case Change.Rewrite rewrite ->
-          rewrite.tableId() == step.tableId() && step.state() == ErasureBatch.State.CLOSED;
-      case Change.ReplaceIndexes replace ->
-          replace.tableId() == step.tableId() && step.state() == ErasureBatch.State.REWRITTEN;
-      default -> false;
-    };
+    return own instanceof Change.TableChange tableChange
+        && switch (tableChange) {
+          case Change.Rewrite rewrite ->
+              rewrite.tableId() == step.tableId() && step.state() == ErasureBatch.State.CLOSED;
+          case Change.ReplaceIndexes replace ->
+              replace.tableId() == step.tableId() && step.state() == ErasureBatch.State.REWRITTEN;
+          case Change.AlterTable _,
+              Change.DropTable _,
+              Change.WriteRows _,
+              Change.Truncate _,
+              Change.Fold _,
+              Change.RecordVerification _ ->
+              false;
+        };
   }
 
   /** Answers the open checks, and throws 40001 if one matches. */
@@ -140,7 +147,10 @@ final class Rebase {
     UUID otherId = commit.summary().id();
     boolean mayShareDeletes = positionDeleteDigest.mayIntersect(commit.positionDeleteDigest());
     for (int i = 0; i < changes.size(); i++) {
-      switch (changes.get(i)) {
+      if (!(changes.get(i) instanceof Change.TableChange tableChange)) {
+        continue;
+      }
+      switch (tableChange) {
         case Change.WriteRows own when own.tableId() == write.tableId() -> {
           if (mayShareDeletes) {
             requireDisjoint(otherId, own.positionDeletes(), write.positionDeletes(), loader);
@@ -164,7 +174,12 @@ final class Rebase {
                     carried));
           }
         }
-        default -> {}
+        case Change.AlterTable _,
+            Change.DropTable _,
+            Change.Truncate _,
+            Change.Fold _,
+            Change.RecordVerification _,
+            Change.ReplaceIndexes _, Change.WriteRows _, Change.Rewrite _ -> {}
       }
     }
     for (ScanRead read : reads) {
@@ -202,7 +217,10 @@ final class Rebase {
   private void passRewrite(UUID otherId, Change.Rewrite rewrite, PositionLoader loader) {
     boolean isMoved = false;
     for (int i = 0; i < changes.size(); i++) {
-      switch (changes.get(i)) {
+      if (!(changes.get(i) instanceof Change.TableChange tableChange)) {
+        continue;
+      }
+      switch (tableChange) {
         case Change.WriteRows own when own.tableId() == rewrite.tableId() -> {
           Map<Long, DeletionVector> positionDeletes =
               movePositions(own.positionDeletes(), rewrite, loader);
@@ -216,7 +234,12 @@ final class Rebase {
         }
         case Change.Rewrite own when own.inputFileIds().stream().anyMatch(rewrite::hasInput) ->
             throw createConflict(otherId, "rewrote one of its input files");
-        default -> {}
+        case Change.AlterTable _,
+            Change.DropTable _,
+            Change.Truncate _,
+            Change.Fold _,
+            Change.RecordVerification _,
+            Change.ReplaceIndexes _, Change.WriteRows _, Change.Rewrite _ -> {}
       }
     }
     if (isMoved) {
@@ -236,12 +259,19 @@ final class Rebase {
     boolean usesRows = reads.stream().anyMatch(read -> read.tableId() == tableId);
     for (Change change : changes) {
       usesRows |=
-          switch (change) {
-            case Change.WriteRows own ->
-                own.tableId() == tableId && !own.positionDeletes().isEmpty();
-            case Change.Rewrite own -> own.tableId() == tableId;
-            default -> false;
-          };
+          change instanceof Change.TableChange tableChange
+              && switch (tableChange) {
+                case Change.WriteRows own ->
+                    own.tableId() == tableId && !own.positionDeletes().isEmpty();
+                case Change.Rewrite own -> own.tableId() == tableId;
+                case Change.AlterTable _,
+                    Change.DropTable _,
+                    Change.Truncate _,
+                    Change.Fold _,
+                    Change.RecordVerification _,
+                    Change.ReplaceIndexes _ ->
+                    false;
+              };
     }
     if (usesRows) {
       throw createConflict(otherId, "truncated a table that it read");

@@ -218,11 +218,10 @@ public final class Validator {
         .getReads()
         .forEach(read -> loader.prefetch(read.unchangedPositions().values()));
     for (Change change : submission.rebase.getChanges()) {
-      switch (change) {
-        case Change.WriteRows write -> loader.prefetch(write.positionDeletes().values());
-        case Change.Rewrite rewrite -> loader.loadMap(rewrite.positionMapName());
-        default -> {}
-      }
+      if (change instanceof Change.TableChange tableChange) { switch (tableChange) { case Change.WriteRows write -> loader.prefetch(write.positionDeletes().values());
+ case Change.Rewrite rewrite -> loader.loadMap(rewrite.positionMapName());
+case Change.AlterTable _, Change.DropTable _, Change.Truncate _, Change.Fold _, Change.RecordVerification _, Change.ReplaceIndexes _ -> {}
+}}
       if (!submission.encodedChanges.containsKey(change)) {
         submission.encodedChanges.put(change, encode(change, submission.snapshotSequence));
       }

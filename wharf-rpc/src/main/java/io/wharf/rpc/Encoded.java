@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import org.jspecify.annotations.Nullable;
 
 /** A value that many messages share, and that is serialized at most once. Thread-safe. */
 public final class Encoded<T> {
   /** At least one of these is not null. */
+  @GuardedBy("this")
   private @Nullable T value;
 
+  @GuardedBy("this")
   private byte @Nullable [] bytes;
 
   private Encoded(@Nullable T value, byte @Nullable [] bytes) {

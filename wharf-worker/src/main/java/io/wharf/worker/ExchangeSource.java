@@ -2,6 +2,7 @@ package io.wharf.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
@@ -77,9 +78,12 @@ final class ExchangeSource implements BatchSource {
   private final List<List<byte[]>> inlineMorsels = new ArrayList<>();
 
   /** By morsel index, the fetches that have started and are not read yet. Guarded by this. */
+  @GuardedBy("this")
   private final Map<Integer, CompletableFuture<List<byte[]>>> replies = new HashMap<>();
 
+  @GuardedBy("this")
   private int startedFetchCount;
+  @GuardedBy("this")
   private long readAheadBytes;
 
   ExchangeSource(

@@ -2,6 +2,7 @@ package io.wharf.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.spill.SpillFile;
@@ -40,6 +41,7 @@ final class PageStore implements AutoCloseable {
   private final Map<BucketId, Bucket> buckets = new HashMap<>();
   private final Map<Integer, List<Page>> pagesByExchangeId = new ConcurrentHashMap<>();
 
+  @GuardedBy("this")
   private boolean closed;
 
   PageStore(MemoryPool pool, SpillFile spillFile) {

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import java.util.HashSet;
@@ -12,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
  * sends no error. Thread-safe.
  */
 final class ProducerLosses {
+  @GuardedBy("this")
   private final Set<NodeAddress> lostNodes = new HashSet<>();
+  @GuardedBy("this")
   private final IdentityHashMap<CompletableFuture<?>, NodeAddress> pendingFetches =
       new IdentityHashMap<>();
 

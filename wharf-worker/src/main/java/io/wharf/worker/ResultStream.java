@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.protocol.task.TaskOutput;
@@ -24,9 +25,13 @@ final class ResultStream {
   private final ReentrantLock lock = new ReentrantLock();
 
   private final Condition changed = lock.newCondition();
+  @GuardedBy("lock")
   private List<byte[]> pages = new ArrayList<>();
+  @GuardedBy("lock")
   private long byteCount;
+  @GuardedBy("lock")
   private boolean finished;
+  @GuardedBy("lock")
   private @Nullable Throwable failure;
 
   void addPage(byte[] page) {

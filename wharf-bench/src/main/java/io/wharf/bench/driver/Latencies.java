@@ -1,11 +1,13 @@
 package io.wharf.bench.driver;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** Named latency histograms. Thread-safe. */
 public final class Latencies {
+  @GuardedBy("this")
   private final Map<String, Histogram> histogramsByName = new TreeMap<>();
   private final int significantDigitCount;
 

@@ -1,5 +1,6 @@
 package io.wharf.bench.oracle;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Write;
 import java.util.ArrayList;
@@ -13,7 +14,9 @@ import java.util.OptionalLong;
  * Thread-safe.
  */
 public final class History {
+  @GuardedBy("this")
   private final List<ReadEvent> reads = new ArrayList<>();
+  @GuardedBy("this")
   private final List<WriteEvent> writes = new ArrayList<>();
 
   /** One statement. */

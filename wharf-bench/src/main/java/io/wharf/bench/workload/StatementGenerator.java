@@ -1,5 +1,6 @@
 package io.wharf.bench.workload;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.bench.workload.Query.Kind;
 import java.util.SplittableRandom;
 
@@ -10,8 +11,11 @@ public final class StatementGenerator {
   private final Dataset dataset;
   private final boolean erases;
   private final SplittableRandom random;
+  @GuardedBy("this")
   private long deleteCount;
+  @GuardedBy("this")
   private long updateCount;
+  @GuardedBy("this")
   private long ingestCount;
 
   public StatementGenerator(Dataset dataset) {

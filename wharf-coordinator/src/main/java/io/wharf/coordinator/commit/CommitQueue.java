@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
@@ -35,6 +36,7 @@ final class CommitQueue implements AutoCloseable {
   private final String address;
   private final Clock clock;
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
+  @GuardedBy("this")
   private boolean closed;
 
   /** The last slot to which a write of this node had an unknown outcome. */

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,11 @@ final class RequestCoalescer {
   private static final int MAX_CONCURRENT_ROUNDS = 4;
 
   private final Supplier<CompletableFuture<Void>> operation;
+  @GuardedBy("this")
   private int runningCount;
 
   /** The round that starts when a running one ends, or null if no caller waits for one. */
+  @GuardedBy("this")
   private @Nullable CompletableFuture<Void> nextRound;
 
   /** {@code operation} must not block or throw. */

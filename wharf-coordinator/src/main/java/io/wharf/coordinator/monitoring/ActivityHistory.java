@@ -1,5 +1,6 @@
 package io.wharf.coordinator.monitoring;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import java.nio.ByteBuffer;
@@ -42,10 +43,13 @@ public final class ActivityHistory {
   record ListIntervals(long afterMillis) implements Request<List<Interval>> {}
 
   private final Peers peers;
+  @GuardedBy("this")
   private final Deque<Interval> endedIntervals = new ArrayDeque<>();
   private final Histogram selectMicros = new Histogram(SIGNIFICANT_DIGITS);
   private long startMillis = getIntervalStart(System.currentTimeMillis());
+  @GuardedBy("this")
   private int commitCount;
+  @GuardedBy("this")
   private int conflictCount;
 
   ActivityHistory(RpcNode rpc, Peers peers) {
@@ -88,6 +92,7 @@ public final class ActivityHistory {
   }
 
   /** Ends the current interval if it is over, and adds the idle ones that followed it. */
+  @GuardedBy("this")
   private void advanceInterval() {
     long currentStartMillis = getIntervalStart(System.currentTimeMillis());
     while (startMillis < currentStartMillis) {

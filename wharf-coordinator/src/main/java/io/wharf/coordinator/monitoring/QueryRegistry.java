@@ -1,5 +1,6 @@
 package io.wharf.coordinator.monitoring;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.monitoring.QueryStatus.Phase;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -44,8 +45,11 @@ public final class QueryRegistry implements ManagedCache {
   private final Map<Long, Query> runningQueries = new ConcurrentHashMap<>();
 
   // Separate histories, so that fast queries do not displace the statements that matter.
+  @GuardedBy("this")
   private final Deque<QueryStatus> recentHistory = new ArrayDeque<>();
+  @GuardedBy("this")
   private final Deque<QueryStatus> slowHistory = new ArrayDeque<>();
+  @GuardedBy("this")
   private final Deque<QueryStatus> conflictHistory = new ArrayDeque<>();
 
   QueryRegistry(Peers peers, Consumer<QueryStatus> endListener) {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.monitoring;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.worker.NodeReporter;
 import java.time.Duration;
@@ -13,6 +14,7 @@ public final class Readiness {
 
   private final CommitService commits;
   private final NodeReporter reporter;
+  @GuardedBy("this")
   private CompletableFuture<?> proof = CompletableFuture.completedFuture(true);
 
   Readiness(CommitService commits, NodeReporter reporter) {

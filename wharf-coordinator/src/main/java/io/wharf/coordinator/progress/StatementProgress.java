@@ -1,5 +1,6 @@
 package io.wharf.coordinator.progress;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -15,6 +16,7 @@ public final class StatementProgress {
   private static final ScopedValue<StatementProgress> CURRENT = ScopedValue.newInstance();
 
   /** Null until a plan has run long enough to publish its stages. */
+  @GuardedBy("this")
   private @Nullable SequencedMap<UUID, List<StageProgress>> stagesByPlanId;
 
   private volatile @Nullable UUID blockerId;

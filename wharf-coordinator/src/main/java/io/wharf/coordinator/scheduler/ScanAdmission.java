@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
@@ -23,7 +24,9 @@ final class ScanAdmission {
 
   private final long maxFileCount;
   private final Duration timeout;
+  @GuardedBy("this")
   private final Queue<Ticket> waitingTickets = new ArrayDeque<>();
+  @GuardedBy("this")
   private long admittedFileCount;
 
   ScanAdmission(long maxFileCount, Duration timeout) {
@@ -36,6 +39,7 @@ final class ScanAdmission {
     return new Ticket(mayWait);
   }
 
+  @GuardedBy("this")
   private void admitWaitingTickets() {
     while (!waitingTickets.isEmpty()
         && admittedFileCount + waitingTickets.element().fileCount <= maxFileCount) {

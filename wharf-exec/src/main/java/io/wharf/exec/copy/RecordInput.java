@@ -2,6 +2,7 @@ package io.wharf.exec.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.io.BufferedInputStream;
@@ -27,7 +28,9 @@ final class RecordInput {
   private final List<String> columnNames;
   private final CopyOptions options;
   private @Nullable RecordReader reader; // Null before the first chunk and after the last.
+  @GuardedBy("this")
   private @Nullable RecordLayout layout; // Of the chunks after the first; null before the first.
+  @GuardedBy("this")
   private @Nullable WharfException failure; // Null unless reading has failed.
 
   RecordInput(String name, InputStream input, List<String> columnNames, CopyOptions options) {

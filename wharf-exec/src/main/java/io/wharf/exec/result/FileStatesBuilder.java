@@ -1,5 +1,6 @@
 package io.wharf.exec.result;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.storage.file.FileVersion;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,13 @@ final class FileStatesBuilder {
 
   private final CachedPipeline pipeline;
   private final FileVersion version;
+  @GuardedBy("this")
   private int remainingMorselCount;
+  @GuardedBy("this")
   private boolean rejected;
 
   /** Null before the first morsel, after the last, and once the entry is rejected. */
+  @GuardedBy("this")
   private @Nullable GroupedAggregator total;
 
   FileStatesBuilder(CachedPipeline pipeline, FileVersion version, int morselCount) {

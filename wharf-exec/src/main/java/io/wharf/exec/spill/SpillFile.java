@@ -24,6 +24,7 @@ public final class SpillFile {
   private final AtomicLong length = new AtomicLong();
 
   /** Null before the first write and after closing. */
+  @GuardedBy("this")
   private @Nullable FileChannel channel;
 
   /** Null before the first write. */

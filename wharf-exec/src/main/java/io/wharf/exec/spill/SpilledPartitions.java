@@ -1,5 +1,6 @@
 package io.wharf.exec.spill;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 /** The batches of each hash partition, in one spill file. Thread-safe. */
 public final class SpilledPartitions {
   private final SpillFile file;
+  @GuardedBy("this")
   private final List<List<SpillFile.Block>> blocksByPartition =
       Stream.<List<SpillFile.Block>>generate(ArrayList::new)
           .limit(Partitioning.PARTITION_COUNT)

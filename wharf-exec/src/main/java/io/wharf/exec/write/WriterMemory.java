@@ -1,5 +1,6 @@
 package io.wharf.exec.write;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.memory.MemoryPool;
@@ -23,9 +24,13 @@ final class WriterMemory implements AutoCloseable {
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final MemoryReservation reservation;
   private final MemoryReservation descriptors;
+  @GuardedBy("this")
   private long writingBytes;
+  @GuardedBy("this")
   private long descriptorBytes;
+  @GuardedBy("this")
   private long finishedWriteCount;
+  @GuardedBy("this")
   private boolean closed;
 
   WriterMemory(MemoryPool pool) {

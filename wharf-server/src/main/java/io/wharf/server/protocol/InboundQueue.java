@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.ChannelConfig;
 import io.wharf.error.WharfException;
 import java.util.ArrayDeque;
@@ -20,10 +21,12 @@ final class InboundQueue {
   private final ChannelConfig channelConfig;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
+  @GuardedBy("lock")
   private final Queue<FrontendMessage> messages = new ArrayDeque<>();
   private final CompletableFuture<WharfException> closeCause = new CompletableFuture<>();
   private final AtomicLong addedCount = new AtomicLong();
   private final AtomicLong takenCount = new AtomicLong();
+  @GuardedBy("lock")
   private long queuedBytes;
 
   InboundQueue(ChannelConfig channelConfig) {

@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,7 +20,9 @@ final class MessageWriter {
   private static final int FLUSH_BYTES = 128 << 10;
 
   private final Channel channel;
+  @GuardedBy("this")
   private TextBuffer buffer = new TextBuffer();
+  @GuardedBy("this")
   private ChannelFuture previousWrite;
 
   MessageWriter(Channel channel) {

@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 
@@ -9,6 +10,7 @@ final class SessionLimit {
 
   private final int maxSessionCount;
   private final int reservedCount;
+  @GuardedBy("this")
   private int sessionCount;
 
   SessionLimit(int maxSessionCount) {

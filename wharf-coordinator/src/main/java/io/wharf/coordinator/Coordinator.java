@@ -48,9 +48,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts and connects the services of a coordinator process. */
 public final class Coordinator implements SessionService, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
   private static final long LOGIN_FRESHNESS_TIMEOUT_MILLIS = 1000;
 
   private final Node node;
@@ -179,7 +182,11 @@ public final class Coordinator implements SessionService, AutoCloseable {
   public @Nullable Role findRole(String name) {
     return CompletableFuture.supplyAsync(commits::getFreshSnapshot, Thread::startVirtualThread)
         .orTimeout(LOGIN_FRESHNESS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> commits.getLastKnownSnapshot())
+        .exceptionally(
+            failure -> {
+              LOGGER.warn("checking a login against the last known roles: {}", failure.toString());
+              return commits.getLastKnownSnapshot();
+            })
         .join()
         .getAccess()
         .findRole(name);

@@ -23,12 +23,15 @@ import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The attempts on this node that run or hold output. It releases those whose coordinator no longer
  * needs them.
  */
 final class AttemptRegistry implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttemptRegistry.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_FAILED_CHECK_COUNT = 3;
 
@@ -157,6 +160,11 @@ final class AttemptRegistry implements AutoCloseable {
             failedCheckCounts.remove(coordinator);
           } catch (CompletionException e) {
             if (failedCheckCounts.merge(coordinator, 1, Integer::sum) >= MAX_FAILED_CHECK_COUNT) {
+              LOGGER.warn(
+                  "releasing the attempts of {} statements of coordinator {}, which does not answer: {}",
+                  ids.size(),
+                  coordinator,
+                  e.getMessage());
               ended.addAll(ids);
             }
           }

@@ -83,6 +83,7 @@ final class ExchangeSource implements BatchSource {
 
   @GuardedBy("this")
   private int startedFetchCount;
+
   @GuardedBy("this")
   private long readAheadBytes;
 

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 final class ProducerLosses {
   @GuardedBy("this")
   private final Set<NodeAddress> lostNodes = new HashSet<>();
+
   @GuardedBy("this")
   private final IdentityHashMap<CompletableFuture<?>, NodeAddress> pendingFetches =
       new IdentityHashMap<>();

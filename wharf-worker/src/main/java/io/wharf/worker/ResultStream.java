@@ -25,12 +25,16 @@ final class ResultStream {
   private final ReentrantLock lock = new ReentrantLock();
 
   private final Condition changed = lock.newCondition();
+
   @GuardedBy("lock")
   private List<byte[]> pages = new ArrayList<>();
+
   @GuardedBy("lock")
   private long byteCount;
+
   @GuardedBy("lock")
   private boolean finished;
+
   @GuardedBy("lock")
   private @Nullable Throwable failure;
 

@@ -9,6 +9,7 @@ import org.HdrHistogram.Histogram;
 public final class Latencies {
   @GuardedBy("this")
   private final Map<String, Histogram> histogramsByName = new TreeMap<>();
+
   private final int significantDigitCount;
 
   public Latencies() {

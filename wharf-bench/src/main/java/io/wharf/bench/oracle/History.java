@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 public final class History {
   @GuardedBy("this")
   private final List<ReadEvent> reads = new ArrayList<>();
+
   @GuardedBy("this")
   private final List<WriteEvent> writes = new ArrayList<>();
 

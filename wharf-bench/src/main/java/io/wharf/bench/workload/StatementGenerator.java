@@ -11,10 +11,13 @@ public final class StatementGenerator {
   private final Dataset dataset;
   private final boolean erases;
   private final SplittableRandom random;
+
   @GuardedBy("this")
   private long deleteCount;
+
   @GuardedBy("this")
   private long updateCount;
+
   @GuardedBy("this")
   private long ingestCount;
 

@@ -36,6 +36,7 @@ final class CommitQueue implements AutoCloseable {
   private final String address;
   private final Clock clock;
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
+
   @GuardedBy("this")
   private boolean closed;
 

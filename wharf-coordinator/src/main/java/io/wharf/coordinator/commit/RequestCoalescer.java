@@ -13,6 +13,7 @@ final class RequestCoalescer {
   private static final int MAX_CONCURRENT_ROUNDS = 4;
 
   private final Supplier<CompletableFuture<Void>> operation;
+
   @GuardedBy("this")
   private int runningCount;
 

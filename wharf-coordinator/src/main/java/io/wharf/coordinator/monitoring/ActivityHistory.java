@@ -43,12 +43,16 @@ public final class ActivityHistory {
   record ListIntervals(long afterMillis) implements Request<List<Interval>> {}
 
   private final Peers peers;
+
   @GuardedBy("this")
   private final Deque<Interval> endedIntervals = new ArrayDeque<>();
+
   private final Histogram selectMicros = new Histogram(SIGNIFICANT_DIGITS);
   private long startMillis = getIntervalStart(System.currentTimeMillis());
+
   @GuardedBy("this")
   private int commitCount;
+
   @GuardedBy("this")
   private int conflictCount;
 

@@ -13,9 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Calls several nodes at once, and does without the replies that fail or are late. */
 public final class Peers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peers.class);
   static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final RpcNode rpc;
@@ -54,6 +57,13 @@ public final class Peers {
         (node, call) -> {
           if (call.state() == Future.State.SUCCESS) {
             replies.put(node, call.resultNow());
+          } else {
+            LOGGER.debug(
+                "node {} is missing from a monitoring reply: {}",
+                node,
+                call.state() == Future.State.FAILED
+                    ? call.exceptionNow().toString()
+                    : "timeout after " + timeout);
           }
         });
     return replies;

@@ -47,8 +47,10 @@ public final class QueryRegistry implements ManagedCache {
   // Separate histories, so that fast queries do not displace the statements that matter.
   @GuardedBy("this")
   private final Deque<QueryStatus> recentHistory = new ArrayDeque<>();
+
   @GuardedBy("this")
   private final Deque<QueryStatus> slowHistory = new ArrayDeque<>();
+
   @GuardedBy("this")
   private final Deque<QueryStatus> conflictHistory = new ArrayDeque<>();
 

@@ -14,6 +14,7 @@ public final class Readiness {
 
   private final CommitService commits;
   private final NodeReporter reporter;
+
   @GuardedBy("this")
   private CompletableFuture<?> proof = CompletableFuture.completedFuture(true);
 

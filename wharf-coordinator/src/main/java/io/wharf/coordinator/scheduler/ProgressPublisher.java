@@ -103,7 +103,17 @@ final class ProgressPublisher {
       case PlanNode.Aggregate _ -> steps.add("aggregate");
       case PlanNode.Sort _ -> steps.add("sort");
       case PlanNode.Window _ -> steps.add("window");
-      case PlanNode.Values _, PlanNode.Series _, PlanNode.Filter _, PlanNode.Barrier _, PlanNode.Project _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Limit _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> {}
+      case PlanNode.Values _,
+          PlanNode.Series _,
+          PlanNode.Filter _,
+          PlanNode.Barrier _,
+          PlanNode.Project _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.Limit _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ -> {}
     }
   }
 }

@@ -24,8 +24,10 @@ final class ScanAdmission {
 
   private final long maxFileCount;
   private final Duration timeout;
+
   @GuardedBy("this")
   private final Queue<Ticket> waitingTickets = new ArrayDeque<>();
+
   @GuardedBy("this")
   private long admittedFileCount;
 

@@ -93,7 +93,16 @@ final class SkewedPartitionSplitter {
           // All slices must build the same table.
           case PlanNode.Join join ->
               !join.kind().tracksBuildMatches() && Plans.isRepeatable(join.right());
-          case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, PlanNode.Barrier _, PlanNode.TopKeys _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> false;
+          case PlanNode.Scan _,
+              PlanNode.ExternalInput _,
+              PlanNode.Values _,
+              PlanNode.Series _,
+              PlanNode.Barrier _,
+              PlanNode.TopKeys _,
+              PlanNode.UnionAll _,
+              PlanNode.CteReference _,
+              PlanNode.ExchangeInput _ ->
+              false;
         };
     if (isDivisible) {
       return findDivisibleInput(PlanNodes.getChildren(node).getFirst());

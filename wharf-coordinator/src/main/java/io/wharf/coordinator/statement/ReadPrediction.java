@@ -142,7 +142,22 @@ final class ReadPrediction {
                 .toList();
         yield new PlanNode.Project(pruneColumns(input, inputs), kept);
       }
-      case PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, PlanNode.Filter _, PlanNode.Barrier _, PlanNode.Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Join _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> node;
+      case PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.Series _,
+          PlanNode.Filter _,
+          PlanNode.Barrier _,
+          PlanNode.Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.Join _,
+          PlanNode.Sort _,
+          PlanNode.Limit _,
+          PlanNode.Window _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          node;
     };
   }
 

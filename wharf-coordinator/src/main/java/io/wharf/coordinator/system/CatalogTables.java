@@ -30,6 +30,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The system tables that describe schemas, relations, types and settings, on which {@link
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * or another object's name, so it is the same on all coordinators.
  */
 final class CatalogTables {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogTables.class);
+
   /** PostgreSQL's types have lower OIDs. */
   private static final long FIRST_OID = 16384;
 
@@ -256,6 +260,7 @@ final class CatalogTables {
     try {
       return Binder.describeView(view, session);
     } catch (WharfException e) {
+      LOGGER.debug("view {} no longer binds: {}", view.name(), e.getMessage());
       return List.of();
     }
   }

@@ -68,7 +68,15 @@ public final class PlanKeys {
                 case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
                 default -> false;
               };
-      case Variable _, Expression.Constant _, Expression.Parameter _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> false;
+      case Variable _,
+          Expression.Constant _,
+          Expression.Parameter _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          false;
     };
   }
 }

@@ -28,8 +28,10 @@ final class RecordInput {
   private final List<String> columnNames;
   private final CopyOptions options;
   private @Nullable RecordReader reader; // Null before the first chunk and after the last.
+
   @GuardedBy("this")
   private @Nullable RecordLayout layout; // Of the chunks after the first; null before the first.
+
   @GuardedBy("this")
   private @Nullable WharfException failure; // Null unless reading has failed.
 

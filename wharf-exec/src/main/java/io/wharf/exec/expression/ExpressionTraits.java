@@ -26,7 +26,14 @@ final class ExpressionTraits {
             switch (node) {
               case Call _, Expression.Fail _ -> true;
               case Cast cast -> !isIdentity(cast) && !isTimestampToDate(cast);
-              case Variable _, Expression.Constant _, Expression.Parameter _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Subquery _ -> false;
+              case Variable _,
+                  Expression.Constant _,
+                  Expression.Parameter _,
+                  Expression.Condition _,
+                  Expression.Case _,
+                  Expression.Coalesce _,
+                  Expression.Subquery _ ->
+                  false;
             });
   }
 
@@ -73,7 +80,15 @@ final class ExpressionTraits {
                 switch (node) {
                   case Variable variable -> variables.add(variable) && variables.size() > 1;
                   case Call call -> call.function().isVolatile();
-                  case Expression.Constant _, Expression.Parameter _, Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> false;
+                  case Expression.Constant _,
+                      Expression.Parameter _,
+                      Cast _,
+                      Expression.Condition _,
+                      Expression.Case _,
+                      Expression.Coalesce _,
+                      Expression.Fail _,
+                      Expression.Subquery _ ->
+                      false;
                 });
     if (unsuitable || variables.isEmpty()) {
       return null;
@@ -99,7 +114,15 @@ final class ExpressionTraits {
       case Call call ->
           !ExactArithmeticEvaluator.supports(call) && !FloatArithmeticEvaluator.supports(call);
       case Cast cast -> !isIdentity(cast) && !CastEvaluators.isVectorized(cast);
-      case Variable _, Expression.Constant _, Expression.Parameter _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> false;
+      case Variable _,
+          Expression.Constant _,
+          Expression.Parameter _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          false;
     };
   }
 }

@@ -20,8 +20,10 @@ final class FileStatesBuilder {
 
   private final CachedPipeline pipeline;
   private final FileVersion version;
+
   @GuardedBy("this")
   private int remainingMorselCount;
+
   @GuardedBy("this")
   private boolean rejected;
 

@@ -16,12 +16,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The columns of a {@link FileBundle}. Loading one column reads all of the bundle's files, so a
  * load also takes the other columns that the scan is likely to need. Not thread-safe.
  */
 final class BundleColumns implements ScanColumns {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BundleColumns.class);
+
   /** A scan of more columns loads its outputs only for the bundles that have a matching row. */
   static final int MAX_EAGER_COLUMN_COUNT = 8;
 
@@ -46,7 +50,8 @@ final class BundleColumns implements ScanColumns {
     try {
       openCursors(IntStream.range(0, cursors.length).toArray());
       return true;
-    } catch (WharfException | UncheckedIOException _) {
+    } catch (WharfException | UncheckedIOException e) {
+      LOGGER.debug("cannot open a bundle of files: {}", e.toString());
       return false;
     }
   }

@@ -270,7 +270,16 @@ public final class ScanFilter {
                           && !constant.value().isNull());
       case Expression.And(var operands) -> operands.stream().allMatch(ScanFilter::equalsItsDomain);
       case Expression.Or(var operands) -> operands.stream().allMatch(ScanFilter::equalsItsDomain);
-      case Expression.Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> false;
+      case Expression.Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          false;
     };
   }
 

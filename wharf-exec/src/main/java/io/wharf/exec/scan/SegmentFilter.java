@@ -180,7 +180,8 @@ final class SegmentFilter {
         nullAllowed =
             selectRows(new Batch(1, ColumnCursor.Absent.of(PhysicalType.BYTES).nulls()), workspace)
                 == 1;
-      } catch (WharfException e) {
+      } catch (WharfException _) {
+        // The failing value may be in no selected row. If it is, the filter of the rows fails too.
         compiledFilter = null;
         return false;
       }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** The batches of each hash partition, in one spill file. Thread-safe. */
 public final class SpilledPartitions {
   private final SpillFile file;
+
   @GuardedBy("this")
   private final List<List<SpillFile.Block>> blocksByPartition =
       Stream.<List<SpillFile.Block>>generate(ArrayList::new)

@@ -24,12 +24,16 @@ final class WriterMemory implements AutoCloseable {
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final MemoryReservation reservation;
   private final MemoryReservation descriptors;
+
   @GuardedBy("this")
   private long writingBytes;
+
   @GuardedBy("this")
   private long descriptorBytes;
+
   @GuardedBy("this")
   private long finishedWriteCount;
+
   @GuardedBy("this")
   private boolean closed;
 

@@ -21,11 +21,14 @@ final class InboundQueue {
   private final ChannelConfig channelConfig;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
+
   @GuardedBy("lock")
   private final Queue<FrontendMessage> messages = new ArrayDeque<>();
+
   private final CompletableFuture<WharfException> closeCause = new CompletableFuture<>();
   private final AtomicLong addedCount = new AtomicLong();
   private final AtomicLong takenCount = new AtomicLong();
+
   @GuardedBy("lock")
   private long queuedBytes;
 

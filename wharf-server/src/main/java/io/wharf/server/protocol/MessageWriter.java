@@ -20,8 +20,10 @@ final class MessageWriter {
   private static final int FLUSH_BYTES = 128 << 10;
 
   private final Channel channel;
+
   @GuardedBy("this")
   private TextBuffer buffer = new TextBuffer();
+
   @GuardedBy("this")
   private ChannelFuture previousWrite;
 

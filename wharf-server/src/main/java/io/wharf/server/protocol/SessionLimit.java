@@ -10,6 +10,7 @@ final class SessionLimit {
 
   private final int maxSessionCount;
   private final int reservedCount;
+
   @GuardedBy("this")
   private int sessionCount;
 

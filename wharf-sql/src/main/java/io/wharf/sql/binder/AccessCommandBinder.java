@@ -15,7 +15,13 @@ final class AccessCommandBinder {
         switch (command) {
           case AccessCommand.GrantPrivileges grant -> resolveTarget(grant.target(), state);
           case AccessCommand.SetOwner change -> resolveTarget(change.target(), state);
-          case AccessCommand.RoleDefinition _, AccessCommand.SetRoleSetting _, AccessCommand.DropRoles _, AccessCommand.GrantRoles _, AccessCommand.ReassignOwned _, AccessCommand.DropOwned _ -> List.of();
+          case AccessCommand.RoleDefinition _,
+              AccessCommand.SetRoleSetting _,
+              AccessCommand.DropRoles _,
+              AccessCommand.GrantRoles _,
+              AccessCommand.ReassignOwned _,
+              AccessCommand.DropOwned _ ->
+              List.of();
         });
   }
 

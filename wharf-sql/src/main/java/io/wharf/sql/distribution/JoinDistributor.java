@@ -205,7 +205,20 @@ final class JoinDistributor {
                   case Scan scan -> estimator.estimateScannedRowCount(scan) > maxRowCount;
                   case Values values -> values.rows().size() > MAX_REPLICATED_VALUES_ROW_COUNT;
                   case Filter _, Project _ -> false;
-                  case PlanNode.ExternalInput _, PlanNode.Series _, PlanNode.Barrier _, PlanNode.Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> true;
+                  case PlanNode.ExternalInput _,
+                      PlanNode.Series _,
+                      PlanNode.Barrier _,
+                      PlanNode.Aggregate _,
+                      PlanNode.TopKeys _,
+                      PlanNode.Expand _,
+                      Join _,
+                      PlanNode.Sort _,
+                      PlanNode.Limit _,
+                      PlanNode.Window _,
+                      PlanNode.UnionAll _,
+                      PlanNode.CteReference _,
+                      PlanNode.ExchangeInput _ ->
+                      true;
                 })
         && Plans.isRepeatable(node);
   }

@@ -183,7 +183,22 @@ final class ModificationPlanner {
       case Filter filter -> findDefinition(filter.input(), column);
       case Values values when values.rows().size() == 1 ->
           values.rows().getFirst().get(values.outputs().indexOf(column));
-      case PlanNode.Scan _, ExternalInput _, Values _, PlanNode.Series _, PlanNode.Barrier _, PlanNode.Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Join _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> column;
+      case PlanNode.Scan _,
+          ExternalInput _,
+          Values _,
+          PlanNode.Series _,
+          PlanNode.Barrier _,
+          PlanNode.Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.Join _,
+          PlanNode.Sort _,
+          PlanNode.Limit _,
+          PlanNode.Window _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          column;
     };
   }
 

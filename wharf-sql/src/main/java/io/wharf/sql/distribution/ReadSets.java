@@ -82,7 +82,20 @@ final class ReadSets {
         yield keepsSide
             && keepsAllRows(onLeft ? join.left() : join.right(), predicate, target, simplifier);
       }
-      case PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, PlanNode.Barrier _, PlanNode.Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> false;
+      case PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.Series _,
+          PlanNode.Barrier _,
+          PlanNode.Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.Sort _,
+          PlanNode.Limit _,
+          PlanNode.Window _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          false;
     };
   }
 

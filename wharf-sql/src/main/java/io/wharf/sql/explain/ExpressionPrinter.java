@@ -103,7 +103,17 @@ final class ExpressionPrinter {
     return switch (operand) {
       case Comparison _, And _, Or _, Not _, IsNull _, InList _ -> "(" + print(operand) + ")";
       case Call call when call.function().isOperator() -> "(" + print(operand) + ")";
-      case Variable _, Constant _, Parameter _, Call _, Cast _, Expression.Condition _, Case _, Coalesce _, Fail _, Subquery _ -> print(operand);
+      case Variable _,
+          Constant _,
+          Parameter _,
+          Call _,
+          Cast _,
+          Expression.Condition _,
+          Case _,
+          Coalesce _,
+          Fail _,
+          Subquery _ ->
+          print(operand);
     };
   }
 

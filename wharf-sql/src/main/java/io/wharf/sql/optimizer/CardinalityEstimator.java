@@ -356,7 +356,16 @@ public final class CardinalityEstimator {
               case Comparison comparison when comparison.operator() == ComparisonOperator.EQUAL ->
                   PATTERN_SELECTIVITY;
               case Call _, IsNull _ -> PATTERN_SELECTIVITY;
-              case Variable _, Constant _, Expression.Parameter _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> DEFAULT_SELECTIVITY;
+              case Variable _,
+                  Constant _,
+                  Expression.Parameter _,
+                  Expression.Cast _,
+                  Expression.Condition _,
+                  Expression.Case _,
+                  Expression.Coalesce _,
+                  Expression.Fail _,
+                  Expression.Subquery _ ->
+                  DEFAULT_SELECTIVITY;
             };
       }
     }

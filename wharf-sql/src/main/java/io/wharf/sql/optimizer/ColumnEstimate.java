@@ -160,7 +160,8 @@ record ColumnEstimate(
     return switch (value) {
       case LongValue(long number) -> (double) number;
       case DoubleValue(double number) when !Double.isNaN(number) -> number;
-      case Value.NullValue _, DoubleValue _, Value.Int128Value _, Value.BytesValue _ -> defaultValue;
+      case Value.NullValue _, DoubleValue _, Value.Int128Value _, Value.BytesValue _ ->
+          defaultValue;
     };
   }
 }

@@ -75,7 +75,15 @@ final class Connectives {
             case GREATER_OR_EQUAL -> new Comparison(ComparisonOperator.LESS, left, right);
             case NOT_DISTINCT -> new Not(operand);
           };
-      case Variable _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Subquery _ -> new Not(operand);
+      case Variable _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Subquery _ ->
+          new Not(operand);
     };
   }
 
@@ -89,7 +97,16 @@ final class Connectives {
           conjoin(mapAll(operands, operand -> findImplied(operand, variables)));
       case Or(var operands) ->
           disjoin(mapAll(operands, operand -> findImplied(operand, variables)));
-      case Variable _, Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Fail _, Expression.Subquery _ ->
+      case Variable _,
+          Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Fail _,
+          Expression.Subquery _ ->
           usesOnly(predicate, variables) && !mayFail(predicate) ? predicate : Expression.TRUE;
     };
   }

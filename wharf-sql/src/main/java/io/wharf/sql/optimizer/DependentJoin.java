@@ -134,7 +134,21 @@ final class DependentJoin {
       case Project project -> hasExactlyOneRow(project.input());
       case Aggregate aggregate -> aggregate.keys().isEmpty();
       case Values values -> values.rows().size() == 1;
-      case Scan _, ExternalInput _, Series _, Filter _, Barrier _, TopKeys _, Expand _, Join _, Sort _, Limit _, Window _, UnionAll _, CteReference _, ExchangeInput _ -> false;
+      case Scan _,
+          ExternalInput _,
+          Series _,
+          Filter _,
+          Barrier _,
+          TopKeys _,
+          Expand _,
+          Join _,
+          Sort _,
+          Limit _,
+          Window _,
+          UnionAll _,
+          CteReference _,
+          ExchangeInput _ ->
+          false;
     };
   }
 
@@ -164,7 +178,21 @@ final class DependentJoin {
             Unnested input = unnestByKeys(aggregate.input());
             yield joinGlobalAggregate(outer.getPlan(), Map.of(), aggregate, input);
           }
-          case Scan _, ExternalInput _, Values _, Barrier _, Aggregate _, TopKeys _, Expand _, Join _, Sort _, Limit _, Window _, UnionAll _, CteReference _, ExchangeInput _ -> join(JoinKind.INNER, Expression.TRUE, null);
+          case Scan _,
+              ExternalInput _,
+              Values _,
+              Barrier _,
+              Aggregate _,
+              TopKeys _,
+              Expand _,
+              Join _,
+              Sort _,
+              Limit _,
+              Window _,
+              UnionAll _,
+              CteReference _,
+              ExchangeInput _ ->
+              join(JoinKind.INNER, Expression.TRUE, null);
         };
     return addFilter(joined, splitConjuncts(condition));
   }

@@ -81,7 +81,17 @@ final class DisjunctiveJoinRewriter {
           case InList(var operand, var elements) ->
               Lists.mapAll(
                   elements, element -> new Comparison(ComparisonOperator.EQUAL, operand, element));
-          case Variable _, Constant _, Expression.Parameter _, Expression.Call _, Cast _, Expression.Condition _, Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> List.of();
+          case Variable _,
+              Constant _,
+              Expression.Parameter _,
+              Expression.Call _,
+              Cast _,
+              Expression.Condition _,
+              Case _,
+              Expression.Coalesce _,
+              Expression.Fail _,
+              Expression.Subquery _ ->
+              List.of();
         };
     List<Comparison> equalities = new ArrayList<>();
     for (Expression alternative : alternatives) {

@@ -68,7 +68,16 @@ public final class DomainExtractor {
           Map.of(column, createPoints(column, elements));
       case Not(InList(Variable column, var elements)) when areConstants(elements) ->
           Map.of(column, Domains.excludePoints(createPoints(column, elements)));
-      case Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> Map.of();
+      case Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          Map.of();
     };
   }
 

@@ -105,7 +105,20 @@ final class EmptyInputGuard {
     return switch (node) {
       case PlanNode.Aggregate _, PlanNode.Window _, PlanNode.Limit _ -> false;
       case Join join -> join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, PlanNode.Filter _, PlanNode.Barrier _, PlanNode.Project _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Sort _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> true;
+      case PlanNode.Scan _,
+          PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.Series _,
+          PlanNode.Filter _,
+          PlanNode.Barrier _,
+          PlanNode.Project _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.Sort _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          true;
     };
   }
 

@@ -94,7 +94,17 @@ final class EqualityInference {
           collectFacts(aggregate.input(), facts);
       case Barrier _, Sort _, Limit _, Window _ ->
           collectFacts(PlanNodes.getChildren(node).getFirst(), facts);
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> {}
+      case PlanNode.Scan _,
+          PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.Series _,
+          Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          Join _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ -> {}
     }
   }
 
@@ -106,7 +116,17 @@ final class EqualityInference {
       case InList(Variable column, var elements)
           when elements.stream().allMatch(Constant.class::isInstance) ->
           column;
-      case Variable _, Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> null;
+      case Variable _,
+          Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          null;
     };
   }
 }

@@ -93,7 +93,13 @@ public final class ExpressionAnalysis {
               case Call call -> !TOTAL_FUNCTIONS.contains(call.function()) && !isValidLike(call);
               case Cast cast -> !cast.type().equals(Type.TEXT) && !CastUnwrapper.isWidening(cast);
               case Fail _, Subquery _ -> true;
-              case Variable _, Constant _, Expression.Parameter _, Expression.Condition _, Case _, Expression.Coalesce _ -> false;
+              case Variable _,
+                  Constant _,
+                  Expression.Parameter _,
+                  Expression.Condition _,
+                  Case _,
+                  Expression.Coalesce _ ->
+                  false;
             });
   }
 
@@ -138,7 +144,15 @@ public final class ExpressionAnalysis {
                   (cast.operand().type().isString() || cast.type().isInteger())
                       && !cast.type().isString()
                       && !CastUnwrapper.isWidening(cast);
-              case Variable _, Constant _, Expression.Parameter _, Expression.Condition _, Case _, Expression.Coalesce _, Fail _, Subquery _ -> node instanceof Fail;
+              case Variable _,
+                  Constant _,
+                  Expression.Parameter _,
+                  Expression.Condition _,
+                  Case _,
+                  Expression.Coalesce _,
+                  Fail _,
+                  Subquery _ ->
+                  node instanceof Fail;
             });
   }
 
@@ -218,7 +232,17 @@ public final class ExpressionAnalysis {
       case Or(var operands) ->
           operands.stream().allMatch(operand -> rejectsNulls(operand, variables));
       case Not(IsNull(var operand)) -> propagatesNull(operand, variables);
-      case Variable _, Constant _, Expression.Parameter _, Call _, Cast _, Expression.Condition _, Case _, Expression.Coalesce _, Fail _, Subquery _ -> propagatesNull(predicate, variables);
+      case Variable _,
+          Constant _,
+          Expression.Parameter _,
+          Call _,
+          Cast _,
+          Expression.Condition _,
+          Case _,
+          Expression.Coalesce _,
+          Fail _,
+          Subquery _ ->
+          propagatesNull(predicate, variables);
     };
   }
 
@@ -243,7 +267,12 @@ public final class ExpressionAnalysis {
                       branch ->
                           rejectsNulls(branch.condition(), variables)
                               || propagatesNull(branch.result(), variables));
-      case Expression.Parameter _, Expression.Condition _, Expression.Coalesce _, Fail _, Subquery _ -> false;
+      case Expression.Parameter _,
+          Expression.Condition _,
+          Expression.Coalesce _,
+          Fail _,
+          Subquery _ ->
+          false;
     };
   }
 

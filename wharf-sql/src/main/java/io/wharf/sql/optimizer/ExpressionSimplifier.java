@@ -147,7 +147,15 @@ public final class ExpressionSimplifier {
           constant.value().isNull() || CastUnwrapper.preservesRepresentation(cast)
               ? new Constant(cast.type(), constant.value())
               : evaluate(cast);
-      case Variable _, Parameter _, Call _, Cast _, Expression.Condition _, Case _, Coalesce _, Subquery _ -> cast;
+      case Variable _,
+          Parameter _,
+          Call _,
+          Cast _,
+          Expression.Condition _,
+          Case _,
+          Coalesce _,
+          Subquery _ ->
+          cast;
     };
   }
 
@@ -155,7 +163,15 @@ public final class ExpressionSimplifier {
     return switch (operand) {
       case Constant constant -> toBoolean(constant.value().isNull());
       case Fail fail -> retype(fail, Type.BOOLEAN);
-      case Variable _, Parameter _, Call _, Cast _, Expression.Condition _, Case _, Coalesce _, Subquery _ -> new IsNull(operand);
+      case Variable _,
+          Parameter _,
+          Call _,
+          Cast _,
+          Expression.Condition _,
+          Case _,
+          Coalesce _,
+          Subquery _ ->
+          new IsNull(operand);
     };
   }
 
@@ -250,7 +266,17 @@ public final class ExpressionSimplifier {
           Connectives.conjoin(mapAll(operands, ExpressionSimplifier::replaceUnknown));
       case Or(var operands) ->
           Connectives.disjoin(mapAll(operands, ExpressionSimplifier::replaceUnknown));
-      case Variable _, Constant _, Parameter _, Call _, Cast _, Expression.Condition _, Case _, Coalesce _, Fail _, Subquery _ -> isNullConstant(predicate) ? Expression.FALSE : predicate;
+      case Variable _,
+          Constant _,
+          Parameter _,
+          Call _,
+          Cast _,
+          Expression.Condition _,
+          Case _,
+          Coalesce _,
+          Fail _,
+          Subquery _ ->
+          isNullConstant(predicate) ? Expression.FALSE : predicate;
     };
   }
 

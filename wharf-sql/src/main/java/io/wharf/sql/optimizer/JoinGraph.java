@@ -256,7 +256,22 @@ final class JoinGraph {
           project.assignments().stream()
                   .allMatch(assignment -> ExpressionAnalysis.isTrivial(assignment.expression()))
               && isInnerJoinTree(project.input());
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, PlanNode.Filter _, PlanNode.Barrier _, PlanNode.Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> false;
+      case PlanNode.Scan _,
+          PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.Series _,
+          PlanNode.Filter _,
+          PlanNode.Barrier _,
+          PlanNode.Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.Sort _,
+          PlanNode.Limit _,
+          PlanNode.Window _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          false;
     };
   }
 

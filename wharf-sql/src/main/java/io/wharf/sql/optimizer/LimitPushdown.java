@@ -52,7 +52,15 @@ final class LimitPushdown {
               node,
               child ->
                   rewrite(child, window.partitionKeys().isEmpty() && window.ordering().isEmpty()));
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> PlanNodes.mapChildren(node, child -> rewrite(child, false));
+      case PlanNode.Scan _,
+          PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          Join _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          PlanNodes.mapChildren(node, child -> rewrite(child, false));
     };
   }
 
@@ -74,7 +82,21 @@ final class LimitPushdown {
               new Sort(boundInputs(sort.input(), sort.keys(), rowCount), sort.keys()),
               limit.count(),
               limit.offset());
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, Series _, Filter _, Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, Limit _, Window _, UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> new Limit(boundInputs(input, List.of(), rowCount), limit.count(), limit.offset());
+      case PlanNode.Scan _,
+          PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          Series _,
+          Filter _,
+          Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          Join _,
+          Limit _,
+          Window _,
+          UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          new Limit(boundInputs(input, List.of(), rowCount), limit.count(), limit.offset());
     };
   }
 
@@ -95,7 +117,24 @@ final class LimitPushdown {
           join.withInputs(
               RowLimit.keepFirstRows(boundInputs(join.left(), keys, rowCount), keys, rowCount),
               join.right());
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, Series _, Filter _, Barrier _, Project _, Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, Sort _, Limit _, Window _, UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> node;
+      case PlanNode.Scan _,
+          PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          Series _,
+          Filter _,
+          Barrier _,
+          Project _,
+          Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          Join _,
+          Sort _,
+          Limit _,
+          Window _,
+          UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          node;
     };
   }
 }

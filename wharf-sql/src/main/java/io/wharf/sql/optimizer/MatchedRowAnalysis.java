@@ -106,7 +106,17 @@ final class MatchedRowAnalysis {
         Set<Long> values = findPossibleValues(left);
         yield values != null && !values.contains(value);
       }
-      case Variable _, Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> false;
+      case Variable _,
+          Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Case _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          false;
     };
   }
 
@@ -127,7 +137,15 @@ final class MatchedRowAnalysis {
         }
         yield union;
       }
-      case Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> null;
+      case Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          null;
     };
   }
 }

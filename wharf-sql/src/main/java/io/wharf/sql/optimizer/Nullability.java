@@ -45,7 +45,13 @@ final class Nullability {
           Expressions.getChildren(expression).stream().allMatch(child -> isNeverNull(child, node));
       case Coalesce coalesce ->
           coalesce.operands().stream().anyMatch(operand -> isNeverNull(operand, node));
-      case Expression.Parameter _, Expression.Call _, Expression.Condition _, Expression.Case _, Expression.Fail _, Expression.Subquery _ -> false;
+      case Expression.Parameter _,
+          Expression.Call _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          false;
     };
   }
 
@@ -72,7 +78,14 @@ final class Nullability {
             case LEFT, SEMI, ANTI, SINGLE, MARK -> isNeverNull(column, join.left());
             case RIGHT, FULL, RIGHT_SEMI, RIGHT_ANTI -> false;
           };
-      case PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> false;
+      case PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          false;
     };
   }
 }

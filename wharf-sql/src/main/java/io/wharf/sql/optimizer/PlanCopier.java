@@ -92,7 +92,15 @@ public final class PlanCopier {
       case Variable variable -> rename(variable);
       case Subquery(var kind, var plan, var test, var type) ->
           new Subquery(kind, copyNode(plan), test == null ? null : translate(test), type);
-      case Expression.Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _ -> Expressions.mapChildren(expression, this::translate);
+      case Expression.Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Fail _ ->
+          Expressions.mapChildren(expression, this::translate);
     };
   }
 

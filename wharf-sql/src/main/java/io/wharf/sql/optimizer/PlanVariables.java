@@ -59,7 +59,17 @@ public final class PlanVariables {
         window.calls().forEach(call -> addUsed(call, used));
       }
       case Scan scan -> scan.dynamicFilters().forEach(filter -> used.addAll(filter.keys()));
-      case PlanNode.ExternalInput _, PlanNode.Values _, Filter _, Barrier _, Project _, PlanNode.TopKeys _, PlanNode.Expand _, Limit _, PlanNode.UnionAll _, PlanNode.CteReference _, ExchangeInput _ -> {}
+      case PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          Filter _,
+          Barrier _,
+          Project _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          Limit _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          ExchangeInput _ -> {}
     }
     return used;
   }
@@ -85,7 +95,18 @@ public final class PlanVariables {
           switch (node) {
             case Scan scan -> scan.columns().forEach(column -> defined.add(column.variable()));
             case Filter _, Barrier _, Sort _, Limit _, ExchangeInput _ -> {}
-            case PlanNode.ExternalInput _, PlanNode.Values _, Series _, Project _, Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, Window _, PlanNode.UnionAll _, PlanNode.CteReference _ -> defined.addAll(node.outputs());
+            case PlanNode.ExternalInput _,
+                PlanNode.Values _,
+                Series _,
+                Project _,
+                Aggregate _,
+                PlanNode.TopKeys _,
+                PlanNode.Expand _,
+                Join _,
+                Window _,
+                PlanNode.UnionAll _,
+                PlanNode.CteReference _ ->
+                defined.addAll(node.outputs());
           }
         });
     return defined;

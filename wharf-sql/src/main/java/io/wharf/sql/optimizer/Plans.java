@@ -241,7 +241,20 @@ public final class Plans {
                   !aggregate.calls().stream().allMatch(Plans::isOrderIndependent)
                       || aggregate.input().outputs().stream()
                           .anyMatch(variable -> variable.type().hasUnequalEquivalents());
-              case Scan _, Values _, PlanNode.Series _, Filter _, Barrier _, Project _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, Sort _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> hasExpression(node, ExpressionAnalysis::isVolatile);
+              case Scan _,
+                  Values _,
+                  PlanNode.Series _,
+                  Filter _,
+                  Barrier _,
+                  Project _,
+                  PlanNode.TopKeys _,
+                  PlanNode.Expand _,
+                  Join _,
+                  Sort _,
+                  PlanNode.UnionAll _,
+                  PlanNode.CteReference _,
+                  PlanNode.ExchangeInput _ ->
+                  hasExpression(node, ExpressionAnalysis::isVolatile);
             });
   }
 
@@ -253,7 +266,20 @@ public final class Plans {
           findOrdering(PlanNodes.getChildren(node).getFirst()).stream()
               .takeWhile(key -> node.outputs().contains(key.variable()))
               .toList();
-      case Scan _, ExternalInput _, Values _, PlanNode.Series _, Filter _, Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, Join _, Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> List.of();
+      case Scan _,
+          ExternalInput _,
+          Values _,
+          PlanNode.Series _,
+          Filter _,
+          Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          Join _,
+          Window _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          List.of();
     };
   }
 

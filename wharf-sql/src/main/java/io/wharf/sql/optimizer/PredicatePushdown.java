@@ -77,7 +77,13 @@ final class PredicatePushdown {
       case Expand expand -> pushThroughUnary(node, findCommonColumns(expand), conjuncts);
       case Aggregate aggregate when !aggregate.keys().isEmpty() ->
           pushThroughUnary(node, Plans.passThrough(aggregate.keys()), conjuncts);
-      case PlanNode.ExternalInput _, PlanNode.Values _, Aggregate _, PlanNode.TopKeys _, PlanNode.Limit _, PlanNode.CteReference _, PlanNode.ExchangeInput _ ->
+      case PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Limit _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
           addFilter(
               PlanNodes.mapChildren(node, child -> push(child, List.of())),
               Connectives.removeDuplicates(conjuncts));

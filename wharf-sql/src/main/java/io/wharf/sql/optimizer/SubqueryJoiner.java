@@ -89,7 +89,16 @@ final class SubqueryJoiner {
           joinMatches(prepare(subquery, Expression.TRUE), JoinKind.SEMI, null);
       case Not(Subquery subquery) when subquery.kind() != SubqueryKind.SCALAR ->
           filterNegated(prepare(subquery, Expression.TRUE));
-      case Variable _, Expression.Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Case _, Coalesce _, Expression.Fail _, Subquery _ -> {
+      case Variable _,
+          Expression.Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Case _,
+          Coalesce _,
+          Expression.Fail _,
+          Subquery _ -> {
         Expression predicate = protectPartial(replaceInPredicate(conjunct, Expression.TRUE));
         plan = new Filter(plan, predicate);
       }
@@ -128,7 +137,14 @@ final class SubqueryJoiner {
       case Subquery subquery -> reuseOrReplace(subquery, guard);
       case Case searched -> replaceInBranches(searched, guard);
       case And _, Or _, Coalesce _ -> replaceInOperands(expression, guard, this::replaceSubqueries);
-      case Variable _, Expression.Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Fail _ -> Expressions.mapChildren(expression, child -> replaceSubqueries(child, guard));
+      case Variable _,
+          Expression.Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Fail _ ->
+          Expressions.mapChildren(expression, child -> replaceSubqueries(child, guard));
     };
   }
 
@@ -475,7 +491,21 @@ final class SubqueryJoiner {
               && RowLimit.of(limit).count() > 0
               && RowLimit.of(limit).offset() == 0 ->
           stripForExistence(limit.input());
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, Filter _, PlanNode.Barrier _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Join _, Limit _, PlanNode.Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> plan;
+      case PlanNode.Scan _,
+          PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.Series _,
+          Filter _,
+          PlanNode.Barrier _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.Join _,
+          Limit _,
+          PlanNode.Window _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          plan;
     };
   }
 }

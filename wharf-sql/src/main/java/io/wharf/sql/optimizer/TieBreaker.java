@@ -90,7 +90,20 @@ public final class TieBreaker {
     return switch (node) {
       case Sort _ -> true;
       case Project _, Filter _, Barrier _ -> isOrdered(PlanNodes.getChildren(node).getFirst());
-      case PlanNode.Scan _, PlanNode.ExternalInput _, PlanNode.Values _, PlanNode.Series _, Aggregate _, PlanNode.TopKeys _, PlanNode.Expand _, PlanNode.Join _, Limit _, Window _, PlanNode.UnionAll _, PlanNode.CteReference _, PlanNode.ExchangeInput _ -> false;
+      case PlanNode.Scan _,
+          PlanNode.ExternalInput _,
+          PlanNode.Values _,
+          PlanNode.Series _,
+          Aggregate _,
+          PlanNode.TopKeys _,
+          PlanNode.Expand _,
+          PlanNode.Join _,
+          Limit _,
+          Window _,
+          PlanNode.UnionAll _,
+          PlanNode.CteReference _,
+          PlanNode.ExchangeInput _ ->
+          false;
     };
   }
 

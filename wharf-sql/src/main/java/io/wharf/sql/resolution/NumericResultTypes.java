@@ -103,7 +103,17 @@ final class NumericResultTypes {
           Math.clamp(value, 0, Type.MAX_DECIMAL_PRECISION);
       case Expression.Cast cast when cast.operand().type().isInteger() ->
           getRoundedScale(operandType, cast.operand());
-      case Variable _, Constant _, Expression.Parameter _, Expression.Call _, Expression.Cast _, Expression.Condition _, Expression.Case _, Expression.Coalesce _, Expression.Fail _, Expression.Subquery _ -> operandType.scale();
+      case Variable _,
+          Constant _,
+          Expression.Parameter _,
+          Expression.Call _,
+          Expression.Cast _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          operandType.scale();
     };
   }
 

@@ -179,7 +179,9 @@ final class Rebase {
             Change.Truncate _,
             Change.Fold _,
             Change.RecordVerification _,
-            Change.ReplaceIndexes _, Change.WriteRows _, Change.Rewrite _ -> {}
+            Change.ReplaceIndexes _,
+            Change.WriteRows _,
+            Change.Rewrite _ -> {}
       }
     }
     for (ScanRead read : reads) {
@@ -239,7 +241,9 @@ final class Rebase {
             Change.Truncate _,
             Change.Fold _,
             Change.RecordVerification _,
-            Change.ReplaceIndexes _, Change.WriteRows _, Change.Rewrite _ -> {}
+            Change.ReplaceIndexes _,
+            Change.WriteRows _,
+            Change.Rewrite _ -> {}
       }
     }
     if (isMoved) {

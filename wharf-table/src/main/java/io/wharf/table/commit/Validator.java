@@ -24,9 +24,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The part of validation that may block or take long. Any number of threads may call it. */
 public final class Validator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Validator.class);
+
   /** The cost in rows of the checks that a statement may bring to the committer's last step. */
   static final long MAX_CRITICAL_SECTION_COST = 500_000;
 
@@ -133,6 +137,7 @@ public final class Validator {
       }
       submission.refuse(failure);
     } catch (IOException e) {
+      LOGGER.warn("cannot read the log to classify an aborted commit: {}", e.toString());
       submission.refuse(failure);
     } catch (WharfException e) {
       submission.refuse(e);
@@ -218,10 +223,18 @@ public final class Validator {
         .getReads()
         .forEach(read -> loader.prefetch(read.unchangedPositions().values()));
     for (Change change : submission.rebase.getChanges()) {
-      if (change instanceof Change.TableChange tableChange) { switch (tableChange) { case Change.WriteRows write -> loader.prefetch(write.positionDeletes().values());
- case Change.Rewrite rewrite -> loader.loadMap(rewrite.positionMapName());
-case Change.AlterTable _, Change.DropTable _, Change.Truncate _, Change.Fold _, Change.RecordVerification _, Change.ReplaceIndexes _ -> {}
-}}
+      if (change instanceof Change.TableChange tableChange) {
+        switch (tableChange) {
+          case Change.WriteRows write -> loader.prefetch(write.positionDeletes().values());
+          case Change.Rewrite rewrite -> loader.loadMap(rewrite.positionMapName());
+          case Change.AlterTable _,
+              Change.DropTable _,
+              Change.Truncate _,
+              Change.Fold _,
+              Change.RecordVerification _,
+              Change.ReplaceIndexes _ -> {}
+        }
+      }
       if (!submission.encodedChanges.containsKey(change)) {
         submission.encodedChanges.put(change, encode(change, submission.snapshotSequence));
       }

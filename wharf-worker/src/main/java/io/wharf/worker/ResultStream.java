@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +61,9 @@ final class ResultStream {
   TaskOutput.Results takePages() {
     lock.lock();
     try {
-      waitUntil(() -> finished || byteCount >= CAPACITY_BYTES);
+      while (!finished && byteCount < CAPACITY_BYTES) {
+        awaitChange();
+      }
       if (failure != null) {
         throw WharfException.from(failure);
       }
@@ -80,7 +81,9 @@ final class ResultStream {
   private boolean addPageWhenNotFull(byte[] page) {
     lock.lock();
     try {
-      waitUntil(() -> finished || byteCount < CAPACITY_BYTES);
+      while (!finished && byteCount >= CAPACITY_BYTES) {
+        awaitChange();
+      }
       return tryAddPage(page);
     } finally {
       lock.unlock();
@@ -107,11 +110,10 @@ final class ResultStream {
     }
   }
 
-  private void waitUntil(BooleanSupplier condition) {
+  @GuardedBy("lock")
+  private void awaitChange() {
     try {
-      while (!condition.getAsBoolean()) {
-        changed.await();
-      }
+      changed.await();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw WharfException.from(e);

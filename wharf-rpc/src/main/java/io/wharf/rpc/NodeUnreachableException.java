@@ -19,7 +19,7 @@ public final class NodeUnreachableException extends WharfException {
 
   /**
    * Returns whether the peer ended a working connection during the call, as it does when its
-   * process exits. Otherwise it was silent, or no connection could be made.
+   * process exits. Otherwise it was unresponsive, or no connection could be made.
    */
   public boolean isDisconnection() {
     return isDisconnection;

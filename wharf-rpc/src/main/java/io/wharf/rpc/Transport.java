@@ -19,7 +19,7 @@ public interface Transport {
   /**
    * Sends a request, which is delivered at most once. The future fails with the handler's {@link
    * io.wharf.error.WharfException}, or with {@link NodeUnreachableException} if the connection
-   * breaks or is silent for 10 s. Its dependent actions may block.
+   * breaks or is unresponsive for 10 s. Its dependent actions may block.
    */
   <R> CompletableFuture<R> call(NodeAddress target, Request<R> request);
 

@@ -35,6 +35,6 @@ final class DeletionVectorOperations {
 
   /** Returns {@code deleted} in the form that takes the least heap. */
   static DeletionVector compact(DeletionVector deleted) {
-    return DeletionVector.EMPTY.addMarkers(deleted);
+    return DeletionVector.EMPTY.addPositionDeletes(deleted);
   }
 }

@@ -176,7 +176,7 @@ final class TableEditor {
         files.update(
             fileId,
             timestampMillis,
-            file -> withDeleted(file, file.deleted().addMarkers(positionDeletes)));
+            file -> withDeleted(file, file.deleted().addPositionDeletes(positionDeletes)));
     if (previous == null || positionDeletes.cardinality() > previous.getLiveRowCount()) {
       throw WharfException.format(
           SqlState.SERIALIZATION_FAILURE,

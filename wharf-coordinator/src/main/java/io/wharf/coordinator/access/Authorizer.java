@@ -57,12 +57,12 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
     return hasPrivilege(table, Privilege.SELECT);
   }
 
-  /** Returns whether the role may see the statements of all users and the figures of all tables. */
+  /** Returns whether the role may see the statements of all users and the statistics of all tables. */
   public boolean canMonitor() {
     return canActAs(Role.MONITOR.name());
   }
 
-  /** Returns whether the role may see the figures of the table that has this name. */
+  /** Returns whether the role may see the statistics of the table that has this name. */
   public boolean canMonitor(String schemaName, String tableName) {
     TableState table = snapshot.findTable(schemaName, tableName);
     return canMonitor() || (table != null && canSelect(table.getDefinition()));
@@ -78,7 +78,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
     return canMonitor() || (login != null && key.isOwnedBy(login));
   }
 
-  /** Returns false if {@code change} is to a table whose figures the role may not see. */
+  /** Returns false if {@code change} is to a table whose statistics the role may not see. */
   public boolean canSee(Change change) {
     if (canMonitor() || !(change instanceof Change.TableChange tableChange)) {
       return true;

@@ -13,14 +13,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Proves that the local log holds every acknowledged commit (P1): either all coordinators report
+ * Confirms that the local log holds every acknowledged commit (P1): either all coordinators report
  * their highest sequence, or a probe of the store, made here or by a peer, finds the next slot
- * absent. Each later proof is a hedge for the earlier ones.
+ * absent. Each later confirmation is a hedge for the earlier ones.
  */
 final class ReadBarrier {
   private static final long PEER_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10_000);
+  private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10_000);
 
   private final CommitLog log;
   private final LogFollower follower;
@@ -36,10 +36,10 @@ final class ReadBarrier {
 
   Snapshot getFreshSnapshot() {
     Snapshot snapshot = catchUpWithLog();
-    // No proof asks a node that has left the list. Unless a listed one also has this snapshot, a
+    // No confirmation asks a node that has left the list. Unless a listed one also has this snapshot, a
     // later read could miss a commit that this one returns.
     if (!snapshot.getCoordinators().active().contains(follower.getAddress())
-        && !awaitProof(new ArrayList<>(), peerProbes.requestRound(), PROOF_TIMEOUT_NANOS)) {
+        && !awaitConfirmation(new ArrayList<>(), peerProbes.requestRound(), BARRIER_TIMEOUT_NANOS)) {
       throw WharfException.format(
           SqlState.CANNOT_CONNECT_NOW,
           "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
@@ -53,20 +53,20 @@ final class ReadBarrier {
   private Snapshot catchUpWithLog() {
     Snapshot known = log.getLatest();
     List<String> peers = follower.getPeers(known);
-    List<CompletableFuture<Void>> proofs = new ArrayList<>();
+    List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     boolean isListSettled = known.getCoordinators().proposed().isEmpty();
     if (isListSettled && peers.isEmpty()) {
       return known;
     }
     boolean asksPeersFirst = isListSettled && peers.stream().allMatch(follower::isResponsive);
-    if (asksPeersFirst && awaitProof(proofs, peerReports.requestRound(), PEER_HEDGE_NANOS)) {
+    if (asksPeersFirst && awaitConfirmation(confirmations, peerReports.requestRound(), PEER_HEDGE_NANOS)) {
       return log.getLatest();
     }
-    if (awaitProof(proofs, follower.probeStore(), STORE_HEDGE_NANOS)) {
+    if (awaitConfirmation(confirmations, follower.probeStore(), STORE_HEDGE_NANOS)) {
       return log.getLatest();
     }
-    proofs.add(peerReports.requestRound());
-    if (awaitProof(proofs, peerProbes.requestRound(), PROOF_TIMEOUT_NANOS)) {
+    confirmations.add(peerReports.requestRound());
+    if (awaitConfirmation(confirmations, peerProbes.requestRound(), BARRIER_TIMEOUT_NANOS)) {
       return log.getLatest();
     }
     throw WharfException.format(
@@ -74,18 +74,18 @@ final class ReadBarrier {
         "coordinator %s cannot learn the newest snapshot from the object store or from coordinators %s%s; its last known version is %d",
         follower.getAddress(),
         peers,
-        proofs.stream()
+        confirmations.stream()
             .filter(CompletableFuture::isCompletedExceptionally)
-            .map(proof -> WharfException.from(proof.exceptionNow()).getMessage())
+            .map(confirmation -> WharfException.from(confirmation.exceptionNow()).getMessage())
             .distinct()
             .collect(Collectors.joining("; ", " (", ")")),
         log.getLatest().getSequence());
   }
 
-  private boolean awaitProof(
-      List<CompletableFuture<Void>> proofs, CompletableFuture<Void> added, long timeoutNanos) {
-    proofs.add(added);
-    CompletableFuture<Void> first = proofs.size() == 1 ? added : Futures.anySuccess(proofs);
+  private boolean awaitConfirmation(
+      List<CompletableFuture<Void>> confirmations, CompletableFuture<Void> added, long timeoutNanos) {
+    confirmations.add(added);
+    CompletableFuture<Void> first = confirmations.size() == 1 ? added : Futures.anySuccess(confirmations);
     return clock.awaitCompletion(first, timeoutNanos) && !first.isCompletedExceptionally();
   }
 

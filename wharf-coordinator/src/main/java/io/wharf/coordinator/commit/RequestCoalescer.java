@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets concurrent callers share an operation. Invariant: a caller gets the result of a round that
- * started after its call, which is what makes a freshness proof valid for it.
+ * started after its call, which is what makes a read barrier valid for it.
  */
 final class RequestCoalescer {
   private static final int MAX_CONCURRENT_ROUNDS = 4;

@@ -154,18 +154,18 @@ public final class Purger {
   private CollectionReport completePurges(
       OptionalLong tableId, Duration retention, long nowMillis) {
     commits.expirePurgedHistory(tableId, nowMillis);
-    Snapshot fenced = commits.getLastKnownSnapshot();
+    Snapshot watermarked = commits.getLastKnownSnapshot();
     CollectionReport report = commits.collectGarbage(tableId, retention, false);
     List<Change> steps = new ArrayList<>();
     List<PurgeRange> ranges = new ArrayList<>();
-    for (long id : fenced.getErasures().keySet()) {
+    for (long id : watermarked.getErasures().keySet()) {
       if (tableId.orElse(id) != id) {
         continue;
       }
       recheckCopies(id);
       List<ErasureBatch> batches =
-          fenced.getErasures(id).stream()
-              .filter(batch -> batch.isRemovable(fenced.getWatermark(id).snapshotSequence()))
+          watermarked.getErasures(id).stream()
+              .filter(batch -> batch.isRemovable(watermarked.getWatermark(id).snapshotSequence()))
               .toList();
       if (!batches.isEmpty()) {
         steps.add(
@@ -178,8 +178,8 @@ public final class Purger {
     if (!steps.isEmpty()) {
       commits.redactLog();
       UntrackedCopies.deleteAll(
-          store, fenced, ranges.stream().map(PurgeRange::tableId).collect(Collectors.toSet()));
-      steps.addAll(0, residualCopies.evictRows(fenced, ranges));
+          store, watermarked, ranges.stream().map(PurgeRange::tableId).collect(Collectors.toSet()));
+      steps.addAll(0, residualCopies.evictRows(watermarked, ranges));
       commit(steps.toArray(Change[]::new));
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
     }

@@ -46,9 +46,9 @@ final class CompactionPolicy {
     List<List<FileVersion>> groups = new ArrayList<>();
     for (List<FileVersion> partition : listPartitions(table)) {
       List<FileVersion> tier = selectSmallestTier(partition, targetRows);
-      boolean quiet = tier.stream().allMatch(version -> version.dataSequence() <= idleSequence);
+      boolean isIdle = tier.stream().allMatch(version -> version.dataSequence() <= idleSequence);
       int mergedCount =
-          merges && tier.size() >= (quiet ? 2 : MIN_FILES_IN_BUSY_PARTITION) ? tier.size() : 0;
+          merges && tier.size() >= (isIdle ? 2 : MIN_FILES_IN_BUSY_PARTITION) ? tier.size() : 0;
       if (mergedCount > 0) {
         groups.add(tier);
       }

@@ -130,7 +130,7 @@ public final class Compactor {
 
   /**
    * Rewrites each of {@code files} by itself, and returns whether none was superseded. The error of
-   * a damaged file is thrown after the other files are rewritten.
+   * a corrupt file is thrown after the other files are rewritten.
    *
    * @param writtenBytes gets the size of the outputs
    */
@@ -162,7 +162,7 @@ public final class Compactor {
 
   /**
    * Runs one round of automatic compaction. A partition whose rewrite fails backs off by itself, so
-   * one damaged file does not stop the rest of a large table.
+   * one corrupt file does not stop the rest of a large table.
    */
   public void compactTable(TableState table, long idleSequence, LongSupplier clockMillis) {
     long tableId = table.getDefinition().id();

@@ -67,7 +67,7 @@ public final class Metrics {
         .register(registry);
   }
 
-  /** Returns all metrics, with the current figures of nodes and tables. */
+  /** Returns all metrics, with the current statistics of nodes and tables. */
   public synchronized String scrape() {
     nodeMeters.update(nodes.get());
     tableMeters.update(tables.get());

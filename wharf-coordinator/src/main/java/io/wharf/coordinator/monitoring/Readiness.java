@@ -10,13 +10,13 @@ import java.util.concurrent.TimeUnit;
 
 /** Whether a coordinator should get new connections. Thread-safe. */
 public final class Readiness {
-  private static final Duration PROOF_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(1);
 
   private final CommitService commits;
   private final NodeReporter reporter;
 
   @GuardedBy("this")
-  private CompletableFuture<?> proof = CompletableFuture.completedFuture(true);
+  private CompletableFuture<?> barrier = CompletableFuture.completedFuture(true);
 
   Readiness(CommitService commits, NodeReporter reporter) {
     this.commits = commits;
@@ -32,9 +32,9 @@ public final class Readiness {
       return Optional.of("draining");
     }
     boolean isFresh =
-        requestProof()
+        requestBarrier()
             .copy()
-            .orTimeout(PROOF_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .orTimeout(BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .handle((_, failure) -> failure == null)
             .join();
     if (!isFresh) {
@@ -43,11 +43,11 @@ public final class Readiness {
     return commits.isListed() ? Optional.empty() : Optional.of("not in the coordinator list");
   }
 
-  /** Concurrent checks share a proof, which takes up to 10 s to fail. */
-  private synchronized CompletableFuture<?> requestProof() {
-    if (proof.isDone()) {
-      proof = CompletableFuture.supplyAsync(commits::getFreshSnapshot, Thread::startVirtualThread);
+  /** Concurrent checks share a barrier, which takes up to 10 s to fail. */
+  private synchronized CompletableFuture<?> requestBarrier() {
+    if (barrier.isDone()) {
+      barrier = CompletableFuture.supplyAsync(commits::getFreshSnapshot, Thread::startVirtualThread);
     }
-    return proof;
+    return barrier;
   }
 }

@@ -101,7 +101,7 @@ final class QueryStateMachine {
     }
   }
 
-  /** Reacts to what sends no event: silent nodes and slow attempts. */
+  /** Reacts to what sends no event: unresponsive nodes and slow attempts. */
   void checkTimeouts() {
     long nowNanos = clock.getNanos();
     for (Stage stage : stages) {

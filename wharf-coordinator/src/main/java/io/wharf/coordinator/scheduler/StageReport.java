@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The figures of one stage in EXPLAIN ANALYZE. */
+/** The statistics of one stage in EXPLAIN ANALYZE. */
 final class StageReport {
   private static final Logger LOGGER = LoggerFactory.getLogger(StageReport.class);
   private static final long MIN_LOGGED_MILLIS = 100;
@@ -115,10 +115,10 @@ final class StageReport {
   }
 
   private static LongSummaryStatistics summarize(
-      List<Task.Result> results, int operatorIndex, ToLongFunction<OperatorStatistics> figure) {
+      List<Task.Result> results, int operatorIndex, ToLongFunction<OperatorStatistics> statistic) {
     return results.stream()
         .map(result -> result.reply().operatorStatistics().get(operatorIndex))
-        .mapToLong(figure)
+        .mapToLong(statistic)
         .summaryStatistics();
   }
 }

@@ -87,7 +87,7 @@ public final class KeyConstraints {
                 new WharfException(
                     SqlState.UNIQUE_VIOLATION,
                     showsKey ? message + ": " + formatKey(scope, key, duplicate) : message));
-    // Without a key filter, a concurrently added row need not be a duplicate.
+    // Without a dynamic filter, a concurrently added row need not be a duplicate.
     boolean isKeyed = PlanNodes.containsMatch(lookup.root(), PlanNode.Join.class::isInstance);
     return isKeyed ? Lists.mapAll(reads, read -> read.withUniqueViolation(message)) : reads;
   }

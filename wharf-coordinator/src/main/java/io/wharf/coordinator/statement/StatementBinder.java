@@ -42,8 +42,8 @@ final class StatementBinder {
   private final CatalogSources catalogSources;
 
   /**
-   * Whether the current message arrived before the last proof of freshness was requested, so that
-   * the proof holds for it too (P1). Drivers send Parse and Execute together. Null once a statement
+   * Whether the current message arrived before the last read barrier was requested, so that
+   * the barrier holds for it too (P1). Drivers send Parse and Execute together. Null once a statement
    * has executed, because the next one reads the newest snapshot however long that one took.
    */
   private @Nullable BooleanSupplier isMessagePastReadBarrier;
@@ -54,13 +54,13 @@ final class StatementBinder {
     this.catalogSources = catalogSources;
   }
 
-  /** Makes the next statement request its own proof of freshness. */
+  /** Makes the next statement request its own read barrier. */
   void resetReadBarrier() {
     isMessagePastReadBarrier = null;
   }
 
   /**
-   * Without a proof of freshness, only a query that reads no current snapshot of a table can be
+   * Without a read barrier, only a query that reads no current snapshot of a table can be
    * answered.
    */
   Bound bindStatement(SourceStatement source, List<Type> parameterTypes, long startMicroseconds) {
@@ -101,10 +101,10 @@ final class StatementBinder {
     if (isMessagePastReadBarrier != null && isMessagePastReadBarrier.getAsBoolean()) {
       return transactions.beginStatement(false);
     }
-    BooleanSupplier precedesProof = session.channel().markReceivedMessages();
+    BooleanSupplier precedesBarrier = session.channel().markReceivedMessages();
     Snapshot snapshot = transactions.beginStatement(true);
     isMessagePastReadBarrier =
-        transactions.getSettings().readsFreshSnapshots() ? precedesProof : null;
+        transactions.getSettings().readsFreshSnapshots() ? precedesBarrier : null;
     return snapshot;
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The system tables with the figures of each node and each table. */
+/** The system tables with the statistics of each node and each table. */
 final class ResourceTables {
   private ResourceTables() {}
 

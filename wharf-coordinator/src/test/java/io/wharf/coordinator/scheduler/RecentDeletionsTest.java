@@ -27,7 +27,7 @@ class RecentDeletionsTest {
     for (int round = 0; round < 500; round++) {
       int position = random.nextInt(FILE.rowCount());
       if (positions.checkedAdd(position)) {
-        latest = latest.addMarkers(DeletionVector.of(RoaringBitmap.bitmapOf(position)));
+        latest = latest.addPositionDeletes(DeletionVector.of(RoaringBitmap.bitmapOf(position)));
       }
       history.add(round % 7 == 0 ? DeletionVector.of(positions.clone()) : latest);
       DeletionVector current = history.get(Math.max(0, round - random.nextInt(4)));

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Prints the simulated figures of journal/simulation.md. It takes minutes, and runs only when it is
+ * Prints the simulated statistics of journal/simulation.md. It takes minutes, and runs only when it is
  * named: {@code bin/maven -pl wharf-coordinator -am test -Dtest=LoadComparison}.
  */
 class LoadComparison {

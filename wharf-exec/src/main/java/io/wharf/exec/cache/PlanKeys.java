@@ -22,7 +22,7 @@ public final class PlanKeys {
 
   /**
    * Returns whether no expression under {@code root} is volatile or reads the time, and no scan has
-   * a key filter.
+   * a dynamic filter.
    */
   public static boolean isReproducible(PlanNode root) {
     return !PlanNodes.containsMatch(root, PlanKeys::dependsOnStatement);

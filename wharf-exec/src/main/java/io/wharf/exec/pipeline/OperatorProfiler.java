@@ -41,7 +41,7 @@ public final class OperatorProfiler {
     getCounters(root).consumer = destination;
   }
 
-  /** Returns the figures of the plan's nodes in pre-order, and then those of its destination. */
+  /** Returns the statistics of the plan's nodes in pre-order, and then those of its destination. */
   public List<OperatorStatistics> getStatistics() {
     return Stream.concat(nodes.stream().map(this::getCounters), Stream.of(destination))
         .map(

@@ -116,7 +116,7 @@ public final class PositionDeleteWriter {
   }
 
   /**
-   * A marker's blob holds only a part of its file's deletion vector, and refers to the file by its
+   * A position delete's blob holds only a part of its file's deletion vector, and refers to the file by its
    * id.
    */
   private void storeBitmaps(List<LargeBitmap> bitmaps) {

@@ -56,6 +56,6 @@ public sealed interface TaskOutput {
   /** New data files, which hold the {@code rowCount} rows that the fragment produced. */
   record Written(List<DataFile> files, long rowCount) implements TaskOutput {}
 
-  /** Markers. */
+  /** Position deletes. */
   record Marked(PositionDeleteResult positionDeletes, long rowCount) implements TaskOutput {}
 }

@@ -28,7 +28,7 @@ public interface AccessPolicy {
 
   void requirePrivilege(TableDefinition table, Privilege privilege);
 
-  /** Returns whether the role may see the rows of {@code table}, and figures about them. */
+  /** Returns whether the role may see the rows of {@code table}, and statistics about them. */
   boolean canSelect(TableDefinition table);
 
   void requireOwner(ViewDefinition view);

@@ -45,7 +45,7 @@ final class DistinctCallSeparator {
     for (AggregateCall call : aggregate.calls()) {
       callsByInputs.computeIfAbsent(listGroupedInputs(call), _ -> new ArrayList<>()).add(call);
     }
-    // A copy of a scan would get no key filter, and widen the read set.
+    // A copy of a scan would get no dynamic filter, and widen the read set.
     PlanNode input =
         dynamicFilters.filtersAnyScan(aggregate.input())
             ? context.share(aggregate.input())

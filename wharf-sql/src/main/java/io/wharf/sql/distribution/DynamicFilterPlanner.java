@@ -43,7 +43,7 @@ import java.util.Set;
 /**
  * Decides which scans under the probe side of a join are filtered by the keys of its build side.
  *
- * <p>Invariant: a row that a key filter drops could not have changed the join's result, so key
+ * <p>Invariant: a row that a dynamic filter drops could not have changed the join's result, so dynamic
  * filters also narrow the read set.
  */
 final class DynamicFilterPlanner {
@@ -100,7 +100,7 @@ final class DynamicFilterPlanner {
     return List.copyOf(sources.values());
   }
 
-  /** Returns {@code scan} with the key filters that the joins above it have planned. */
+  /** Returns {@code scan} with the dynamic filters that the joins above it have planned. */
   Scan finishScan(Scan scan, boolean replicated) {
     List<DynamicFilter> filters =
         List.copyOf(filtersByScanId.getOrDefault(scan.scanId(), List.of()));

@@ -49,7 +49,7 @@ final class ReadSets {
   }
 
   /**
-   * Returns true only if each row of {@code target}, with its key filters applied, gives a row of
+   * Returns true only if each row of {@code target}, with its dynamic filters applied, gives a row of
    * {@code node} that satisfies {@code predicate}.
    */
   private static boolean keepsAllRows(
@@ -100,7 +100,7 @@ final class ReadSets {
   }
 
   /**
-   * Returns whether the scan's only key filter is the whole of the join's condition. It is this
+   * Returns whether the scan's only dynamic filter is the whole of the join's condition. It is this
    * join's own filter, because the nearest join above a target always gives it one.
    */
   private static boolean isMatchedByDynamicFilter(Join join, Scan target) {

@@ -66,10 +66,10 @@ public final class PlanPrinter {
     for (Fragment fragment : plan.fragments()) {
       printer.lines.add(
           "Fragment " + fragment.id() + " [" + toLowerCase(fragment.distribution()) + "]");
-      RuntimeStatistics figures = runtimeStatistics.apply(fragment);
-      figures.headerLines().forEach(line -> printer.lines.add(INDENT + line));
+      RuntimeStatistics measured = runtimeStatistics.apply(fragment);
+      measured.headerLines().forEach(line -> printer.lines.add(INDENT + line));
       printer.describeDestination(fragment).forEach(line -> printer.lines.add(INDENT + line));
-      printer.appendTree(fragment.root(), 2, figures.operatorSuffixes().iterator());
+      printer.appendTree(fragment.root(), 2, measured.operatorSuffixes().iterator());
     }
     return printer.lines;
   }

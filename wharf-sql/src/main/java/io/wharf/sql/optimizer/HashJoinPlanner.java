@@ -22,7 +22,7 @@ import java.util.OptionalInt;
 
 /**
  * Chooses the build side of each join and turns its equalities into keys. The target of a
- * modification is kept on the probe side wherever a key filter could then narrow it.
+ * modification is kept on the probe side wherever a dynamic filter could then narrow it.
  */
 final class HashJoinPlanner {
   /**

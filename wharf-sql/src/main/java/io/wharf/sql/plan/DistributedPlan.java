@@ -11,7 +11,7 @@ import java.util.List;
 public record DistributedPlan(List<Fragment> fragments, List<TableRead> reads) {
   /**
    * The read set of one scan: adding or removing a row that fails the scan's filter or one of its
-   * key filters cannot change the statement's effect. The filter is deterministic.
+   * dynamic filters cannot change the statement's effect. The filter is deterministic.
    *
    * @param coveredByDeletes whether every row of the read set reaches the statement's
    *     ToPositionDeletes fragment

@@ -15,7 +15,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Positions of one data file: the union of disjoint stored vectors and inline positions. It
  * describes a file's deleted rows, or the position deletes of one statement. Immutable.
  *
- * <p>The inline positions are a bitmap and a short sorted array. {@link #addMarkers} copies only
+ * <p>The inline positions are a bitmap and a short sorted array. {@link #addPositionDeletes} copies only
  * the array, so successive versions of a file share the bitmap. A scattered position takes 4 bytes
  * in the array, and about 56 in a bitmap. All other operations, and serialization, leave the array
  * empty, so that {@link #inlinePositions} is free for scans.
@@ -145,7 +145,7 @@ public final class DeletionVector {
   }
 
   /** Like {@link #union}, in the form that takes the least heap beside this set. */
-  public DeletionVector addMarkers(DeletionVector positionDeletes) {
+  public DeletionVector addPositionDeletes(DeletionVector positionDeletes) {
     if (positionDeletes.cardinality == 0
         || positionDeletes.getInlineCardinality() > MAX_LISTED_POSITIONS - listedPositions.length) {
       return union(positionDeletes);

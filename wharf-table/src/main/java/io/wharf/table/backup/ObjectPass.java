@@ -77,7 +77,7 @@ final class ObjectPass {
 
   /**
    * Copies the objects that {@code copiedNames} lacks, and adds their names to it. Returns those
-   * that are damaged in the source, and throws if a write fails.
+   * that are corrupt in the source, and throws if a write fails.
    *
    * @param sourceNames the source's name of each object that has another one in {@code objects}
    */
@@ -94,12 +94,12 @@ final class ObjectPass {
               file == null ? 0 : (int) Math.min(file.byteSize() / CHUNK_BYTES, maxChunkCount);
           chunkPermits.acquireUninterruptibly(permitCount);
           try {
-            Corruption damage =
+            Corruption corruption =
                 copyObject(objects, name, sourceNames.getOrDefault(name, name), target);
-            if (damage == null) {
+            if (corruption == null) {
               copiedNames.add(name);
             }
-            return damage;
+            return corruption;
           } finally {
             chunkPermits.release(permitCount);
           }

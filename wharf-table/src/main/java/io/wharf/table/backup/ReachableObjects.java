@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ReachableObjects implements ObjectReferences.Visitor {
   private static final int ROWS_PER_READ = 8192;
 
-  /** Throws if the content is damaged. */
+  /** Throws if the content is corrupt. */
   private interface Check {
     void run(RangeReader content) throws IOException;
   }

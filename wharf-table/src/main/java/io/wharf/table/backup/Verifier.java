@@ -60,7 +60,7 @@ public final class Verifier {
       // A collector raises its watermark before it deletes, so what it deleted is no longer listed.
       Set<String> retainedNames = listObjects(corruptions).getNames();
       report.corruptions().stream()
-          .filter(damage -> retainedNames.contains(damage.objectName()))
+          .filter(corruption -> retainedNames.contains(corruption.objectName()))
           .forEach(corruptions::add);
     }
     return new Report(

@@ -48,7 +48,7 @@ public final class Submission {
   long sequence;
   boolean deferred;
 
-  /** How often the last step exceeded its bound. */
+  /** How often the critical section exceeded its bound. */
   int deferralCount;
 
   /** Null while the request may still commit. */

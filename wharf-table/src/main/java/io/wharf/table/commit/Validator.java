@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class Validator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Validator.class);
 
-  /** The cost in rows of the checks that a statement may bring to the committer's last step. */
+  /** The cost in rows of the checks that a statement may bring to the committer's critical section. */
   static final long MAX_CRITICAL_SECTION_COST = 500_000;
 
   private static final int MAX_INLINE_CHANGE_BYTES = 64 << 10;
@@ -95,7 +95,7 @@ public final class Validator {
         return;
       }
       try {
-        // A cheap check waits for the last step, which would need an evaluator call anyway.
+        // A cheap check waits for the critical section, which would need an evaluator call anyway.
         if (submission.deferred
             || RowCheck.estimateCost(submission.rebase.getOpenChecks())
                 > MAX_CRITICAL_SECTION_COST / 2) {

@@ -23,35 +23,35 @@ final class Candidates {
   /** {@code horizon} is the last sequence whose entry no longer keeps the object. */
   private record Candidate(ObjectInfo object, long startSequence, long horizon) {}
 
-  private final Snapshot fenced;
+  private final Snapshot watermarked;
   private final Map<String, Candidate> byName = new LinkedHashMap<>();
 
-  Candidates(Snapshot fenced) {
-    this.fenced = fenced;
+  Candidates(Snapshot watermarked) {
+    this.watermarked = watermarked;
   }
 
   /** Adds {@code object} if it is a table object that no future commit can name. */
   void add(ObjectInfo object) {
     ObjectNames.ParsedName name = ObjectNames.parse(object.name());
     if (name != null
-        && name.startSequence() < fenced.getWatermark(name.tableId()).statementSequence()) {
+        && name.startSequence() < watermarked.getWatermark(name.tableId()).statementSequence()) {
       byName.put(
           object.name(),
-          new Candidate(object, name.startSequence(), RetainedObjects.getHorizon(fenced, name)));
+          new Candidate(object, name.startSequence(), RetainedObjects.getHorizon(watermarked, name)));
     }
   }
 
   /**
-   * Returns the candidates that are not in the fenced snapshot, in an entry after their horizon, or
+   * Returns the candidates that are not in the watermarked snapshot, in an entry after their horizon, or
    * in the snapshot at their horizon.
    *
    * @param dryRun true to store no summaries
-   * @param tailSequence the last logged entry up to the fenced snapshot
+   * @param tailSequence the last logged entry up to the watermarked snapshot
    */
   List<ObjectInfo> listUnreachable(
       LogSummaries summaries, SnapshotLoader loader, long tailSequence, boolean dryRun)
       throws IOException {
-    RetainedObjects.visitCurrent(fenced, byName::remove);
+    RetainedObjects.visitCurrent(watermarked, byName::remove);
     if (!byName.isEmpty()) {
       summaries.visitRange(
           listHorizons()[0],
@@ -61,7 +61,7 @@ final class Candidates {
           this::removeNamedObjects);
     }
     for (long horizon : listHorizons()) {
-      RetainedObjects.visitTablesAtWatermark(loader.loadSnapshot(horizon), fenced, byName::remove);
+      RetainedObjects.visitTablesAtWatermark(loader.loadSnapshot(horizon), watermarked, byName::remove);
     }
     return byName.values().stream().map(Candidate::object).toList();
   }

@@ -76,8 +76,8 @@ public final class GarbageCollector {
   public CollectionReport collect(OptionalLong tableId, Duration retention, boolean dryRun)
       throws IOException {
     Snapshot before = log.readToTail();
-    Snapshot fenced = raiseWatermark(before, tableId, retention, dryRun);
-    Candidates candidates = new Candidates(fenced);
+    Snapshot watermarked = raiseWatermark(before, tableId, retention, dryRun);
+    Candidates candidates = new Candidates(watermarked);
     environment
         .store()
         .list(
@@ -88,10 +88,10 @@ public final class GarbageCollector {
     List<ObjectStore.ObjectInfo> garbage =
         new ArrayList<>(
             candidates.listUnreachable(
-                summaries, log::loadSnapshot, (dryRun ? before : fenced).getSequence(), dryRun));
-    Publications.adjustGarbage(environment, tableId, fenced, garbage);
+                summaries, log::loadSnapshot, (dryRun ? before : watermarked).getSequence(), dryRun));
+    Publications.adjustGarbage(environment, tableId, watermarked, garbage);
     if (!dryRun) {
-      long horizon = fenced.getWarehouseWatermark().snapshotSequence();
+      long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
       expireLog(horizon, tableId.isEmpty());
       deleteObjects(garbage);
       environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
@@ -99,7 +99,7 @@ public final class GarbageCollector {
         completeCollection(horizon, environment.clockMillis().getAsLong());
       }
     }
-    return new CollectionReport(getWatermark(fenced, tableId), garbage);
+    return new CollectionReport(getWatermark(watermarked, tableId), garbage);
   }
 
   /**
@@ -113,15 +113,15 @@ public final class GarbageCollector {
     if (progress == null || needsListing(progress)) {
       return collect(OptionalLong.empty(), retention, false).objects().size();
     }
-    Snapshot fenced = raiseWatermark(log.readToTail(), OptionalLong.empty(), retention, false);
-    long horizon = fenced.getWarehouseWatermark().snapshotSequence();
+    Snapshot watermarked = raiseWatermark(log.readToTail(), OptionalLong.empty(), retention, false);
+    long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
     List<ObjectStore.ObjectInfo> garbage = new ArrayList<>();
     boolean hasExpiredEntries = horizon > progress.getCollectedSequence();
     if (hasExpiredEntries) {
-      garbage.addAll(findExpiredObjects(progress.getCollectedSequence(), fenced));
+      garbage.addAll(findExpiredObjects(progress.getCollectedSequence(), watermarked));
       expireLog(horizon, true);
     }
-    Publications.adjustGarbage(environment, OptionalLong.empty(), fenced, garbage);
+    Publications.adjustGarbage(environment, OptionalLong.empty(), watermarked, garbage);
     deleteObjects(garbage);
     if (hasExpiredEntries) {
       completeCollection(horizon, progress.getListingMillis());
@@ -141,7 +141,7 @@ public final class GarbageCollector {
         Publications.list(environment, tableId, before)
             .limitWatermark(chooseWatermark(before, retention));
     GcWatermark current = getWatermark(before, tableId);
-    Snapshot fenced = before;
+    Snapshot watermarked = before;
     if (!current.raiseTo(target).equals(current)) {
       StatementSummary summary = new StatementSummary(environment.createId(), "VACUUM", 0, null);
       List<Change> changes =
@@ -150,13 +150,13 @@ public final class GarbageCollector {
       if (dryRun) {
         SnapshotEditor editor = SnapshotEditor.beginEntry(before, 0, "");
         editor.applyStatement(0, summary, changes);
-        fenced = editor.build();
+        watermarked = editor.build();
       } else {
         committer.accept(new CommitRequest(summary, before.getSequence(), List.of(), changes));
-        fenced = log.getLatest();
+        watermarked = log.getLatest();
       }
     }
-    return fenced;
+    return watermarked;
   }
 
   /**
@@ -222,9 +222,9 @@ public final class GarbageCollector {
    * Returns the unreachable objects of the history from {@code collectedSequence} to the
    * warehouse's watermark, with a size of 0, and writes the checkpoint at that watermark.
    */
-  private List<ObjectStore.ObjectInfo> findExpiredObjects(long collectedSequence, Snapshot fenced)
+  private List<ObjectStore.ObjectInfo> findExpiredObjects(long collectedSequence, Snapshot watermarked)
       throws IOException {
-    long horizon = fenced.getWarehouseWatermark().snapshotSequence();
+    long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
     Set<String> names = new LinkedHashSet<>();
     RetainedObjects.visitCurrent(logStore.loadSnapshot(collectedSequence), names::add);
     summaries.visitRange(
@@ -241,12 +241,12 @@ public final class GarbageCollector {
       logStore.writeCheckpoint(oldest);
     }
     oldest.getTables().forEach(table -> ObjectReferences.visitTable(table, names::remove));
-    Candidates candidates = new Candidates(fenced);
+    Candidates candidates = new Candidates(watermarked);
     names.forEach(name -> candidates.add(new ObjectStore.ObjectInfo(name, 0)));
     return candidates.listUnreachable(
         summaries,
         sequence -> sequence == horizon ? oldest : log.loadSnapshot(sequence),
-        fenced.getSequence(),
+        watermarked.getSequence(),
         false);
   }
 

@@ -63,7 +63,7 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
    * whose lease was written too late to limit the watermark.
    */
   static void adjustGarbage(
-      Environment environment, OptionalLong tableId, Snapshot fenced, List<ObjectInfo> garbage)
+      Environment environment, OptionalLong tableId, Snapshot watermarked, List<ObjectInfo> garbage)
       throws IOException {
     // A series gets its lease before its first object, so the objects are listed first.
     List<ObjectInfo> published =
@@ -72,11 +72,11 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
             .list(
                 PublicationLease.TABLE_PREFIX
                     + (tableId.isPresent() ? tableId.getAsLong() + "/" : ""));
-    Publications publications = list(environment, tableId, fenced);
+    Publications publications = list(environment, tableId, watermarked);
     Set<String> liveSeries = new HashSet<>();
     for (PublicationLease lease : publications.liveLeases) {
       liveSeries.add(PublicationLease.getSeriesPrefix(lease.tableId(), lease.seriesId()));
-      if (lease.sequence() < fenced.getWatermark(lease.tableId()).snapshotSequence()) {
+      if (lease.sequence() < watermarked.getWatermark(lease.tableId()).snapshotSequence()) {
         garbage.removeIf(
             object -> object.name().startsWith(ObjectNames.getTablePrefix(lease.tableId())));
       }

@@ -29,25 +29,25 @@ public final class RetainedObjects {
    * Visits what each table's oldest retained snapshot holds, and what any later entry names outside
    * reservations, whose objects matter only while they are live.
    *
-   * @param fenced the snapshot whose watermarks apply
+   * @param watermarked the snapshot whose watermarks apply
    * @param startSequence at most the {@link #getHorizon horizon} of every object of interest
    */
   public static void visitHistory(
       CommitLog log,
-      Snapshot fenced,
+      Snapshot watermarked,
       long startSequence,
       long tailSequence,
       ObjectReferences.Visitor visitor)
       throws IOException {
     Snapshot start = log.loadSnapshot(startSequence);
-    visitTablesAtWatermark(start, fenced, visitor);
+    visitTablesAtWatermark(start, watermarked, visitor);
     log.getLogStore()
         .replay(
             start,
             tailSequence,
             entry -> {
               long sequence = entry.snapshot().getSequence();
-              entry.manifestNames().forEach(new EntryFilter(fenced, sequence, 0, visitor));
+              entry.manifestNames().forEach(new EntryFilter(watermarked, sequence, 0, visitor));
               for (CommitRecord commit : entry.commits()) {
                 for (Change change : commit.changes()) {
                   if (change instanceof Change.Reserve) {
@@ -55,26 +55,26 @@ public final class RetainedObjects {
                   }
                   long tableId = change instanceof Change.TableChange table ? table.tableId() : 0;
                   ObjectReferences.visitChange(
-                      change, new EntryFilter(fenced, sequence, tableId, visitor));
+                      change, new EntryFilter(watermarked, sequence, tableId, visitor));
                 }
               }
-              visitTablesAtWatermark(entry.snapshot(), fenced, visitor);
+              visitTablesAtWatermark(entry.snapshot(), watermarked, visitor);
             });
   }
 
   /** Returns the last sequence whose entry no longer keeps the object. */
-  static long getHorizon(Snapshot fenced, ObjectNames.ParsedName name) {
+  static long getHorizon(Snapshot watermarked, ObjectNames.ParsedName name) {
     // Replay of any table's history needs every manifest.
     return (name.kind() == ObjectNames.Kind.MANIFEST
-            ? fenced.getWarehouseWatermark()
-            : fenced.getWatermark(name.tableId()))
+            ? watermarked.getWarehouseWatermark()
+            : watermarked.getWatermark(name.tableId()))
         .snapshotSequence();
   }
 
   static void visitTablesAtWatermark(
-      Snapshot snapshot, Snapshot fenced, ObjectReferences.Visitor visitor) {
+      Snapshot snapshot, Snapshot watermarked, ObjectReferences.Visitor visitor) {
     for (TableState table : snapshot.getTables()) {
-      if (fenced.getWatermark(table.getDefinition().id()).snapshotSequence()
+      if (watermarked.getWatermark(table.getDefinition().id()).snapshotSequence()
           == snapshot.getSequence()) {
         ObjectReferences.visitTable(table, visitor);
       }
@@ -87,7 +87,7 @@ public final class RetainedObjects {
    * @param tableId the table of adopted files, whose names have none
    */
   private record EntryFilter(
-      Snapshot fenced, long sequence, long tableId, ObjectReferences.Visitor target)
+      Snapshot watermarked, long sequence, long tableId, ObjectReferences.Visitor target)
       implements ObjectReferences.Visitor {
     @Override
     public void accept(String objectName) {
@@ -121,8 +121,8 @@ public final class RetainedObjects {
       ObjectNames.ParsedName name = ObjectNames.parse(objectName);
       return sequence
           > (name == null
-              ? fenced.getWatermark(tableId).snapshotSequence()
-              : getHorizon(fenced, name));
+              ? watermarked.getWatermark(tableId).snapshotSequence()
+              : getHorizon(watermarked, name));
     }
   }
 }

@@ -12,7 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 
-/** Checks each of the log's objects by itself, so that one damaged object hides no other. */
+/** Checks each of the log's objects by itself, so that one corrupt object hides no other. */
 public final class LogAudit {
   private static final String SLOT_PREFIX = "log/";
 
@@ -52,7 +52,7 @@ public final class LogAudit {
         .toList();
   }
 
-  /** Returns the entry's {@code base_sequence}, or -1 if the slot is damaged. */
+  /** Returns the entry's {@code base_sequence}, or -1 if the slot is corrupt. */
   private long checkSlot(long sequence) {
     try {
       Stored.Entry entry = readEntry(sequence);

@@ -46,13 +46,13 @@ public final class LogRedactor {
   /** For each table with a rewritten erasure batch, the snapshot at its watermark. */
   private final Map<Long, Snapshot> horizons = new HashMap<>();
 
-  private LogRedactor(CommitLog log, LogSummaries summaries, Snapshot fenced) throws IOException {
+  private LogRedactor(CommitLog log, LogSummaries summaries, Snapshot watermarked) throws IOException {
     this.log = log;
     this.summaries = summaries;
-    horizonSequences = listHorizons(fenced);
+    horizonSequences = listHorizons(watermarked);
     logStore = log.getLogStore();
     environment = log.getEnvironment();
-    warehouseHorizon = fenced.getWarehouseWatermark().snapshotSequence();
+    warehouseHorizon = watermarked.getWarehouseWatermark().snapshotSequence();
     for (Map.Entry<Long, Long> horizon : horizonSequences.entrySet()) {
       horizons.put(horizon.getKey(), log.loadSnapshot(horizon.getValue()));
     }

@@ -203,7 +203,7 @@ public sealed interface Change {
       String ownerPrefix, String keyName, String digest, long startSequence, long startMillis)
       implements IdempotencyChange {}
 
-  /** Announces the next coordinator list, which suspends freshness proofs by peers. */
+  /** Announces the next coordinator list, which suspends read barriers by peers. */
   record ProposeCoordinators(List<String> proposed) implements Change {}
 
   /** Makes the proposed list active, if the coordinators are still {@code expected}. */

@@ -38,7 +38,7 @@ public record Role(
   public static final Role BUILT_IN =
       new Role(10, "wharf", 0, true, true, null, Long.MAX_VALUE, UNLIMITED, Set.of(), Map.of());
 
-  /** Exists in every warehouse. Its members see all statements and all figures, but no rows. */
+  /** Exists in every warehouse. Its members see all statements and all statistics, but no rows. */
   public static final Role MONITOR =
       new Role(
           3373, "pg_monitor", 0, false, false, null, Long.MAX_VALUE, UNLIMITED, Set.of(), Map.of());

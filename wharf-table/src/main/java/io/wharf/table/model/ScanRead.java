@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param coveredByDeletes whether every row that matched is among the transaction's position
  *     deletes or in {@code unchangedPositions}, so that bitmaps decide whether a removed row was
  *     read
- * @param unchangedPositions by file id, the rows that matched but got no marker
+ * @param unchangedPositions by file id, the rows that matched but got no position delete
  * @param uniqueViolation null for an ordinary read. Otherwise the read found that the statement's
  *     new keys are unique, and this is the message of the 23505 that a concurrently added row
  *     causes.

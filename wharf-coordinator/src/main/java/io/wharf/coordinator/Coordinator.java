@@ -33,6 +33,7 @@ import io.wharf.coordinator.validation.ReadPredicates;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.SessionDirectory;
+import io.wharf.protocol.admin.SessionMessages;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.SystemClock;
@@ -194,7 +195,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
 
   @Override
   public void cancelStatement(int processId, int cancelSecret) {
-    sessions.cancel(new SessionDirectory.Key(processId, cancelSecret));
+    sessions.cancel(new SessionMessages.Key(processId, cancelSecret));
   }
 
   @Override

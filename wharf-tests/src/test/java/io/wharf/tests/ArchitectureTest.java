@@ -1,5 +1,6 @@
 package io.wharf.tests;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.wharf.memory.ManagedCache;
+import io.wharf.rpc.Request;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -95,5 +97,10 @@ class ArchitectureTest {
                 constructor.getParameters().size()
                     < constructor.getOwner().reflect().getRecordComponents().length)
         .isEmpty();
+  }
+
+  @Test
+  void requestsBelongToTheProtocolOrToMembership() {
+    classes().that().implement(Request.class).should().resideInAnyPackage("io.wharf.protocol..", "io.wharf.rpc").check(productClasses);
   }
 }

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.protocol.store.RelayStoreCall;
+import io.wharf.protocol.store.RelayStoreCall.Operation;
+import io.wharf.protocol.store.RelayStoreCall.StoreReply;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
@@ -60,49 +63,6 @@ final class RelayingObjectStore extends ForwardingObjectStore {
 
   /** Null unless a peer has reached the store since its last answer to this node. */
   private volatile @Nullable NodeAddress workingPeer;
-
-  /**
-   * The result of any call. {@code content} is null for an absent object, and where a call returns
-   * none.
-   */
-  record StoreReply(byte @Nullable [] content, List<ObjectInfo> objects, boolean created) {
-    static StoreReply of(byte @Nullable [] content) {
-      return new StoreReply(content, List.of(), false);
-    }
-  }
-
-  enum Operation {
-    GET,
-    GET_RANGE,
-    LIST,
-    PUT,
-    PUT_IF_ABSENT
-  }
-
-  record RelayStoreCall(Operation operation, String name, long offset, int length, byte[] content)
-      implements Request<StoreReply> {
-    StoreReply execute(ObjectStore store) {
-      try {
-        return switch (operation) {
-          case GET -> StoreReply.of(store.get(name));
-          case GET_RANGE -> StoreReply.of(store.getRange(name, offset, length));
-          case LIST -> new StoreReply(null, store.list(name), false);
-          case PUT_IF_ABSENT -> new StoreReply(null, List.of(), store.putIfAbsent(name, content));
-          case PUT -> {
-            store.put(name, List.of(ByteBuffer.wrap(content)));
-            yield StoreReply.of(null);
-          }
-        };
-      } catch (NoSuchFileException e) {
-        if (operation == Operation.GET_RANGE) {
-          return StoreReply.of(null);
-        }
-        throw new UncheckedIOException(e);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-  }
 
   /** Also serves the calls that other nodes relay to {@code rpc}. */
   RelayingObjectStore(ObjectStore delegate, RpcNode rpc, List<NodeAddress> coordinators) {

@@ -373,7 +373,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     follower.registerHandlers();
     transport.register(CommitMessages.SubmitCommit.class, queue::handleSubmit);
     transport.register(CommitMessages.RenewReservations.class, reservations::handleRenewal);
-    transport.register(LeaseHandover.TakeLease.class, handover::handleTakeLease);
+    transport.register(CommitMessages.TakeLease.class, handover::handleTakeLease);
     queue.start(runtime.committerExecutor());
     startTask("coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats);
     startTask(

@@ -3,6 +3,7 @@ package io.wharf.coordinator.commit;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
+import io.wharf.protocol.commit.CommitMessages.TakeLease;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
@@ -22,8 +23,6 @@ import org.slf4j.LoggerFactory;
 final class LeaseHandover {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseHandover.class);
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2000);
-
-  record TakeLease(long sequence) implements Request<Long> {}
 
   private final CommitLog log;
   private final Transport transport;

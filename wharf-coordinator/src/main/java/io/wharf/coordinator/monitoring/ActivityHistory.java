@@ -1,6 +1,10 @@
 package io.wharf.coordinator.monitoring;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.protocol.admin.CommandKind;
+import io.wharf.protocol.admin.ListIntervals;
+import io.wharf.protocol.admin.ListIntervals.Interval;
+import io.wharf.protocol.admin.QueryStatus;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import java.nio.ByteBuffer;
@@ -36,11 +40,6 @@ public final class ActivityHistory {
       @Nullable Double p99Millis,
       int commitCount,
       int conflictCount) {}
-
-  /** One coordinator's share of a {@link Point}. Every coordinator sees all commits. */
-  record Interval(long startMillis, byte[] selectLatencies, int commitCount, int conflictCount) {}
-
-  record ListIntervals(long afterMillis) implements Request<List<Interval>> {}
 
   private final Peers peers;
 

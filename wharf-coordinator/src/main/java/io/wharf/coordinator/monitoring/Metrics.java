@@ -8,6 +8,8 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.wharf.protocol.admin.CommandKind;
+import io.wharf.protocol.admin.QueryStatus;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.monitoring;
 
 import io.wharf.coordinator.progress.StatementProgress;
+import io.wharf.protocol.admin.CommandKind;
 import java.util.UUID;
 
 /**

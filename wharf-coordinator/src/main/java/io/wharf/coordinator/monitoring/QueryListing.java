@@ -1,5 +1,6 @@
 package io.wharf.coordinator.monitoring;
 
+import io.wharf.protocol.admin.QueryStatus;
 import io.wharf.rpc.NodeAddress;
 import java.util.List;
 import java.util.UUID;

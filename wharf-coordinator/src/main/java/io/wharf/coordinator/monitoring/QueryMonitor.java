@@ -2,8 +2,11 @@ package io.wharf.coordinator.monitoring;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.coordinator.monitoring.QueryStatus.Phase;
 import io.wharf.coordinator.progress.StageProgress.TaskTime;
+import io.wharf.protocol.admin.ListQueries;
+import io.wharf.protocol.admin.QueryStatus;
+import io.wharf.protocol.admin.QueryStatus.Phase;
+import io.wharf.protocol.admin.StageStatus;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
@@ -26,9 +29,6 @@ public final class QueryMonitor {
 
   /** Workers are not asked about younger tasks, which are too many and end too soon. */
   private static final long MIN_POLLED_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  /** Asks for the running statements, and at most {@code endedLimit} of each kind of history. */
-  record ListQueries(int endedLimit) implements Request<List<QueryStatus>> {}
 
   private final QueryRegistry registry;
   private final Peers peers;

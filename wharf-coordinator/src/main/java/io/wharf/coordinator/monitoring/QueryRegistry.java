@@ -1,10 +1,12 @@
 package io.wharf.coordinator.monitoring;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.wharf.coordinator.monitoring.QueryStatus.Phase;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.memory.ManagedCache;
+import io.wharf.protocol.admin.CommandKind;
+import io.wharf.protocol.admin.QueryStatus;
+import io.wharf.protocol.admin.QueryStatus.Phase;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
@@ -170,7 +172,7 @@ public final class QueryRegistry implements ManagedCache {
         phase,
         blockerId,
         failure,
-        StageStatus.summarize(query.progress.listPlans(), scans),
+        StageSummaries.summarize(query.progress.listPlans(), scans),
         query.progress.isHiddenFromUser(),
         query.text);
   }

@@ -9,6 +9,7 @@ import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.SessionMessages;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
@@ -34,14 +35,14 @@ final class Session implements ClientSession, SessionDirectory.Member {
   private final SessionCommandRunner commands;
   private final SessionActivity activity;
   private final SessionDirectory directory;
-  private final SessionDirectory.Key key;
+  private final SessionMessages.Key key;
 
   Session(
       SessionContext context,
       StatementLifecycle statements,
       SessionActivity activity,
       SessionDirectory directory,
-      SessionDirectory.Key key) {
+      SessionMessages.Key key) {
     this.context = context;
     this.transactions = context.transactions();
     this.statements = statements;

@@ -23,6 +23,7 @@ import io.wharf.coordinator.workload.SessionAdmission;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.SessionMessages;
 import io.wharf.table.model.Role;
 import java.time.Duration;
 import java.util.List;
@@ -67,7 +68,7 @@ public final class SessionFactory {
     TransactionController transactions =
         new TransactionController(
             commits, channel, user, createSettings(user.getRole(), startupParameters));
-    SessionDirectory.Key key = directory.createKey();
+    SessionMessages.Key key = directory.createKey();
     SessionContext context =
         new SessionContext(
             key.processId(), user, transactions, new SessionObjects(temporarySchemas), channel);

@@ -3,6 +3,7 @@ package io.wharf.coordinator.system;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.coordinator.workload.SessionDirectory;
+import io.wharf.protocol.admin.SessionMessages;
 import io.wharf.schema.Privilege;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -159,16 +160,16 @@ final class AccessTables {
     return rows;
   }
 
-  static SystemTable<SessionDirectory.Description> createSessions(SessionDirectory sessions) {
+  static SystemTable<SessionMessages.Description> createSessions(SessionDirectory sessions) {
     return new SystemTable<>(
         "system.sessions",
         _ -> sessions.listAll(),
         List.of(
-            Column.ofBigint("pid", SessionDirectory.Description::processId),
-            Column.ofText("user_name", SessionDirectory.Description::userName),
-            Column.ofText("coordinator", SessionDirectory.Description::coordinator),
-            Column.ofText("application_name", SessionDirectory.Description::applicationName),
-            Column.ofTimestamp("connected_at", SessionDirectory.Description::startMillis),
-            Column.ofText("state", SessionDirectory.Description::state)));
+            Column.ofBigint("pid", SessionMessages.Description::processId),
+            Column.ofText("user_name", SessionMessages.Description::userName),
+            Column.ofText("coordinator", SessionMessages.Description::coordinator),
+            Column.ofText("application_name", SessionMessages.Description::applicationName),
+            Column.ofTimestamp("connected_at", SessionMessages.Description::startMillis),
+            Column.ofText("state", SessionMessages.Description::state)));
   }
 }

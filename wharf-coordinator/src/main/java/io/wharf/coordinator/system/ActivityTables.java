@@ -2,9 +2,9 @@ package io.wharf.coordinator.system;
 
 import io.wharf.coordinator.monitoring.QueryListing;
 import io.wharf.coordinator.monitoring.QueryMonitor;
-import io.wharf.coordinator.monitoring.QueryStatus;
-import io.wharf.coordinator.monitoring.StageStatus;
 import io.wharf.coordinator.system.SystemTable.Column;
+import io.wharf.protocol.admin.QueryStatus;
+import io.wharf.protocol.admin.StageStatus;
 import io.wharf.rpc.NodeAddress;
 import java.util.List;
 import java.util.Locale;

@@ -4,6 +4,11 @@ import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.monitoring.Peers;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.SessionMessages.CancelSession;
+import io.wharf.protocol.admin.SessionMessages.Description;
+import io.wharf.protocol.admin.SessionMessages.Key;
+import io.wharf.protocol.admin.SessionMessages.ListSessions;
+import io.wharf.protocol.admin.SessionMessages.SignalSession;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
@@ -32,26 +37,6 @@ public final class SessionDirectory {
 
     void terminate();
   }
-
-  /** What identifies a session to a cancel request. */
-  public record Key(int processId, int cancelSecret) {}
-
-  /** A row of {@code system.sessions}. */
-  public record Description(
-      int processId,
-      String userName,
-      String coordinator,
-      String applicationName,
-      long startMillis,
-      String state) {}
-
-  record CancelSession(Key key) implements Request<Boolean> {}
-
-  record SignalSession(int processId, boolean terminates) implements Request<Boolean> {}
-
-  /** Each component is null to match any session. */
-  record ListSessions(@Nullable Integer processId, @Nullable String userName)
-      implements Request<List<Description>> {}
 
   private record Entry(Key key, String userName, long startMillis, Member member) {}
 

@@ -61,4 +61,7 @@ public final class CommitMessages {
    * @param sequence the receiver's highest sequence
    */
   public record SubmitReply(@Nullable CommitOutcome outcome, long sequence) {}
+
+  /** Asks a peer to become the committer, once it has read the log up to {@code sequence}. */
+  public record TakeLease(long sequence) implements Request<Long> {}
 }

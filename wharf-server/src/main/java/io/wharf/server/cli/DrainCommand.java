@@ -2,6 +2,7 @@ package io.wharf.server.cli;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.DrainNode;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Polling;
 import io.wharf.rpc.RpcNode;
@@ -73,7 +74,7 @@ final class DrainCommand implements Callable<Integer> {
 
   private int drainRemoteNode(NodeAddress address) throws IOException, InterruptedException {
     try (RpcNode rpc = peerOptions.createClient()) {
-      int abortedCount = rpc.call(address, new NodeLifecycle.DrainNode()).join();
+      int abortedCount = rpc.call(address, new DrainNode()).join();
       if (!Polling.waitUntil(EXIT_TIMEOUT, () -> !ReadinessProbe.isListening(address))) {
         throw WharfException.format(
             SqlState.IO_ERROR, "%s has drained, but its port is still open", address);

@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.protocol.admin.DrainNode;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.Transport;
 import java.nio.file.Files;
@@ -20,9 +21,6 @@ final class NodeLifecycle {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeLifecycle.class);
   private static final Duration REPLY_DELAY = Duration.ofMillis(200);
-
-  /** The reply, at the end of the drain, is the result of {@link DrainAction#drain}. */
-  record DrainNode() implements Request<Integer> {}
 
   interface DrainAction {
     /** Returns the number of sessions or task attempts that outlasted the timeout. */

@@ -1,4 +1,4 @@
-package io.wharf.coordinator.monitoring;
+package io.wharf.protocol.admin;
 
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.DataChange;

@@ -2,6 +2,7 @@ package io.wharf.coordinator.monitoring;
 
 import io.wharf.coordinator.progress.StageProgress;
 import io.wharf.coordinator.progress.StageProgress.TaskTime;
+import io.wharf.protocol.admin.StageStatus;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
@@ -10,27 +11,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One stage of a statement, as {@code system.stages} shows it.
- *
- * @param planNumber from 1; a change may run further plans for its reservation and its keys
- * @param progress from 0 to 1: the finished tasks, and the scanned share of the running ones
- * @param slowestNode of the running task that has scanned least, or else of the longest task; null
- *     before the stage starts
- */
-public record StageStatus(
-    int planNumber,
-    int stageId,
-    String description,
-    boolean onCoordinator,
-    int taskCount,
-    int finishedTaskCount,
-    double progress,
-    long scannedRowCount,
-    @Nullable NodeAddress slowestNode,
-    long slowestNanos) {
+/** Computes the status of stages from the progress of their tasks. */
+final class StageSummaries {
   /** A task still has to emit its output after it has scanned its last row. */
   private static final double MAX_RUNNING_TASK_PROGRESS = 0.95;
+
+  private StageSummaries() {}
 
   /** Summarizes {@code plans}, given what the nodes have reported about their running tasks. */
   static List<StageStatus> summarize(
@@ -76,10 +62,5 @@ public record StageStatus(
         scannedRowCount,
         slowestTask == null ? null : slowestTask.node(),
         slowestTask == null ? 0 : slowestTask.nanos());
-  }
-
-  /** Returns whether some of the stage's tasks had started and not finished. */
-  public boolean isRunning() {
-    return finishedTaskCount < taskCount;
   }
 }

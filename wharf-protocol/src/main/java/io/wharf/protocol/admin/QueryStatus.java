@@ -1,4 +1,4 @@
-package io.wharf.coordinator.monitoring;
+package io.wharf.protocol.admin;
 
 import io.wharf.error.SqlState;
 import io.wharf.rpc.NodeAddress;

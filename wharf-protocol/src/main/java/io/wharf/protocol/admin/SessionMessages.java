@@ -1,0 +1,30 @@
+package io.wharf.protocol.admin;
+
+import io.wharf.rpc.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that list or signal another coordinator's sessions. */
+public final class SessionMessages {
+  private SessionMessages() {}
+
+  /** What identifies a session to a cancel request. */
+  public record Key(int processId, int cancelSecret) {}
+
+  /** A row of {@code system.sessions}. */
+  public record Description(
+      int processId,
+      String userName,
+      String coordinator,
+      String applicationName,
+      long startMillis,
+      String state) {}
+
+  public record CancelSession(Key key) implements Request<Boolean> {}
+
+  public record SignalSession(int processId, boolean terminates) implements Request<Boolean> {}
+
+  /** Each component is null to match any session. */
+  public record ListSessions(@Nullable Integer processId, @Nullable String userName)
+      implements Request<List<Description>> {}
+}

@@ -101,6 +101,11 @@ class ArchitectureTest {
 
   @Test
   void requestsBelongToTheProtocolOrToMembership() {
-    classes().that().implement(Request.class).should().resideInAnyPackage("io.wharf.protocol..", "io.wharf.rpc").check(productClasses);
+    classes()
+        .that()
+        .implement(Request.class)
+        .should()
+        .resideInAnyPackage("io.wharf.protocol..", "io.wharf.rpc")
+        .check(productClasses);
   }
 }

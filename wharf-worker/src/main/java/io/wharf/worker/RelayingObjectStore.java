@@ -9,7 +9,6 @@ import io.wharf.protocol.store.RelayStoreCall;
 import io.wharf.protocol.store.RelayStoreCall.Operation;
 import io.wharf.protocol.store.RelayStoreCall.StoreReply;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectNames;

@@ -61,9 +61,7 @@ final class ResultStream {
   TaskOutput.Results takePages() {
     lock.lock();
     try {
-      while (!finished && byteCount < CAPACITY_BYTES) {
-        awaitChange();
-      }
+      awaitBufferState(/* isFull= */ true);
       if (failure != null) {
         throw WharfException.from(failure);
       }
@@ -81,9 +79,7 @@ final class ResultStream {
   private boolean addPageWhenNotFull(byte[] page) {
     lock.lock();
     try {
-      while (!finished && byteCount >= CAPACITY_BYTES) {
-        awaitChange();
-      }
+      awaitBufferState(/* isFull= */ false);
       return tryAddPage(page);
     } finally {
       lock.unlock();
@@ -110,10 +106,13 @@ final class ResultStream {
     }
   }
 
+  /** Also returns when the stream has ended. */
   @GuardedBy("lock")
-  private void awaitChange() {
+  private void awaitBufferState(boolean isFull) {
     try {
-      changed.await();
+      while (!finished && (byteCount >= CAPACITY_BYTES) != isFull) {
+        changed.await();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw WharfException.from(e);

@@ -57,7 +57,9 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
     return hasPrivilege(table, Privilege.SELECT);
   }
 
-  /** Returns whether the role may see the statements of all users and the statistics of all tables. */
+  /**
+   * Returns whether the role may see the statements of all users and the statistics of all tables.
+   */
   public boolean canMonitor() {
     return canActAs(Role.MONITOR.name());
   }

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
  * Changes the logged coordinator list in two entries: a proposal, and its activation.
  *
  * <p>Invariant: a list becomes active only when some member of the old list has applied the
- * proposal or is stopped. A read barrier over the old list needs that member's report, so it
- * cannot miss the commits that a new member acknowledges.
+ * proposal or is stopped. A read barrier over the old list needs that member's report, so it cannot
+ * miss the commits that a new member acknowledges.
  */
 final class CoordinatorList {
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(3000);

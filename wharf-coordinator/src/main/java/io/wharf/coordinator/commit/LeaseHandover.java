@@ -6,7 +6,6 @@ import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
 import io.wharf.protocol.commit.CommitMessages.TakeLease;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.Request;
 import io.wharf.rpc.Transport;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;

@@ -36,10 +36,12 @@ final class ReadBarrier {
 
   Snapshot getFreshSnapshot() {
     Snapshot snapshot = catchUpWithLog();
-    // No confirmation asks a node that has left the list. Unless a listed one also has this snapshot, a
+    // No confirmation asks a node that has left the list. Unless a listed one also has this
+    // snapshot, a
     // later read could miss a commit that this one returns.
     if (!snapshot.getCoordinators().active().contains(follower.getAddress())
-        && !awaitConfirmation(new ArrayList<>(), peerProbes.requestRound(), BARRIER_TIMEOUT_NANOS)) {
+        && !awaitConfirmation(
+            new ArrayList<>(), peerProbes.requestRound(), BARRIER_TIMEOUT_NANOS)) {
       throw WharfException.format(
           SqlState.CANNOT_CONNECT_NOW,
           "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
@@ -59,7 +61,8 @@ final class ReadBarrier {
       return known;
     }
     boolean asksPeersFirst = isListSettled && peers.stream().allMatch(follower::isResponsive);
-    if (asksPeersFirst && awaitConfirmation(confirmations, peerReports.requestRound(), PEER_HEDGE_NANOS)) {
+    if (asksPeersFirst
+        && awaitConfirmation(confirmations, peerReports.requestRound(), PEER_HEDGE_NANOS)) {
       return log.getLatest();
     }
     if (awaitConfirmation(confirmations, follower.probeStore(), STORE_HEDGE_NANOS)) {
@@ -83,9 +86,12 @@ final class ReadBarrier {
   }
 
   private boolean awaitConfirmation(
-      List<CompletableFuture<Void>> confirmations, CompletableFuture<Void> added, long timeoutNanos) {
+      List<CompletableFuture<Void>> confirmations,
+      CompletableFuture<Void> added,
+      long timeoutNanos) {
     confirmations.add(added);
-    CompletableFuture<Void> first = confirmations.size() == 1 ? added : Futures.anySuccess(confirmations);
+    CompletableFuture<Void> first =
+        confirmations.size() == 1 ? added : Futures.anySuccess(confirmations);
     return clock.awaitCompletion(first, timeoutNanos) && !first.isCompletedExceptionally();
   }
 

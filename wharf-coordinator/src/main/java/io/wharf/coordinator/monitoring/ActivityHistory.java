@@ -5,7 +5,6 @@ import io.wharf.protocol.admin.CommandKind;
 import io.wharf.protocol.admin.ListIntervals;
 import io.wharf.protocol.admin.ListIntervals.Interval;
 import io.wharf.protocol.admin.QueryStatus;
-import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

@@ -10,7 +10,6 @@ import io.wharf.protocol.admin.StageStatus;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import java.time.Duration;
 import java.util.ArrayList;

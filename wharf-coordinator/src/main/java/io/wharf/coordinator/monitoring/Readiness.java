@@ -46,7 +46,8 @@ public final class Readiness {
   /** Concurrent checks share a barrier, which takes up to 10 s to fail. */
   private synchronized CompletableFuture<?> requestBarrier() {
     if (barrier.isDone()) {
-      barrier = CompletableFuture.supplyAsync(commits::getFreshSnapshot, Thread::startVirtualThread);
+      barrier =
+          CompletableFuture.supplyAsync(commits::getFreshSnapshot, Thread::startVirtualThread);
     }
     return barrier;
   }

@@ -5,11 +5,9 @@ import io.wharf.coordinator.progress.StageProgress.TaskTime;
 import io.wharf.protocol.admin.StageStatus;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
-import io.wharf.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the status of stages from the progress of their tasks. */
 final class StageSummaries {

@@ -42,8 +42,8 @@ final class StatementBinder {
   private final CatalogSources catalogSources;
 
   /**
-   * Whether the current message arrived before the last read barrier was requested, so that
-   * the barrier holds for it too (P1). Drivers send Parse and Execute together. Null once a statement
+   * Whether the current message arrived before the last read barrier was requested, so that the
+   * barrier holds for it too (P1). Drivers send Parse and Execute together. Null once a statement
    * has executed, because the next one reads the newest snapshot however long that one took.
    */
   private @Nullable BooleanSupplier isMessagePastReadBarrier;
@@ -60,8 +60,7 @@ final class StatementBinder {
   }
 
   /**
-   * Without a read barrier, only a query that reads no current snapshot of a table can be
-   * answered.
+   * Without a read barrier, only a query that reads no current snapshot of a table can be answered.
    */
   Bound bindStatement(SourceStatement source, List<Type> parameterTypes, long startMicroseconds) {
     Snapshot snapshot;

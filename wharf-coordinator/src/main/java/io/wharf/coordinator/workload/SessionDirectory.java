@@ -4,20 +4,18 @@ import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.monitoring.Peers;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.SessionMessages;
 import io.wharf.protocol.admin.SessionMessages.CancelSession;
 import io.wharf.protocol.admin.SessionMessages.Description;
-import io.wharf.protocol.admin.SessionMessages.Key;
 import io.wharf.protocol.admin.SessionMessages.ListSessions;
 import io.wharf.protocol.admin.SessionMessages.SignalSession;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import io.wharf.table.model.Role;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of this coordinator, and the way to those of the others. Thread-safe.
@@ -38,7 +36,7 @@ public final class SessionDirectory {
     void terminate();
   }
 
-  private record Entry(Key key, String userName, long startMillis, Member member) {}
+  private record Entry(SessionMessages.Key key, String userName, long startMillis, Member member) {}
 
   private final NodeAddress address;
   private final Peers peers;
@@ -59,13 +57,13 @@ public final class SessionDirectory {
   }
 
   /** Returns a key that no registered session has. */
-  public Key createKey() {
+  public SessionMessages.Key createKey() {
     while (true) {
       int processId =
           random.nextInt(1, Integer.MAX_VALUE / coordinatorCount) * coordinatorCount
               + coordinatorIndex;
       if (!entries.containsKey(processId)) {
-        return new Key(processId, random.nextInt());
+        return new SessionMessages.Key(processId, random.nextInt());
       }
     }
   }
@@ -74,7 +72,7 @@ public final class SessionDirectory {
    * Adds a session, or throws 53300. It is counted after it is added, so concurrent logins may all
    * be refused, but never exceed the limit.
    */
-  public void register(Key key, Role role, Member member) {
+  public void register(SessionMessages.Key key, Role role, Member member) {
     entries.put(key.processId(), new Entry(key, role.name(), System.currentTimeMillis(), member));
     if (role.connectionLimit() != Role.UNLIMITED
         && !role.isAdministrator()
@@ -88,7 +86,7 @@ public final class SessionDirectory {
     }
   }
 
-  public void unregister(Key key) {
+  public void unregister(SessionMessages.Key key) {
     entries.remove(key.processId());
   }
 
@@ -98,7 +96,7 @@ public final class SessionDirectory {
   }
 
   /** Handles a cancel request of the protocol. Does nothing if no session has {@code key}. */
-  public void cancel(Key key) {
+  public void cancel(SessionMessages.Key key) {
     if (!cancelLocally(key)) {
       var _ = peers.callCoordinators(new CancelSession(key));
     }
@@ -130,12 +128,13 @@ public final class SessionDirectory {
 
   private List<Description> listLocally(ListSessions request) {
     return entries.values().stream()
-        .filter(entry -> request.processId() == null || request.processId() == entry.key.processId)
+        .filter(
+            entry -> request.processId() == null || request.processId() == entry.key.processId())
         .filter(entry -> request.userName() == null || request.userName().equals(entry.userName))
         .map(
             entry ->
                 new Description(
-                    entry.key.processId,
+                    entry.key.processId(),
                     entry.userName,
                     address.toString(),
                     entry.member.getApplicationName(),
@@ -144,7 +143,7 @@ public final class SessionDirectory {
         .toList();
   }
 
-  private boolean cancelLocally(Key key) {
+  private boolean cancelLocally(SessionMessages.Key key) {
     Entry entry = entries.get(key.processId());
     return entry != null
         && entry.key.equals(key)

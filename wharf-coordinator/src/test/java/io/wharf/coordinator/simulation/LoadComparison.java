@@ -7,8 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Prints the simulated statistics of journal/simulation.md. It takes minutes, and runs only when it is
- * named: {@code bin/maven -pl wharf-coordinator -am test -Dtest=LoadComparison}.
+ * Prints the simulated statistics of journal/simulation.md. It takes minutes, and runs only when it
+ * is named: {@code bin/maven -pl wharf-coordinator -am test -Dtest=LoadComparison}.
  */
 class LoadComparison {
   @ParameterizedTest

@@ -116,8 +116,8 @@ public final class PositionDeleteWriter {
   }
 
   /**
-   * A position delete's blob holds only a part of its file's deletion vector, and refers to the file by its
-   * id.
+   * A position delete's blob holds only a part of its file's deletion vector, and refers to the
+   * file by its id.
    */
   private void storeBitmaps(List<LargeBitmap> bitmaps) {
     List<DeletionVectorReference> references =

@@ -16,7 +16,7 @@ public enum CommandKind {
   COMMIT,
   OTHER;
 
-  static CommandKind classify(Statement statement) {
+  public static CommandKind classify(Statement statement) {
     return switch (statement) {
       case io.wharf.sql.ast.Query _ -> SELECT;
       case DataChange.Insert _ -> INSERT;

@@ -125,7 +125,7 @@ public record QueryStatus(
   }
 
   /** Returns what {@code viewer}, a user who may not monitor, sees of it. */
-  QueryStatus restrictTo(String viewer) {
+  public QueryStatus restrictTo(String viewer) {
     boolean isOwn = user.equals(viewer);
     return new QueryStatus(
         id,

@@ -1,11 +1,6 @@
 package io.wharf.protocol.admin;
 
-import io.wharf.protocol.task.AttemptId;
-import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

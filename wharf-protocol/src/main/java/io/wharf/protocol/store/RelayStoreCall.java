@@ -11,7 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A call to the object store, from a node that cannot reach the store itself. */
-public record RelayStoreCall(Operation operation, String name, long offset, int length, byte[] content)
+public record RelayStoreCall(
+    Operation operation, String name, long offset, int length, byte[] content)
     implements Request<RelayStoreCall.StoreReply> {
   /**
    * The result of any call. {@code content} is null for an absent object, and where a call returns

@@ -1,7 +1,6 @@
 package io.wharf.server.cli;
 
 import io.wharf.protocol.admin.DrainNode;
-import io.wharf.rpc.Request;
 import io.wharf.rpc.Transport;
 import java.nio.file.Files;
 import java.nio.file.Path;

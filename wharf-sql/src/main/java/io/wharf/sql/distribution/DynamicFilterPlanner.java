@@ -43,8 +43,8 @@ import java.util.Set;
 /**
  * Decides which scans under the probe side of a join are filtered by the keys of its build side.
  *
- * <p>Invariant: a row that a dynamic filter drops could not have changed the join's result, so dynamic
- * filters also narrow the read set.
+ * <p>Invariant: a row that a dynamic filter drops could not have changed the join's result, so
+ * dynamic filters also narrow the read set.
  */
 final class DynamicFilterPlanner {
   private static final Set<JoinKind> KINDS_THAT_DROP_UNMATCHED_PROBE_ROWS =

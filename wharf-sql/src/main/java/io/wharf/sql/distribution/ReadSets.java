@@ -49,8 +49,8 @@ final class ReadSets {
   }
 
   /**
-   * Returns true only if each row of {@code target}, with its dynamic filters applied, gives a row of
-   * {@code node} that satisfies {@code predicate}.
+   * Returns true only if each row of {@code target}, with its dynamic filters applied, gives a row
+   * of {@code node} that satisfies {@code predicate}.
    */
   private static boolean keepsAllRows(
       PlanNode node, Expression predicate, Scan target, ExpressionSimplifier simplifier) {

@@ -148,7 +148,9 @@ public final class OptimizerContext {
     return TieBreaker.rewrite(plan);
   }
 
-  /** A copy of a joined target would get no dynamic filter, and put the whole table in the read set. */
+  /**
+   * A copy of a joined target would get no dynamic filter, and put the whole table in the read set.
+   */
   boolean isCopyable(PlanNode plan) {
     boolean joinsTarget =
         targetScanId.isPresent()

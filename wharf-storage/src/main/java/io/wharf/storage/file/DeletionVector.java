@@ -15,10 +15,10 @@ import org.roaringbitmap.RoaringBitmap;
  * Positions of one data file: the union of disjoint stored vectors and inline positions. It
  * describes a file's deleted rows, or the position deletes of one statement. Immutable.
  *
- * <p>The inline positions are a bitmap and a short sorted array. {@link #addPositionDeletes} copies only
- * the array, so successive versions of a file share the bitmap. A scattered position takes 4 bytes
- * in the array, and about 56 in a bitmap. All other operations, and serialization, leave the array
- * empty, so that {@link #inlinePositions} is free for scans.
+ * <p>The inline positions are a bitmap and a short sorted array. {@link #addPositionDeletes} copies
+ * only the array, so successive versions of a file share the bitmap. A scattered position takes 4
+ * bytes in the array, and about 56 in a bitmap. All other operations, and serialization, leave the
+ * array empty, so that {@link #inlinePositions} is free for scans.
  *
  * <p>Invariant: a file's committed deletion vector only grows, so (file id, cardinality) identifies
  * it.

@@ -31,7 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class Validator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Validator.class);
 
-  /** The cost in rows of the checks that a statement may bring to the committer's critical section. */
+  /**
+   * The cost in rows of the checks that a statement may bring to the committer's critical section.
+   */
   static final long MAX_CRITICAL_SECTION_COST = 500_000;
 
   private static final int MAX_INLINE_CHANGE_BYTES = 64 << 10;

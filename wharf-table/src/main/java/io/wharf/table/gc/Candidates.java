@@ -37,13 +37,14 @@ final class Candidates {
         && name.startSequence() < watermarked.getWatermark(name.tableId()).statementSequence()) {
       byName.put(
           object.name(),
-          new Candidate(object, name.startSequence(), RetainedObjects.getHorizon(watermarked, name)));
+          new Candidate(
+              object, name.startSequence(), RetainedObjects.getHorizon(watermarked, name)));
     }
   }
 
   /**
-   * Returns the candidates that are not in the watermarked snapshot, in an entry after their horizon, or
-   * in the snapshot at their horizon.
+   * Returns the candidates that are not in the watermarked snapshot, in an entry after their
+   * horizon, or in the snapshot at their horizon.
    *
    * @param dryRun true to store no summaries
    * @param tailSequence the last logged entry up to the watermarked snapshot
@@ -61,7 +62,8 @@ final class Candidates {
           this::removeNamedObjects);
     }
     for (long horizon : listHorizons()) {
-      RetainedObjects.visitTablesAtWatermark(loader.loadSnapshot(horizon), watermarked, byName::remove);
+      RetainedObjects.visitTablesAtWatermark(
+          loader.loadSnapshot(horizon), watermarked, byName::remove);
     }
     return byName.values().stream().map(Candidate::object).toList();
   }

@@ -88,7 +88,10 @@ public final class GarbageCollector {
     List<ObjectStore.ObjectInfo> garbage =
         new ArrayList<>(
             candidates.listUnreachable(
-                summaries, log::loadSnapshot, (dryRun ? before : watermarked).getSequence(), dryRun));
+                summaries,
+                log::loadSnapshot,
+                (dryRun ? before : watermarked).getSequence(),
+                dryRun));
     Publications.adjustGarbage(environment, tableId, watermarked, garbage);
     if (!dryRun) {
       long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
@@ -222,8 +225,8 @@ public final class GarbageCollector {
    * Returns the unreachable objects of the history from {@code collectedSequence} to the
    * warehouse's watermark, with a size of 0, and writes the checkpoint at that watermark.
    */
-  private List<ObjectStore.ObjectInfo> findExpiredObjects(long collectedSequence, Snapshot watermarked)
-      throws IOException {
+  private List<ObjectStore.ObjectInfo> findExpiredObjects(
+      long collectedSequence, Snapshot watermarked) throws IOException {
     long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
     Set<String> names = new LinkedHashSet<>();
     RetainedObjects.visitCurrent(logStore.loadSnapshot(collectedSequence), names::add);

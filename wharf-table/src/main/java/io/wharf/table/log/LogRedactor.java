@@ -46,7 +46,8 @@ public final class LogRedactor {
   /** For each table with a rewritten erasure batch, the snapshot at its watermark. */
   private final Map<Long, Snapshot> horizons = new HashMap<>();
 
-  private LogRedactor(CommitLog log, LogSummaries summaries, Snapshot watermarked) throws IOException {
+  private LogRedactor(CommitLog log, LogSummaries summaries, Snapshot watermarked)
+      throws IOException {
     this.log = log;
     this.summaries = summaries;
     horizonSequences = listHorizons(watermarked);

@@ -33,6 +33,9 @@ public final class HeapGuard {
   private static final long POLL_NANOS = 10_000_000;
   private static final long RESTORE_INTERVAL_NANOS = 2_000_000_000;
 
+  /** The time in which failed tasks release their memory, while the other long tasks wait. */
+  private static final long TASK_RELEASE_NANOS = 30_000_000;
+
   /** A node's memory that can be given up. */
   public interface Reclaimable {
     /**
@@ -65,6 +68,8 @@ public final class HeapGuard {
   private static volatile boolean isRunning;
   private static volatile boolean isCollecting;
 
+  private static volatile long pressureEndNanos = System.nanoTime();
+
   private HeapGuard() {}
 
   /** Monitors the heap until the process exits. Called once. */
@@ -91,11 +96,23 @@ public final class HeapGuard {
     }
   }
 
-  /** Waits while the live data is being measured. */
-  public static void awaitCollection() {
+  /**
+   * Waits while the live data is being measured. {@code cancellationCheck} throws to end the wait,
+   * so a failed task frees its memory before the others continue.
+   */
+  public static void awaitCollection(Runnable cancellationCheck) {
     if (isCollecting) {
-      waitWhile(() -> isCollecting);
+      waitWhile(
+          () -> {
+            cancellationCheck.run();
+            return isCollecting;
+          });
     }
+  }
+
+  /** Returns whether the heap is, or recently was, nearly full. Fewer tasks should then start. */
+  public static boolean isUnderPressure() {
+    return isCollecting || System.nanoTime() - pressureEndNanos < 0;
   }
 
   private static void waitWhile(BooleanSupplier condition) {
@@ -163,7 +180,12 @@ public final class HeapGuard {
     long liveBytes = measureLiveBytes();
     long requestedBytes = REQUESTED_BYTES.getAndSet(0);
     LIVE_BYTES.set(reclaimMemory(NODES, liveBytes, requestedBytes));
+    boolean hasFailedTasks = LIVE_BYTES.get() > FAILURE_LIVE_BYTES;
     COLLECTION_COUNT.incrementAndGet();
+    if (hasFailedTasks) {
+      LockSupport.parkNanos(TASK_RELEASE_NANOS);
+    }
+    pressureEndNanos = System.nanoTime() + RESTORE_INTERVAL_NANOS;
     isCollecting = false;
     return liveBytes + requestedBytes > TARGET_LIVE_BYTES;
   }

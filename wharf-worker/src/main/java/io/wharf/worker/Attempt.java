@@ -187,7 +187,19 @@ final class Attempt implements TaskContext {
   /** Throws {@link TaskPreemptedException} after a preemption, unless a cancellation prevails. */
   void throwIfPreempted() {
     if (preemption.get() == Preemption.OCCURRED) {
-      checkCanceled();
+      if (released) {
+        checkCanceled();
+      }
+      throw new TaskPreemptedException();
+    }
+  }
+
+  /** Throws {@link TaskOutOfMemoryException} if that describes {@code failure}. */
+  void throwIfRestartable(WharfException failure) {
+    if (failure.getSqlState() == SqlState.OUT_OF_MEMORY
+        && !released
+        && preemption.compareAndSet(Preemption.ALLOWED, Preemption.OCCURRED)) {
+      throw new TaskOutOfMemoryException(failure);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.memory.HeapGuard;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
@@ -29,6 +30,8 @@ final class TaskAdmission {
   private static final int MIN_BULK_TASK_COUNT = 4;
   private static final Duration BULK_LEASE = Duration.ofSeconds(10);
 
+  private static final int MAX_MEMORY_RESTART_COUNT = 2;
+
   /** Dense keys are serialized in one byte each. */
   private static final int KEY_SET_EXPANSION = Long.BYTES;
 
@@ -56,16 +59,16 @@ final class TaskAdmission {
             Math.clamp(
                 heapBytes / HEAP_BYTES_PER_LONG_SLOT, MIN_LONG_SLOT_COUNT, Integer.MAX_VALUE));
     long taskCount = heapBytes / scheduler.getSlotCount() / HEAP_BYTES_PER_TASK_THREAD;
-    allTasks = new TaskQueue(Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE), TASK_LEASE);
+    allTasks = new TaskQueue(Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE), TASK_LEASE, HeapGuard::isUnderPressure);
     maxTaskMebibytes = Math.clamp((operatorMemoryBytes >> 20) / MIN_BULK_TASK_COUNT, 1, 1 << 20);
-    bulkTasks = new TaskQueue(MIN_BULK_TASK_COUNT * maxTaskMebibytes, BULK_LEASE);
+    bulkTasks = new TaskQueue(MIN_BULK_TASK_COUNT * maxTaskMebibytes, BULK_LEASE, () -> false);
   }
 
   /**
    * Runs {@code action} once {@code task} is admitted, unless it is canceled first.
    *
    * @param action gets a test of whether it may continue, and runs again if it throws {@link
-   *     TaskPreemptedException}
+   *     TaskPreemptedException}, or as a bulk task if it lacks memory that other statements hold
    */
   <T> T runTask(RunTask task, CpuAccount account, Function<BooleanSupplier, T> action) {
     StatementContext statement = task.statement();
@@ -76,26 +79,40 @@ final class TaskAdmission {
     BooleanSupplier waitsForCpu = () -> account.getLevel() == 0 && scheduler.isSaturated(account);
     try (LongStatementSlots.Ticket ticket =
         longStatements.addTask(statement.userName(), statement.statementId(), account)) {
+      int memoryRestartCount = 0;
       while (true) {
         awaitAdmission(ticket.requestSlot(), task);
         try {
           return runWithPermits(
-              task, waitsForCpu, () -> action.apply(() -> ticket.requestSlot().isDone()));
+              task, memoryRestartCount > 0 ? maxTaskMebibytes : estimateBulkMebibytes(task), waitsForCpu, () -> action.apply(() -> ticket.requestSlot().isDone()));
         } catch (TaskPreemptedException _) {
           LOGGER.debug("attempt {} waits for a slot to start again", task.getAttemptId());
+        } catch (TaskOutOfMemoryException e) {
+          if (++memoryRestartCount > MAX_MEMORY_RESTART_COUNT || !hasOtherStatements(statement)) {
+            throw e;
+          }
+          LOGGER.debug("attempt {} waits for memory to start again", task.getAttemptId());
         }
       }
     }
   }
 
-  private <T> T runWithPermits(RunTask task, BooleanSupplier renewsLease, Supplier<T> action) {
+  private boolean hasOtherStatements(StatementContext statement) {
+    return attempts.listAttempts().stream()
+        .anyMatch(attempt -> !attempt.getStatement().statementId().equals(statement.statementId()));
+  }
+
+  /** Returns 0 for a task with small inputs. */
+  private int estimateBulkMebibytes(RunTask task) {
     long inputMebibytes = computeInputBytes(task) >> 20;
+    return inputMebibytes < MIN_BULK_INPUT_MEBIBYTES
+        ? 0
+        : (int) Math.min(MEMORY_PER_INPUT_BYTE * inputMebibytes, maxTaskMebibytes);
+  }
+
+  private <T> T runWithPermits(RunTask task, int bulkMebibytes, BooleanSupplier renewsLease, Supplier<T> action) {
     Supplier<T> countedAction = () -> runQueued(allTasks, 1, renewsLease, task, action);
-    if (inputMebibytes < MIN_BULK_INPUT_MEBIBYTES) {
-      return countedAction.get();
-    }
-    int weight = (int) Math.min(MEMORY_PER_INPUT_BYTE * inputMebibytes, maxTaskMebibytes);
-    return runQueued(bulkTasks, weight, renewsLease, task, countedAction);
+    return bulkMebibytes == 0 ? countedAction.get() : runQueued(bulkTasks, bulkMebibytes, renewsLease, task, countedAction);
   }
 
   private <T> T runQueued(

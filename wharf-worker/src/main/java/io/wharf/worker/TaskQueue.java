@@ -30,6 +30,10 @@ final class TaskQueue {
   /** A user gets more permits only while holding less than this multiple of the free ones. */
   private static final int SHARE_FACTOR = 4;
 
+  /** Under memory pressure, a user's leases take at most one in this many permits. */
+  private static final int PRESSURE_PERMIT_RATIO = 5;
+
+  private final BooleanSupplier hasMemoryPressure;
   private final int permitCount;
   private final Duration lease;
 
@@ -52,7 +56,8 @@ final class TaskQueue {
   @GuardedBy("this")
   private int freePermitCount;
 
-  TaskQueue(int permitCount, Duration lease) {
+  TaskQueue(int permitCount, Duration lease, BooleanSupplier hasMemoryPressure) {
+this.hasMemoryPressure = hasMemoryPressure;
     this.permitCount = permitCount;
     this.lease = lease;
     this.freePermitCount = permitCount;
@@ -86,8 +91,9 @@ final class TaskQueue {
   }
 
   private synchronized boolean isWithinBound(Ticket ticket) {
-    return getSiblingCount(ticket) == 0
-        || runningPermitsByUser.getOrDefault(ticket.userName, 0) < permitCount;
+    int limit = hasMemoryPressure.getAsBoolean() ? Math.ceilDiv(permitCount, PRESSURE_PERMIT_RATIO) : permitCount;
+    return getUserPermits(ticket) < limit && (getSiblingCount(ticket) == 0
+        || runningPermitsByUser.getOrDefault(ticket.userName, 0) < limit);
   }
 
   private synchronized boolean fitsShare(Ticket ticket) {

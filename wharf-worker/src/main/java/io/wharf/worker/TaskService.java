@@ -334,6 +334,7 @@ public final class TaskService implements AutoCloseable {
           attempt.sealSplits());
     } catch (RuntimeException e) {
       attempt.throwIfPreempted();
+      attempt.throwIfRestartable(WharfException.from(e));
       if (WharfException.from(e) instanceof ExchangeSource.InputLostException lost) {
         return new TaskReply.InputLost(lost.getNode());
       }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TaskQueueTest {
-  private TaskQueue queue = new TaskQueue(5, Duration.ofHours(1));
+  private TaskQueue queue = new TaskQueue(5, Duration.ofHours(1), () -> false);
 
   @Test
   void backlogOfOneUserLeavesPermitsForAnother() {
@@ -40,7 +40,7 @@ class TaskQueueTest {
 
   @Test
   void expiredLeasesAdmitOtherStatementsButNoFurtherTasksOfTheSame() {
-    queue = new TaskQueue(1, Duration.ofMillis(1));
+    queue = new TaskQueue(1, Duration.ofMillis(1), () -> false);
     Ticket first = enqueueTask("analyst", 1);
     Ticket sibling = enqueueTask("analyst", 1);
 
@@ -50,6 +50,16 @@ class TaskQueueTest {
 
     first.close();
     assertThat(sibling.getAdmission().join()).isTrue();
+  }
+
+  @Test
+  void memoryPressureLowersTheLimitOfEachUser() {
+    queue = new TaskQueue(10, Duration.ofHours(1), () -> true);
+    List<Ticket> backlog =
+        IntStream.range(0, 50).mapToObj(id -> enqueueTask("analyst", id)).toList();
+
+    assertThat(backlog).filteredOn(TaskQueueTest::isAdmitted).hasSize(2);
+    assertThat(isAdmitted(enqueueTask("dashboard", 50))).isTrue();
   }
 
   private Ticket enqueueTask(String userName, int statementNumber) {

@@ -97,7 +97,7 @@ public final class TaskRuntime {
   /** Throws if the task was canceled, and lets tasks of a higher priority run. */
   public void checkpoint() {
     if (account.getLevel() > 0) {
-      HeapGuard.awaitCollection();
+      HeapGuard.awaitCollection(context::checkCanceled);
     }
     context.checkCanceled();
     MorselScheduler.yieldIfPreempted();

@@ -66,14 +66,12 @@ abstract class NodeCommand implements Callable<Integer> {
 
   NodeConfiguration createConfiguration(int defaultCachePercent) throws IOException {
     int cachePercent = options.cachePercent.orElse(defaultCachePercent);
-    if (options.threadCount < 1
-        || cachePercent < 0
+    if (cachePercent < 0
         || options.queryMemoryPercent < 1
         || cachePercent + options.queryMemoryPercent > MAX_MANAGED_HEAP_PERCENT) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
-          "--threads (%d) and --query-memory-percent (%d) must be positive, and the latter plus --cache-percent (%d) at most %d",
-          options.threadCount,
+          "--query-memory-percent (%d) must be positive, and its sum with --cache-percent (%d) at most %d",
           options.queryMemoryPercent,
           cachePercent,
           MAX_MANAGED_HEAP_PERCENT);
@@ -94,7 +92,7 @@ abstract class NodeCommand implements Callable<Integer> {
         storeUri,
         options.s3Options.toS3Options(),
         Files.createDirectories(localDirectory),
-        options.threadCount,
+        options.getThreadCount(heapBytes),
         options.getContendedThreadCount(1),
         heapBytes / 100 * cachePercent,
         heapBytes / 100 * options.queryMemoryPercent,

@@ -6,6 +6,9 @@ import picocli.CommandLine.Option;
 
 /** The options that every node takes, and that {@code cluster start} passes on to its nodes. */
 final class NodeOptions {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final long MIN_HEAP_BYTES_PER_THREAD = 128 << 20;
+
   @Mixin PeerOptions peerOptions = new PeerOptions();
   @Mixin S3ServiceOptions s3Options = new S3ServiceOptions();
 
@@ -13,8 +16,8 @@ final class NodeOptions {
       names = "--threads",
       converter = IntegerConverters.Positive.class,
       paramLabel = "COUNT",
-      description = "Compute threads of a node. Default: the available cores.")
-  int threadCount = Runtime.getRuntime().availableProcessors();
+      description = "Compute threads of a node. Default: the available cores, up to one for each 128 MiB of heap.")
+  Optional<Integer> threadCount = Optional.empty();
 
   @Option(
       names = "--contended-threads",
@@ -59,8 +62,13 @@ final class NodeOptions {
           "A draining node then aborts its remaining sessions or tasks. Default: ${DEFAULT-VALUE}.")
   int drainTimeoutSeconds = 600;
 
+  /** Each thread holds buffers that no memory pool accounts for. */
+  int getThreadCount(long heapBytes) {
+    return threadCount.orElse(Math.clamp(heapBytes / MIN_HEAP_BYTES_PER_THREAD, 1, CORE_COUNT));
+  }
+
   /** Returns the option's value for a node whose cores {@code workerCount} workers share. */
   int getContendedThreadCount(int workerCount) {
-    return contendedThreadCount.orElse(Math.ceilDiv(threadCount, 2 * workerCount));
+    return contendedThreadCount.orElse(Math.ceilDiv(threadCount.orElse(CORE_COUNT), 2 * workerCount));
   }
 }

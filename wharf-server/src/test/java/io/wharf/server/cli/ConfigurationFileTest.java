@@ -33,14 +33,14 @@ class ConfigurationFileTest {
     WorkerCommand worker = parse("worker", "--warm-up", "1", "--config", file.toString());
     CoordinatorCommand coordinator = parse("coordinator", "--config=" + file, "--coordinators=a:1");
 
-    assertThat(worker.options.threadCount).isEqualTo(3);
+    assertThat(worker.options.threadCount).contains(3);
     assertThat(worker.options.warmUpSeconds).isEqualTo(1);
     assertThat(worker.options.diskCacheSize.bytes()).isEqualTo(1L << 30);
     assertThat(worker.options.s3Options.usesPathStyle).isTrue();
     assertThat(worker.coordinators).hasToString("[a:1, b:2]");
     assertThat(worker.localDirectory).isEqualTo(directory.resolve("cache"));
     assertThat(Path.of(worker.storeUri)).isEqualTo(directory.resolve("lake"));
-    assertThat(coordinator.options.threadCount).isEqualTo(2);
+    assertThat(coordinator.options.threadCount).contains(2);
     assertThat(coordinator.coordinators).hasToString("[a:1]");
     assertThat(coordinator.port).isEqualTo(6000);
   }

@@ -184,6 +184,10 @@ final class Attempt implements TaskContext {
         != Preemption.OCCURRED;
   }
 
+  boolean mayRestart() {
+    return preemption.get() != Preemption.FORBIDDEN;
+  }
+
   /** Throws {@link TaskPreemptedException} after a preemption, unless a cancellation prevails. */
   void throwIfPreempted() {
     if (preemption.get() == Preemption.OCCURRED) {

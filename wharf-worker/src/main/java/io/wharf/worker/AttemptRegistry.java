@@ -120,7 +120,8 @@ final class AttemptRegistry implements AutoCloseable {
   /** Releases an attempt that may not have started yet. It never blocks. */
   void cancel(AttemptId id) {
     // In this order, either add() sees the early release or this sees the attempt.
-    if (!attempts.containsKey(id)) {
+    Attempt known = attempts.get(id);
+    if (known == null || known.mayRestart()) {
       earlyReleases.put(id, true);
     }
     Attempt attempt = attempts.get(id);

@@ -1,5 +1,7 @@
 package io.wharf.worker;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.wharf.error.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +53,31 @@ class AttemptRegistryTest {
   @Test
   void releasesAttemptsOfCoordinatorThatDoesNotAnswer() throws InterruptedException {
     assertIsReleased(addAttempt(LIVE_ID));
+  }
+
+  @Test
+  void cancellationPreventsTheRestartOfAttempt() {
+    rpc.register(FindEndedStatements.class, _ -> List.of());
+    addAttempt(LIVE_ID).allowPreemption(() -> true);
+
+    registry.cancel(LIVE_ID);
+
+    assertThat(registry.isCanceledBeforeStart(LIVE_ID)).isTrue();
+  }
+
+  @Test
+  void attemptWithoutMemoryRestartsOnlyUntilItsOutputLeavesTheNode() {
+    rpc.register(FindEndedStatements.class, _ -> List.of());
+    WharfException failure = new WharfException(SqlState.OUT_OF_MEMORY, "out of memory");
+    Attempt running = addAttempt(LIVE_ID);
+    running.allowPreemption(() -> true);
+    Attempt streaming = addAttempt(ENDED_ID);
+    streaming.allowPreemption(() -> true);
+    assertThat(streaming.tryForbidPreemption()).isTrue();
+
+    assertThatThrownBy(() -> running.throwIfRestartable(failure))
+        .isInstanceOf(TaskOutOfMemoryException.class);
+    assertThatCode(() -> streaming.throwIfRestartable(failure)).doesNotThrowAnyException();
   }
 
   private void assertIsReleased(Attempt attempt) throws InterruptedException {

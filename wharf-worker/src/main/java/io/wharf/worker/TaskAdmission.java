@@ -1,9 +1,9 @@
 package io.wharf.worker;
 
-import io.wharf.memory.HeapGuard;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.memory.HeapGuard;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
@@ -59,7 +59,11 @@ final class TaskAdmission {
             Math.clamp(
                 heapBytes / HEAP_BYTES_PER_LONG_SLOT, MIN_LONG_SLOT_COUNT, Integer.MAX_VALUE));
     long taskCount = heapBytes / scheduler.getSlotCount() / HEAP_BYTES_PER_TASK_THREAD;
-    allTasks = new TaskQueue(Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE), TASK_LEASE, HeapGuard::isUnderPressure);
+    allTasks =
+        new TaskQueue(
+            Math.clamp(taskCount, MIN_TASK_COUNT, Integer.MAX_VALUE),
+            TASK_LEASE,
+            HeapGuard::isUnderPressure);
     maxTaskMebibytes = Math.clamp((operatorMemoryBytes >> 20) / MIN_BULK_TASK_COUNT, 1, 1 << 20);
     bulkTasks = new TaskQueue(MIN_BULK_TASK_COUNT * maxTaskMebibytes, BULK_LEASE, () -> false);
   }
@@ -84,7 +88,10 @@ final class TaskAdmission {
         awaitAdmission(ticket.requestSlot(), task);
         try {
           return runWithPermits(
-              task, memoryRestartCount > 0 ? maxTaskMebibytes : estimateBulkMebibytes(task), waitsForCpu, () -> action.apply(() -> ticket.requestSlot().isDone()));
+              task,
+              memoryRestartCount > 0 ? maxTaskMebibytes : estimateBulkMebibytes(task),
+              waitsForCpu,
+              () -> action.apply(() -> ticket.requestSlot().isDone()));
         } catch (TaskPreemptedException _) {
           LOGGER.debug("attempt {} waits for a slot to start again", task.getAttemptId());
         } catch (TaskOutOfMemoryException e) {
@@ -110,9 +117,12 @@ final class TaskAdmission {
         : (int) Math.min(MEMORY_PER_INPUT_BYTE * inputMebibytes, maxTaskMebibytes);
   }
 
-  private <T> T runWithPermits(RunTask task, int bulkMebibytes, BooleanSupplier renewsLease, Supplier<T> action) {
+  private <T> T runWithPermits(
+      RunTask task, int bulkMebibytes, BooleanSupplier renewsLease, Supplier<T> action) {
     Supplier<T> countedAction = () -> runQueued(allTasks, 1, renewsLease, task, action);
-    return bulkMebibytes == 0 ? countedAction.get() : runQueued(bulkTasks, bulkMebibytes, renewsLease, task, countedAction);
+    return bulkMebibytes == 0
+        ? countedAction.get()
+        : runQueued(bulkTasks, bulkMebibytes, renewsLease, task, countedAction);
   }
 
   private <T> T runQueued(

@@ -57,7 +57,7 @@ final class TaskQueue {
   private int freePermitCount;
 
   TaskQueue(int permitCount, Duration lease, BooleanSupplier hasMemoryPressure) {
-this.hasMemoryPressure = hasMemoryPressure;
+    this.hasMemoryPressure = hasMemoryPressure;
     this.permitCount = permitCount;
     this.lease = lease;
     this.freePermitCount = permitCount;
@@ -91,9 +91,13 @@ this.hasMemoryPressure = hasMemoryPressure;
   }
 
   private synchronized boolean isWithinBound(Ticket ticket) {
-    int limit = hasMemoryPressure.getAsBoolean() ? Math.ceilDiv(permitCount, PRESSURE_PERMIT_RATIO) : permitCount;
-    return getUserPermits(ticket) < limit && (getSiblingCount(ticket) == 0
-        || runningPermitsByUser.getOrDefault(ticket.userName, 0) < limit);
+    int limit =
+        hasMemoryPressure.getAsBoolean()
+            ? Math.ceilDiv(permitCount, PRESSURE_PERMIT_RATIO)
+            : permitCount;
+    return getUserPermits(ticket) < limit
+        && (getSiblingCount(ticket) == 0
+            || runningPermitsByUser.getOrDefault(ticket.userName, 0) < limit);
   }
 
   private synchronized boolean fitsShare(Ticket ticket) {

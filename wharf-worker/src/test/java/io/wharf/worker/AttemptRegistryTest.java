@@ -1,11 +1,11 @@
 package io.wharf.worker;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.wharf.error.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.memory.MemoryPool;

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.memory.HeapGuard;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
 import io.wharf.type.PhysicalType;
@@ -295,6 +296,7 @@ public final class KeySet {
       if (version == STORED_FORMAT_VERSION) {
         return new KeySet(types, ChunkDirectory.read(input), bounds);
       }
+      HeapGuard.requireSpace(Long.BYTES * keyCount);
       long[] keys = new long[Math.toIntExact(keyCount)];
       ResidentKeys.readDeltas(input, keys, 0, keys.length);
       return new KeySet(types, keys, bounds);

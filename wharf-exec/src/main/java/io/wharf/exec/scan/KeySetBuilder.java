@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import io.wharf.memory.HeapGuard;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.sql.plan.Expressions;
@@ -164,6 +165,7 @@ public final class KeySetBuilder implements AutoCloseable {
       }
       if (capacity > keys.length) {
         reservation.resize(capacity * Long.BYTES);
+        HeapGuard.requireSpace(capacity * Long.BYTES);
         keys = Arrays.copyOf(keys, Math.toIntExact(capacity));
       }
     }

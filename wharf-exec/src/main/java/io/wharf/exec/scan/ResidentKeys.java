@@ -2,6 +2,7 @@ package io.wharf.exec.scan;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.wharf.memory.HeapGuard;
 import io.wharf.statistics.Domain;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -74,6 +75,7 @@ final class ResidentKeys implements SortedKeys {
 
   /** Returns the distinct keys of two ascending arrays. */
   static long[] mergeKeys(long[] left, long[] right) {
+    HeapGuard.requireSpace((long) Long.BYTES * (left.length + right.length));
     long[] merged = new long[left.length + right.length];
     int leftIndex = 0;
     int rightIndex = 0;

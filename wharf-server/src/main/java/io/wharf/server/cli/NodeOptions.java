@@ -16,7 +16,8 @@ final class NodeOptions {
       names = "--threads",
       converter = IntegerConverters.Positive.class,
       paramLabel = "COUNT",
-      description = "Compute threads of a node. Default: the available cores, up to one for each 128 MiB of heap.")
+      description =
+          "Compute threads of a node. Default: the available cores, up to one for each 128 MiB of heap.")
   Optional<Integer> threadCount = Optional.empty();
 
   @Option(
@@ -69,6 +70,7 @@ final class NodeOptions {
 
   /** Returns the option's value for a node whose cores {@code workerCount} workers share. */
   int getContendedThreadCount(int workerCount) {
-    return contendedThreadCount.orElse(Math.ceilDiv(threadCount.orElse(CORE_COUNT), 2 * workerCount));
+    return contendedThreadCount.orElse(
+        Math.ceilDiv(threadCount.orElse(CORE_COUNT), 2 * workerCount));
   }
 }

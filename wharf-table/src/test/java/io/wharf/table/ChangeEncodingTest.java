@@ -49,7 +49,16 @@ class ChangeEncodingTest {
           null);
 
   /** Initially those of the store that {@code ReleasedStoreTest} opens. */
-  private final Set<Class<?>> coveredVariants = new HashSet<>(Set.of(Change.CreateTable.class, Change.AlterTable.class, Change.CreateView.class, Change.PutRole.class, Change.Grant.class, Change.WriteRows.class, Change.Rewrite.class));
+  private final Set<Class<?>> coveredVariants =
+      new HashSet<>(
+          Set.of(
+              Change.CreateTable.class,
+              Change.AlterTable.class,
+              Change.CreateView.class,
+              Change.PutRole.class,
+              Change.Grant.class,
+              Change.WriteRows.class,
+              Change.Rewrite.class));
 
   @Test
   void keepsTheEncodingOfEveryChange() throws IOException {
@@ -88,19 +97,56 @@ class ChangeEncodingTest {
     // The first release lacks these changes, or some of their components.
     assertEncoding(new Change.Erase(7, 2), "ca010b0907000000000000001002");
     assertEncoding(new Change.ReassignEraseKey(7), "e9010700000000000000");
-    assertEncoding(new Change.ReplaceView("v", new ViewDefinition("s", "w", List.of("c"), "TABLE t", List.of(new ViewDefinition.Source(6, List.of("c"), List.of(Type.BIGINT), 7, List.of(1))))), "9a012f0a0176122a0a01731201771a016322075441424c452074280132140806120163180722" + "01012a080a06424947494e54");
-    assertEncoding(new Change.RecordVerification(7, List.of(new DataFile(8, "f", 3, 40, List.of(Value.of(5)), List.of(ColumnStatistics.ofConstant(1, Value.of(5), 3)), List.of(), null))), "9a022b0907000000000000001220090800000000000000120166180320282a02080a320a0108" + "0a02080a1202080a");
-    assertEncoding(new Change.AddResidualCopies(7, 3, List.of(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, "f"))), "d2011e09070000000000000010031a110a0c41444f505445445f46494c45120166");
-    assertEncoding(new Change.RemoveResidualCopies(7, 3, List.of(new ResidualCopy(ResidualCopy.Kind.LOCAL_DIRECTORY, "d"))), "da012109070000000000000010031a140a0f4c4f43414c5f4449524543544f5259120164");
+    assertEncoding(
+        new Change.ReplaceView(
+            "v",
+            new ViewDefinition(
+                "s",
+                "w",
+                List.of("c"),
+                "TABLE t",
+                List.of(
+                    new ViewDefinition.Source(
+                        6, List.of("c"), List.of(Type.BIGINT), 7, List.of(1))))),
+        "9a012f0a0176122a0a01731201771a016322075441424c452074280132140806120163180722"
+            + "01012a080a06424947494e54");
+    assertEncoding(
+        new Change.RecordVerification(
+            7,
+            List.of(
+                new DataFile(
+                    8,
+                    "f",
+                    3,
+                    40,
+                    List.of(Value.of(5)),
+                    List.of(ColumnStatistics.ofConstant(1, Value.of(5), 3)),
+                    List.of(),
+                    null))),
+        "9a022b0907000000000000001220090800000000000000120166180320282a02080a320a0108"
+            + "0a02080a1202080a");
+    assertEncoding(
+        new Change.AddResidualCopies(
+            7, 3, List.of(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, "f"))),
+        "d2011e09070000000000000010031a110a0c41444f505445445f46494c45120166");
+    assertEncoding(
+        new Change.RemoveResidualCopies(
+            7, 3, List.of(new ResidualCopy(ResidualCopy.Kind.LOCAL_DIRECTORY, "d"))),
+        "da012109070000000000000010031a140a0f4c4f43414c5f4449524543544f5259120164");
     assertEncoding(new Change.AnnounceKey("k", true), "e201050a016b1001");
     assertEncoding(new Change.ClaimKey("k"), "e201050a016b1801");
-    assertEncoding(new Change.DeclareWrite("o", "k", "d", 3, 4), "e2010f0a016b220a0a016f12016418032004");
+    assertEncoding(
+        new Change.DeclareWrite("o", "k", "d", 3, 4), "e2010f0a016b220a0a016f12016418032004");
 
-    assertThat(listVariants(Change.class)).as("variants of Change, each of which needs expected bytes").isSubsetOf(coveredVariants);
+    assertThat(listVariants(Change.class))
+        .as("variants of Change, each of which needs expected bytes")
+        .isSubsetOf(coveredVariants);
   }
 
   private static Stream<Class<?>> listVariants(Class<?> type) {
-    return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(ChangeEncodingTest::listVariants) : Stream.of(type);
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(ChangeEncodingTest::listVariants)
+        : Stream.of(type);
   }
 
   private void assertEncoding(Change change, String expectedHex) throws IOException {

@@ -176,7 +176,7 @@ public final class ScanService {
           PackedColumn _ =
               cache.getColumn(
                   new DataCache.ColumnKey(file.id(), segment.firstPosition(), field.id()),
-                  () -> workspace.decodeSegment(input, segment, chunk));
+                  () -> workspace.getDecoders().decodeSegment(input, segment, chunk));
         }
       }
     }

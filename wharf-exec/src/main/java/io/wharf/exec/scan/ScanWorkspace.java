@@ -2,14 +2,8 @@ package io.wharf.exec.scan;
 
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.ColumnBuffers;
-import io.wharf.exec.cache.ColumnCodec;
-import io.wharf.exec.cache.ColumnPacker;
-import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
-import io.wharf.storage.RangeReader;
-import io.wharf.storage.parquet.ColumnChunk;
-import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,11 +27,10 @@ final class ScanWorkspace {
   final long[] matchWords = new long[CachedFile.MAX_SEGMENT_ROWS / Long.SIZE];
   final int[] selectedRows = new int[Batch.MAX_ROWS];
   final long[] hashes = new long[Batch.MAX_ROWS];
-  final ColumnCodec codec = new ColumnCodec();
-  private final ColumnReader segmentReader = new ColumnReader();
-  private final ColumnPacker packer = new ColumnPacker();
   private final List<ColumnBuffers> buffers = new ArrayList<>();
-  private final List<ColumnReader> readers = new ArrayList<>();
+
+  /** Null until the morsel reads a column that is not in memory. */
+  private @Nullable ColumnDecoders decoders;
 
   /** Returns a workspace that no other caller holds, even on this thread. */
   static ScanWorkspace acquire() {
@@ -52,13 +45,13 @@ final class ScanWorkspace {
   }
 
   /**
-   * Returns the workspace to its thread, unless wide values have enlarged it. Not called after a
+   * Returns the workspace to its thread. Not called after a
    * failure, which may leave it inconsistent.
    */
   void release() {
-    if (segmentReader.hasLargeBuffers()
-        || readers.stream().anyMatch(ColumnReader::hasLargeBuffers)) {
-      return;
+    if (decoders != null) {
+      decoders.release();
+      decoders = null;
     }
     if (Thread.currentThread().isVirtual()) {
       boolean _ = SHARED_WORKSPACES.offer(this);
@@ -74,16 +67,10 @@ final class ScanWorkspace {
     return buffers.get(columnIndex);
   }
 
-  ColumnReader getReader(int columnIndex) {
-    while (readers.size() <= columnIndex) {
-      readers.add(new ColumnReader());
+  ColumnDecoders getDecoders() {
+    if (decoders == null) {
+      decoders = ColumnDecoders.acquire();
     }
-    return readers.get(columnIndex);
-  }
-
-  PackedColumn decodeSegment(RangeReader input, CachedFile.Segment segment, ColumnChunk chunk) {
-    segmentReader.open(input, chunk);
-    return packer.pack(
-        segmentReader.readRange(segment.firstRow(), segment.rowCount()), segment.rowCount());
+    return decoders;
   }
 }

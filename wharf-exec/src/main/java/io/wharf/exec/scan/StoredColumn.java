@@ -100,7 +100,7 @@ final class StoredColumn implements ColumnCursor {
         && (isAdmitted
             || readsMostPages
             || slot.getStoredBytes() <= DECODE_COST_RATIO * chunk.estimateFetchedBytes(rowCount))) {
-      PackedColumn stored = slot.tryRead(owner.workspace.codec);
+      PackedColumn stored = slot.tryRead(owner.workspace.getDecoders().codec);
       if (stored != null) {
         packed = isAdmitted ? cache.getColumn(key, () -> stored) : stored;
         return;
@@ -128,7 +128,7 @@ final class StoredColumn implements ColumnCursor {
       if (isAdmitted) {
         packed = owner.scan.cache.getColumn(key, () -> decodeColumn(pages));
       } else {
-        pageReader = owner.workspace.getReader(columnIndex);
+        pageReader = owner.workspace.getDecoders().getReader(columnIndex);
         pageReader.open(pages, chunk);
       }
     }
@@ -139,9 +139,9 @@ final class StoredColumn implements ColumnCursor {
   }
 
   private PackedColumn decodeColumn(RangeReader pages) {
-    PackedColumn column = owner.workspace.decodeSegment(pages, owner.segment, chunk);
+    PackedColumn column = owner.workspace.getDecoders().decodeSegment(pages, owner.segment, chunk);
     if (diskSlot != null) {
-      diskSlot.offer(column, owner.workspace.codec);
+      diskSlot.offer(column, owner.workspace.getDecoders().codec);
     }
     return column;
   }

@@ -98,12 +98,11 @@ public final class ColumnReader {
     if (firstPage == lastPage) {
       loadPage(current, pages, firstPage, lastPage);
       int start = startRow - pages.firstRows()[firstPage];
-      ColumnVector rows = page.getRows(current);
-      if (start == 0) {
-        return rows;
+      if (start == 0 && rowCount > 1) {
+        return page.getRows(current);
       }
-      if (rows instanceof FlatBytesColumn) {
-        // Selecting copies the ranges, but not the bytes.
+      // Selecting need not decode the page for one row, and copies no bytes of strings.
+      if (rowCount == 1 || page.getRows(current) instanceof FlatBytesColumn) {
         pageRows = ByteArrays.reserve(pageRows, rowCount);
         for (int i = 0; i < rowCount; i++) {
           pageRows[i] = start + i;

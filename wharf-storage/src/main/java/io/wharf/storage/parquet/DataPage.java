@@ -20,11 +20,15 @@ final class DataPage {
   /** With at most one row in this many selected, extracting codes beats unpacking all of them. */
   private static final int SPARSE_RATIO = 16;
 
+  /** With at most one row in this many selected, PLAIN values are copied before they are decoded. */
+  private static final int LOOKUP_RATIO = 256;
+
   private static final ByteInput NO_BYTES = new ByteInput(new byte[0], 0, 0);
 
   private final PageContent content = new PageContent();
   private final Gatherer nullExpander = new Gatherer();
   private final Gatherer selector = new Gatherer();
+  private final ByteOutput extractedValues = new ByteOutput();
   private final DictionaryPage dictionary;
   private int[] codes = {};
   private int[] valueIndexes = {};
@@ -34,6 +38,9 @@ final class DataPage {
   private int valueCount;
   private Encoding encoding = Encoding.PLAIN;
   private ByteInput encodedValues = NO_BYTES;
+
+  /** Finding a string walks all those before it, so a second selection decodes the page. */
+  private boolean hasExtractedValues;
 
   /** All rows, or null if they have not been decoded. */
   private @Nullable ColumnVector rows;
@@ -59,6 +66,7 @@ final class DataPage {
           "a page has %d rows instead of %d", getRowCount(header), expectedRowCount);
     }
     rows = null;
+    hasExtractedValues = false;
     rowCount = expectedRowCount;
     valueCount = expectedRowCount;
     ByteInput body = PageContent.readBody(header, input);
@@ -159,12 +167,50 @@ final class DataPage {
 
   /** Returns the rows at {@code indexes[0, count)}, which ascend from the start of the page. */
   ColumnVector selectRows(ColumnChunk chunk, int[] indexes, int count) {
-    if (rows != null
-        || !isDictionaryEncoded()
-        || valueCount < rowCount
-        || count > rowCount / SPARSE_RATIO) {
-      return selector.gather(getRows(chunk), indexes, 0, count);
+    if (rows == null && valueCount == rowCount) {
+      if (isDictionaryEncoded() && count <= rowCount / SPARSE_RATIO) {
+        return extractCodes(indexes, count);
+      }
+      if (encoding == Encoding.PLAIN
+          && count <= rowCount / LOOKUP_RATIO
+          && !hasExtractedValues
+          && !chunk.isWrittenByWharf()
+          && chunk.getFormat().storedType() != StoredType.BOOLEAN) {
+        return extractPlainValues(chunk, indexes, count);
+      }
     }
+    return selector.gather(getRows(chunk), indexes, 0, count);
+  }
+
+  /** Another writer's page can hold a whole row group, whose values would all be validated. */
+  private ColumnVector extractPlainValues(ColumnChunk chunk, int[] indexes, int count) {
+    hasExtractedValues = true;
+    extractedValues.truncate(0);
+    ByteInput input = encodedValues.duplicate();
+    int width = chunk.getFormat().byteWidth();
+    int firstStart = input.consume((long) valueCount * width);
+    int start = firstStart;
+    int nextIndex = 0;
+    for (int i = 0; i < count; i++) {
+      if (width > 0) {
+        extractedValues.write(input.getData(), firstStart + indexes[i] * width, width);
+        continue;
+      }
+      for (; nextIndex <= indexes[i]; nextIndex++) {
+        start = input.consume(input.readInt()) - Integer.BYTES;
+      }
+      extractedValues.write(input.getData(), start, input.getPosition() - start);
+    }
+    // Converters load whole words.
+    int length = extractedValues.extend(2 * Long.BYTES);
+    return content.decodeValues(
+        chunk,
+        Encoding.PLAIN,
+        new ByteInput(extractedValues.getData(), 0, length),
+        count);
+  }
+
+  private ColumnVector extractCodes(int[] indexes, int count) {
     ByteInput input = encodedValues.duplicate();
     codes = ByteArrays.reserve(codes, count);
     HybridEncoding.decodeSelected(

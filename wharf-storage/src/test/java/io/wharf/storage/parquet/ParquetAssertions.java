@@ -74,6 +74,13 @@ final class ParquetAssertions {
           expected.subList((int) group.getFirstRow(), (int) group.getFirstRow() + rowCount);
       ColumnChunk chunk = group.getChunk(column);
       new ChunkVerifier(input, () -> {}).verifyChunk(chunk);
+      for (int row : new int[] {0, random.nextInt(rowCount), rowCount - 1}) {
+        reader.open(input, chunk);
+        assertSameValues(
+            "a lookup in " + description,
+            toValues(reader.readRange(row, 1), 1),
+            groupValues.subList(row, row + 1));
+      }
       reader.open(input, chunk);
       for (int attempt = 0; attempt < 3; attempt++) {
         int[] rows =

@@ -31,6 +31,12 @@ public final class HeapGuard {
   private static final long MIN_CHECKED_BYTES = 1 << 20;
   private static final long MIN_REFUSED_BYTES = 8 << 20;
   private static final long POLL_NANOS = 10_000_000;
+  private static final long MAX_POLL_NANOS = 200_000_000;
+
+  /** An upper bound of the rate at which tasks fill the heap with live data. */
+  private static final long MAX_BYTES_PER_NANOSECOND =
+      4L * Runtime.getRuntime().availableProcessors();
+
   private static final long RESTORE_INTERVAL_NANOS = 2_000_000_000;
 
   /** The time in which failed tasks release their memory, while the other long tasks wait. */
@@ -65,6 +71,8 @@ public final class HeapGuard {
   private static final AtomicLong LIVE_BYTES = new AtomicLong();
 
   private static final AtomicLong COLLECTION_COUNT = new AtomicLong();
+  private static final Thread MONITOR =
+      Thread.ofPlatform().daemon().name("heap-guard").unstarted(HeapGuard::monitorHeap);
   private static volatile boolean isRunning;
   private static volatile boolean isCollecting;
 
@@ -75,7 +83,7 @@ public final class HeapGuard {
   /** Monitors the heap until the process exits. Called once. */
   public static void start() {
     isRunning = true;
-    Thread.ofPlatform().daemon().name("heap-guard").start(HeapGuard::monitorHeap);
+    MONITOR.start();
   }
 
   public static void addNode(Reclaimable node) {
@@ -144,6 +152,7 @@ public final class HeapGuard {
     }
     long count = COLLECTION_COUNT.get();
     REQUESTED_BYTES.accumulateAndGet(bytes, Math::max);
+    LockSupport.unpark(MONITOR);
     waitWhile(() -> isRunning && COLLECTION_COUNT.get() == count);
     if (LIVE_BYTES.addAndGet(bytes) > ALLOCATION_LIVE_BYTES && bytes >= MIN_REFUSED_BYTES) {
       throw WharfException.format(
@@ -159,7 +168,8 @@ public final class HeapGuard {
     try {
       long restoreNanos = System.nanoTime();
       while (isRunning) {
-        LockSupport.parkNanos(POLL_NANOS);
+        long fillNanos = (COLLECTION_USED_BYTES - getUsedBytes()) / MAX_BYTES_PER_NANOSECOND;
+        LockSupport.parkNanos(Math.clamp(fillNanos, POLL_NANOS, MAX_POLL_NANOS));
         if ((REQUESTED_BYTES.get() > 0 || isNearlyFull()) && collectAndReclaim()) {
           restoreNanos = System.nanoTime();
         } else if (System.nanoTime() - restoreNanos > RESTORE_INTERVAL_NANOS) {

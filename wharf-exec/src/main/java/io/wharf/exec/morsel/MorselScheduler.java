@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -22,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Jobs of short statements and of long ones have separate slots, so a short query never waits
  * for a long job, not even for one that is slow to reach {@link #yieldIfPreempted}. While short
  * statements arrive beside long jobs, those get fewer slots, which leaves cores for the network
- * threads, the JIT compiler and the short statements themselves. Each lane is shared fairly among
- * users.
+ * threads, the JIT compiler and the short statements themselves. If both lanes together still have
+ * more jobs than one has slots, as on a machine with one core, long jobs pause. Each lane is shared
+ * fairly among users.
  *
  * <p>Invariant: at most {@code slotCount} threads of each lane compute at a time. A thread that
  * blocks ({@link #callBlocking}) or is preempted passes its slot to another thread and queues to
@@ -42,6 +44,13 @@ public final class MorselScheduler implements AutoCloseable {
   /** After this time the queue chooses again, which may cost a thread switch. */
   private static final long MAX_SLICE_NANOS = 4_000_000;
 
+  /**
+   * A long job that shares a core with short ones pauses for up to this time, and then runs for
+   * {@link #MIN_RUN_NANOS}, so it keeps a ninth of the core.
+   */
+  private static final long MAX_PAUSE_NANOS = 32_000_000;
+
+  private static final long MIN_RUN_NANOS = 4_000_000;
   private static final long MAX_CHARGE_NANOS = 10_000_000;
   private static final long CONTENTION_NANOS = 300_000_000;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -51,11 +60,16 @@ public final class MorselScheduler implements AutoCloseable {
   private final int slotCount;
   private final int contendedSlotCount;
   private final ReentrantLock lock = new ReentrantLock();
+  private final Condition slotReleased = lock.newCondition();
   private final Lane shortLane = new Lane();
   private final Lane longLane = new Lane();
   private final ArrayDeque<PoolThread> idleThreads = new ArrayDeque<>();
 
   private int nextThreadId;
+
+  /** The long jobs that wait in {@link #awaitFreeCore}. Changed only under the lock. */
+  private final AtomicInteger pausedCount = new AtomicInteger();
+
   private volatile long contentionEndNanos = System.nanoTime();
 
   /** The last one that ended beside long jobs; null before the first. */
@@ -207,6 +221,33 @@ public final class MorselScheduler implements AutoCloseable {
         : slotCount;
   }
 
+  /** Returns the jobs that compute beyond one for each core. */
+  private int countExcessJobs() {
+    return shortLane.runningCount.get()
+        + longLane.runningCount.get()
+        - pausedCount.get()
+        - slotCount;
+  }
+
+  /** Pauses a long job, which keeps its slot. Returns false if no core became free in time. */
+  private boolean awaitFreeCore() {
+    lock.lock();
+    try {
+      pausedCount.incrementAndGet();
+      long remainingNanos = MAX_PAUSE_NANOS;
+      while (countExcessJobs() >= 0 && remainingNanos > 0) {
+        remainingNanos = slotReleased.awaitNanos(remainingNanos);
+      }
+      return remainingNanos > 0;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    } finally {
+      pausedCount.decrementAndGet();
+      lock.unlock();
+    }
+  }
+
   private void enqueue(Job job, @Nullable PoolThread thread, boolean goesFirst) {
     int level = job.account().getLevel();
     Lane lane = getLane(level);
@@ -233,6 +274,9 @@ public final class MorselScheduler implements AutoCloseable {
     Entry entry = lane.runningCount.get() < getSlotLimit(lane) ? lane.queue.poll() : null;
     lane.hasEntries = !lane.queue.isEmpty();
     if (entry == null) {
+      if (countExcessJobs() < 0) {
+        slotReleased.signal();
+      }
       return null;
     }
     lane.runningCount.incrementAndGet();
@@ -255,6 +299,7 @@ public final class MorselScheduler implements AutoCloseable {
     private long checkpointNanos;
     private long chargedNanos;
     private long chargedCpuNanos;
+    private long nextPauseNanos = System.nanoTime();
 
     /** The time that the job has run since it last queued behind the others of its level. */
     private long turnNanos;
@@ -354,10 +399,21 @@ public final class MorselScheduler implements AutoCloseable {
         resume(suspend(), false);
       } else if (isDisplaced(current, nowNanos - startNanos)) {
         resume(suspend(), true);
+      } else if (level > 0 && countExcessJobs() > 0 && nowNanos - nextPauseNanos >= 0) {
+        pause(nowNanos);
       } else if (level > 0) {
         Thread.yield();
       }
       checkpointNanos = System.nanoTime();
+    }
+
+    /** The pause counts toward neither the job's slice nor its turn. */
+    private void pause(long pauseStartNanos) {
+      boolean hasFreeCore = awaitFreeCore();
+      long nowNanos = System.nanoTime();
+      nextPauseNanos = hasFreeCore ? nowNanos : nowNanos + MIN_RUN_NANOS;
+      startNanos += nowNanos - pauseStartNanos;
+      chargedNanos = nowNanos;
     }
 
     /**

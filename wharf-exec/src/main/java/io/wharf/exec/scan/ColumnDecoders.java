@@ -20,9 +20,15 @@ import java.util.concurrent.LinkedBlockingDeque;
 final class ColumnDecoders {
   private static final long HEAP_BYTES_PER_INSTANCE = 512 << 20;
 
-  /** At most one for each slot of both lanes of the scheduler, and one for a task that is blocked. */
+  /**
+   * At most one for each slot of both lanes of the scheduler, and one for a task that is blocked.
+   */
   private static final Deque<ColumnDecoders> POOL =
-      new LinkedBlockingDeque<>(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_INSTANCE, 1, 2 * Runtime.getRuntime().availableProcessors() + 1));
+      new LinkedBlockingDeque<>(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_INSTANCE,
+              1,
+              2 * Runtime.getRuntime().availableProcessors() + 1));
 
   final ColumnCodec codec = new ColumnCodec();
 

@@ -45,8 +45,8 @@ final class ScanWorkspace {
   }
 
   /**
-   * Returns the workspace to its thread. Not called after a
-   * failure, which may leave it inconsistent.
+   * Returns the workspace to its thread. Not called after a failure, which may leave it
+   * inconsistent.
    */
   void release() {
     if (decoders != null) {

@@ -64,6 +64,39 @@ public class MorselSchedulerTest {
   }
 
   @Test
+  void longJobPausesBesideShortJobWithoutStarving() {
+    AtomicInteger checkpointCount = new AtomicInteger();
+    AtomicBoolean stopped = new AtomicBoolean();
+    CompletableFuture<Thread> longThread = new CompletableFuture<>();
+    CompletableFuture<Boolean> longJob =
+        scheduler.submit(
+            Priority.BACKGROUND,
+            () -> {
+              longThread.complete(Thread.currentThread());
+              while (!stopped.get()) {
+                MorselScheduler.yieldIfPreempted();
+                checkpointCount.incrementAndGet();
+              }
+              return true;
+            });
+    Thread thread = longThread.join();
+    scheduler
+        .createExecutor(Priority.INTERACTIVE)
+        .execute(
+            () -> {
+              while (thread.getState() != Thread.State.TIMED_WAITING) {
+                Thread.onSpinWait();
+              }
+              int pausedCount = checkpointCount.get();
+              while (checkpointCount.get() == pausedCount) {
+                Thread.onSpinWait();
+              }
+              stopped.set(true);
+            });
+    assertThat(longJob.join()).isTrue();
+  }
+
+  @Test
   void jobPreemptsLongerOneOfItsLane() {
     AtomicBoolean secondRan = new AtomicBoolean();
     Executor executor = scheduler.createExecutor(Priority.BACKGROUND);

@@ -20,7 +20,9 @@ final class DataPage {
   /** With at most one row in this many selected, extracting codes beats unpacking all of them. */
   private static final int SPARSE_RATIO = 16;
 
-  /** With at most one row in this many selected, PLAIN values are copied before they are decoded. */
+  /**
+   * With at most one row in this many selected, PLAIN values are copied before they are decoded.
+   */
   private static final int LOOKUP_RATIO = 256;
 
   private static final ByteInput NO_BYTES = new ByteInput(new byte[0], 0, 0);
@@ -204,10 +206,7 @@ final class DataPage {
     // Converters load whole words.
     int length = extractedValues.extend(2 * Long.BYTES);
     return content.decodeValues(
-        chunk,
-        Encoding.PLAIN,
-        new ByteInput(extractedValues.getData(), 0, length),
-        count);
+        chunk, Encoding.PLAIN, new ByteInput(extractedValues.getData(), 0, length), count);
   }
 
   private ColumnVector extractCodes(int[] indexes, int count) {

@@ -15,8 +15,10 @@ import io.wharf.worker.LocalInputs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The plan of a query in which cached states replace fragments. Confined to the query's thread. */
@@ -39,18 +41,29 @@ public final class CachedQuery {
 
   /** Runs what remains of the plan, and admits the aggregations that turn out to be small. */
   public Execution execute(BiFunction<List<Fragment>, PlanInputs, Execution> executor) {
+    Execution execution = executor.apply(fragments, createInputs());
+    offerCandidates(execution::summarizeExchangeBytes);
+    return execution;
+  }
+
+  List<Fragment> getFragments() {
+    return fragments;
+  }
+
+  PlanInputs createInputs() {
     LocalInputs localInputs =
         (name, context) -> {
           BatchSource source = sourcesByName.get(name);
           return source != null ? source : inputs.localInputs().open(name, context);
         };
-    Execution execution =
-        executor.apply(fragments, PlanInputs.ofFiles(inputs.fileLister(), localInputs, null));
+    return PlanInputs.ofFiles(inputs.fileLister(), localInputs, null);
+  }
+
+  /** {@code taskBytes} summarizes the output of each task, by exchange id. */
+  void offerCandidates(IntFunction<LongSummaryStatistics> taskBytes) {
     for (RollupSelection candidate : candidates) {
-      candidate.offerKeys(
-          store, hotRollups, execution.summarizeExchangeBytes(candidate.getExchange().id()));
+      candidate.offerKeys(store, hotRollups, taskBytes.apply(candidate.getExchange().id()));
     }
-    return execution;
   }
 
   /** Describes a fragment of the original plan, for EXPLAIN ANALYZE. */

@@ -12,7 +12,9 @@ import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.Transport;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.model.Change;
 import io.wharf.vector.BatchSource;
 import java.time.Duration;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator's cache of the partial aggregates of partitions. Thread-safe. */
@@ -55,7 +59,12 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
 
-  RollupCache(CommitService commits, RollupRuntime runtime, long heapBytes) {
+  /** {@code subscription} adds a listener to the log whose state is {@code newestSnapshot}. */
+  RollupCache(
+      RollupRuntime runtime,
+      Consumer<Consumer<AppliedEntry>> subscription,
+      Supplier<Snapshot> newestSnapshot,
+      long heapBytes) {
     this.runtime = runtime;
     long entryBytes = heapBytes / ENTRY_HEAP_RATIO;
     long changeBytes = Math.min(MAX_CHANGE_BYTES, heapBytes / CHANGE_HEAP_RATIO);
@@ -67,8 +76,8 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
     RollupMaintainer maintainer = new RollupMaintainer(runtime, log, hotRollups, prepared);
     filler = new RollupFiller(runtime, log, hotRollups, maintainer, entryBytes);
     preparer = new WritePreparer(runtime, log, hotRollups, prepared, entryBytes);
-    commits.addListener(log::recordEntry);
-    log.start(commits::getLastKnownSnapshot);
+    subscription.accept(log::recordEntry);
+    log.start(newestSnapshot);
     Transport transport = runtime.transport();
     transport.register(RollupMessages.AnnounceRollupUse.class, hotRollups::handleAnnouncement);
     transport.register(RollupMessages.FetchRollupEntries.class, filler::handleFetch);
@@ -85,8 +94,9 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
       CommitService commits, Scheduler scheduler, Transport transport, Metrics metrics) {
     RollupCache cache =
         new RollupCache(
-            commits,
             RollupRuntime.createSystem(transport, commits, scheduler),
+            commits::addListener,
+            commits::getLastKnownSnapshot,
             Runtime.getRuntime().maxMemory());
     cache.addMetrics(metrics);
     return cache;

@@ -419,7 +419,8 @@ public final class SnapshotEditor {
                 added.ownerId(),
                 Math.min(existing.startSequence(), added.startSequence()),
                 added.targetTableId(),
-                Stream.concat(existing.reads().stream(), added.reads().stream()).toList()));
+                Stream.concat(existing.reads().stream(), added.reads().stream()).toList(),
+                existing.admitsNewRows() && added.admitsNewRows()));
         reservations = List.copyOf(next);
         return;
       }

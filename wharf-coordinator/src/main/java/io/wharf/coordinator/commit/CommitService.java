@@ -29,7 +29,6 @@ import io.wharf.table.log.LogSummaries;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Reservation;
-import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -37,7 +36,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -254,20 +252,10 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   /**
    * Logs a reservation, and waits up to {@code lockTimeout} for older ones on the same keys. Take
    * the statement's snapshot afterward. A second call for one transaction extends its reservation.
-   *
-   * @param startSequence the lowest sequence in the names of the transaction's objects
    */
   public ReservationLease reserve(
-      UUID transactionId,
-      long startSequence,
-      long targetTableId,
-      List<ScanRead> reads,
-      Duration lockTimeout,
-      Runnable cancellationCheck) {
-    return reservations.reserve(
-        new Reservation(transactionId, startSequence, targetTableId, reads),
-        lockTimeout,
-        cancellationCheck);
+      Reservation reservation, Duration lockTimeout, Runnable cancellationCheck) {
+    return reservations.reserve(reservation, lockTimeout, cancellationCheck);
   }
 
   /** See {@link CommitRouter#countRunnableCommits}. */

@@ -199,7 +199,7 @@ final class WritePreparer {
     changes.keySet().removeIf(key -> !targets.contains(key.partitionValues()));
     StateRunner runner =
         StateRunner.create(
-            rollup, snapshot, runtime, Priority.INTERACTIVE, new Cancellation(TIMEOUT));
+            rollup, snapshot, runtime, Priority.BACKGROUND, new Cancellation(TIMEOUT));
     CompletableFuture<Map<List<Value>, GroupStates>> removal =
         CompletableFuture.supplyAsync(
             () -> scanChanges(rollup, runner, changes.values(), true), runtime.executor());

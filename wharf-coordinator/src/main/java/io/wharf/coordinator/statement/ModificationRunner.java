@@ -13,6 +13,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
@@ -21,12 +22,16 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
+import io.wharf.worker.LocalInputs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,18 +80,27 @@ public final class ModificationRunner {
     LogicalStatement.Modification modification = kind.modification();
     scope.transactions().requireWritable(kind.commandName());
     DistributedPlan plan = scope.plan(modification);
+    boolean isLong = Reservations.isLong(plan, scope.catalog());
+    Transaction transaction = scope.transactions().getTransaction();
+    if (isLong
+        && transaction.isUnused()
+        && !transaction.pinsSnapshot()
+        && !scope.profilesOperators()
+        && !kind.alwaysReserves()
+        && Reservations.isRowLocal(modification, plan)) {
+      return Results.ofWrite(createResult(kind, runInTwoPasses(scope, kind, plan)));
+    }
     boolean reserves =
         kind.alwaysReserves()
             || (!plan.reads().isEmpty()
-                && (scope.transactions().isRetryingAfterConflict()
-                    || Reservations.isLong(plan, scope.catalog())));
+                && (scope.transactions().isRetryingAfterConflict() || isLong));
     LogicalStatement.EraseGuard guard = modification.eraseGuard();
     ReadPrediction prediction = null;
     if (reserves) {
       prediction =
           new ReadPrediction(
               executor, scope, guard == null ? plan : scope.plan(modification.withoutEraseGuard()));
-      scope = reserveReads(scope, kind, prediction);
+      scope = reserveReads(scope, kind, predictReads(scope, kind, prediction), false);
     }
     List<ScanRead> implicitReads = new ArrayList<>(kind.listImplicitReads());
     if (guard != null && kind.alwaysReserves()) {
@@ -100,7 +114,7 @@ public final class ModificationRunner {
     }
     PlanInputs inputs = kind.createInputs(executor.createInputs(scope));
     RowCapture capture =
-        scope.profilesOperators() || Reservations.isLong(plan, scope.catalog())
+        scope.profilesOperators() || isLong
             ? null
             : rollups.planCapture(modification.table(), plan.fragments());
     List<Fragment> fragments = capture == null ? plan.fragments() : capture.getFragments();
@@ -112,7 +126,8 @@ public final class ModificationRunner {
       observer.accept(plan, execution);
       kind.reportInput(execution);
       CapturedRows captured = capture == null ? null : capture.readRows(execution);
-      WriteResult write = recordChanges(scope, kind, plan, execution, implicitReads, captured);
+      WrittenRows rows = recordChanges(scope, kind, plan, execution, implicitReads, captured);
+      WriteResult write = createResult(kind, rows.rowCount());
       if (!modification.returning().isEmpty()) {
         return Results.ofExecution(statement.resultColumns(), execution, _ -> write.commandTag())
             .withWrite(write);
@@ -126,23 +141,79 @@ public final class ModificationRunner {
   }
 
   /**
-   * Logs the reservation and then returns the scope on a newer snapshot, on which the plan is valid
-   * if no table was altered.
+   * Changes the rows of one snapshot while other writers may add rows, and then the added ones.
+   * Those writers wait only for the second pass. Returns the number of changed rows.
+   *
+   * <p>The result is that of one pass on the second snapshot. The move to it fails if another
+   * writer has removed a changed row. Any other matching row is new, and so is in a new file. In a
+   * rewritten file, the rows of the first pass are already deleted.
    */
-  private StatementScope reserveReads(
-      StatementScope scope, ModificationKind kind, ReadPrediction prediction) {
-    LogicalStatement.Modification modification = kind.modification();
-    Snapshot before = scope.catalog().getSnapshot();
-    List<ScanRead> reads = new ArrayList<>(kind.listImplicitReads());
-    LogicalStatement.EraseGuard guard = modification.eraseGuard();
+  private long runInTwoPasses(StatementScope scope, ModificationKind kind, DistributedPlan plan) {
+    StatementScope first =
+        reserveReads(scope, kind, executor.describeReads(scope, plan, null), true);
+    TableState scanned = first.catalog().getTable(plan.reads().getFirst().scan());
+    WrittenRows firstRows =
+        runPass(first, kind, new DistributedPlan(plan.fragments(), List.of()), _ -> true);
+    Set<Long> writtenFileIds = Set.copyOf(Lists.mapAll(firstRows.files(), DataFile::id));
+    WrittenRows secondRows =
+        runPass(
+            reserveReads(first, kind, List.of(), false),
+            kind,
+            plan,
+            fileId -> scanned.findFile(fileId) == null && !writtenFileIds.contains(fileId));
+    return firstRows.rowCount() + secondRows.rowCount();
+  }
 
+  private WrittenRows runPass(
+      StatementScope scope,
+      ModificationKind kind,
+      DistributedPlan plan,
+      LongPredicate includesFile) {
+    PlanInputs inputs =
+        PlanInputs.ofFiles(
+            (scan, keySets) ->
+                executor.listFiles(scope, scan, keySets).stream()
+                    .filter(version -> includesFile.test(version.file().id()))
+                    .toList(),
+            LocalInputs.NONE,
+            null);
+    try (Execution execution = executor.execute(scope, plan.fragments(), inputs)) {
+      return recordChanges(scope, kind, plan, execution, List.of(), null);
+    }
+  }
+
+  private static WriteResult createResult(ModificationKind kind, long rowCount) {
+    String command = kind.commandName().equals("INSERT") ? "INSERT 0" : kind.commandName();
+    return new WriteResult(command + " " + rowCount, rowCount);
+  }
+
+  private List<ScanRead> predictReads(
+      StatementScope scope, ModificationKind kind, ReadPrediction prediction) {
+    List<ScanRead> reads = new ArrayList<>(kind.listImplicitReads());
+    LogicalStatement.EraseGuard guard = kind.modification().eraseGuard();
     reads.addAll(prediction.getReads());
     if (guard != null) {
       reads.addAll(keyConstraints.predictTombstoneReads(scope, guard));
     }
+    return reads;
+  }
+
+  /**
+   * Logs or extends the reservation, and then returns the scope on a newer snapshot, on which the
+   * plan is valid if no table was altered.
+   */
+  private static StatementScope reserveReads(
+      StatementScope scope, ModificationKind kind, List<ScanRead> reads, boolean admitsNewRows) {
+    LogicalStatement.Modification modification = kind.modification();
+    Snapshot before = scope.catalog().getSnapshot();
     scope
         .transactions()
-        .reserveReads(before.getSequence(), modification.table().id(), reads, scope.cancellation());
+        .reserveReads(
+            before.getSequence(),
+            modification.table().id(),
+            reads,
+            admitsNewRows,
+            scope.cancellation());
     StatementScope refreshed = scope.refreshSnapshot();
     for (long tableId :
         Stream.concat(reads.stream().map(ScanRead::tableId), Stream.of(modification.table().id()))
@@ -162,7 +233,7 @@ public final class ModificationRunner {
     return refreshed;
   }
 
-  private WriteResult recordChanges(
+  private WrittenRows recordChanges(
       StatementScope scope,
       ModificationKind kind,
       DistributedPlan plan,
@@ -218,13 +289,10 @@ public final class ModificationRunner {
     if (skippedRowCount > 0) {
       scope.binding().sendNotice("skipped %d rows with erased keys".formatted(skippedRowCount));
     }
-    String commandTag =
-        (kind.commandName().equals("INSERT") ? "INSERT 0" : kind.commandName())
-            + " "
-            + rows.rowCount();
+
     preparation.awaitEnd(scope.cancellation());
     scope.transactions().recordChanges(reads, changes);
-    return new WriteResult(commandTag, rows.rowCount());
+    return rows;
   }
 
   private static List<FileVersion> listChangedFiles(

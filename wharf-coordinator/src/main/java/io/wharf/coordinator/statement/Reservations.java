@@ -3,7 +3,11 @@ package io.wharf.coordinator.statement;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.statistics.Domain;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -35,6 +39,25 @@ final class Reservations {
       }
     }
     return rowCount >= (joinsByKey ? MIN_LONG_SOURCE_ROWS : MIN_LONG_SCAN_ROWS);
+  }
+
+  /**
+   * Returns whether the statement changes each row of its only scan, by that row's values alone,
+   * and returns none. It may then scan the table in several passes.
+   */
+  static boolean isRowLocal(LogicalStatement.Modification modification, DistributedPlan plan) {
+    PlanNode root = plan.fragments().getFirst().root();
+    return plan.reads().size() == 1
+        && plan.reads().getFirst().coveredByDeletes()
+        && modification.returning().isEmpty()
+        && modification.uniqueCheck() == null
+        && modification.eraseGuard() == null
+        && Plans.isRepeatable(root)
+        && !PlanNodes.containsMatch(
+            root, node -> !(node instanceof PlanNode.Project || node instanceof PlanNode.Scan))
+        && plan.fragments().stream()
+            .skip(1)
+            .allMatch(fragment -> fragment.root() instanceof PlanNode.ExchangeInput);
   }
 
   private static boolean isLookup(TableDefinition table, Map<Integer, Domain> domains) {

@@ -20,6 +20,7 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.List;
@@ -236,14 +237,16 @@ public final class TransactionController {
 
   /** Reserves {@code reads} until the transaction ends. */
   public void reserveReads(
-      long startSequence, long targetTableId, List<ScanRead> reads, Cancellation cancellation) {
+      long startSequence,
+      long targetTableId,
+      List<ScanRead> reads,
+      boolean admitsNewRows,
+      Cancellation cancellation) {
     getTransaction().unpinIfUnused();
     lease =
         commits.reserve(
-            getTransaction().getId(),
-            startSequence,
-            targetTableId,
-            reads,
+            new Reservation(
+                getTransaction().getId(), startSequence, targetTableId, reads, admitsNewRows),
             getSettings().lockTimeout,
             cancellation::throwIfRequested);
   }

@@ -9,6 +9,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.Reservation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -188,10 +189,12 @@ class CommitServiceTest {
 
   private static ReservationLease reserve(Node node, Transaction transaction, long key) {
     return node.service.reserve(
-        transaction.getId(),
-        node.service.getLastKnownSnapshot().getSequence(),
-        TABLE_ID,
-        List.of(TestCluster.createRead(key)),
+        new Reservation(
+            transaction.getId(),
+            node.service.getLastKnownSnapshot().getSequence(),
+            TABLE_ID,
+            List.of(TestCluster.createRead(key)),
+            false),
         Duration.ZERO,
         () -> {});
   }

@@ -20,6 +20,7 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
 import java.nio.ByteBuffer;
@@ -84,10 +85,12 @@ final class SimulatedCoordinator {
       case 4 -> {
         try (ReservationLease lease =
             service.reserve(
-                transaction.getId(),
-                transaction.getSnapshotSequence(),
-                TestCluster.TABLE_ID,
-                List.of(TestCluster.createRead(key)),
+                new Reservation(
+                    transaction.getId(),
+                    transaction.getSnapshotSequence(),
+                    TestCluster.TABLE_ID,
+                    List.of(TestCluster.createRead(key)),
+                    false),
                 lockTimeout,
                 () -> {})) {
           lease.setIdle(loop.drawBoolean(0.1));

@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One copy of a request on its way through a {@link Committer}. One thread uses it at a time. */
 public final class Submission {
+  /** A reservation that stops admitting new rows must be checked again. */
+  private record ClearedReservation(UUID ownerId, boolean admitsNewRows) {
+    static ClearedReservation of(Reservation reservation) {
+      return new ClearedReservation(reservation.ownerId(), reservation.admitsNewRows());
+    }
+  }
+
   final StatementSummary summary;
   final long snapshotSequence;
 
@@ -37,7 +44,7 @@ public final class Submission {
   final Map<Long, Long> startSequences = new HashMap<>();
 
   /** The reservations that the request's rows are known to lie outside of. */
-  final Set<UUID> clearedReservations = new HashSet<>();
+  private final Set<ClearedReservation> clearedReservations = new HashSet<>();
 
   /** Keyed by identity: translation replaces a change, which must then be encoded again. */
   final IdentityHashMap<Change, Stored.Change> encodedChanges = new IdentityHashMap<>();
@@ -133,6 +140,10 @@ public final class Submission {
     }
   }
 
+  void clearReservation(Reservation reservation) {
+    clearedReservations.add(ClearedReservation.of(reservation));
+  }
+
   /** Returns the checks of {@code changes} against the reservations that are older than its own. */
   List<RowCheck> collectReservationChecks(List<Change> changes, Snapshot snapshot) {
     List<RowCheck> checks = new ArrayList<>();
@@ -140,7 +151,7 @@ public final class Submission {
       if (reservation.ownerId().equals(summary.id())) {
         break;
       }
-      if (clearedReservations.contains(reservation.ownerId())) {
+      if (clearedReservations.contains(ClearedReservation.of(reservation))) {
         continue;
       }
       for (ScanRead read : reservation.reads()) {
@@ -149,7 +160,7 @@ public final class Submission {
           if (table != null
               && change instanceof Change.TableChange own
               && own.tableId() == read.tableId()) {
-            collectReservationCheck(reservation.ownerId(), read, table, own, checks);
+            collectReservationCheck(reservation, read, table, own, checks);
           }
         }
       }
@@ -168,17 +179,21 @@ public final class Submission {
   }
 
   private void collectReservationCheck(
-      UUID ownerId,
+      Reservation reservation,
       ScanRead read,
       TableState table,
       Change.TableChange own,
       List<RowCheck> checks) {
+    UUID ownerId = reservation.ownerId();
     switch (own) {
       case Change.WriteRows write ->
           RowCheck.collect(
               read,
               ownerId,
-              write,
+              reservation.admitsNewRows()
+                  ? new Change.WriteRows(
+                      write.tableId(), write.schemaVersion(), List.of(), write.positionDeletes())
+                  : write,
               !mayRemoveRowsOf(read)
                   ? null
                   : fileId -> {

@@ -87,7 +87,7 @@ public final class Transaction {
    */
   public Snapshot beginStatement(Snapshot newest) {
     if (base == null || (!pinsSnapshot && newest.getSequence() > base.getSequence())) {
-      if (base != null && !(reads.isEmpty() && changes.isEmpty())) {
+      if (base != null && !isUnused()) {
         rebase(base, newest);
       }
       base = newest;
@@ -119,9 +119,14 @@ public final class Transaction {
     changes.addAll(effective);
   }
 
+  /** Returns whether no statement has recorded a read or a change. */
+  public boolean isUnused() {
+    return reads.isEmpty() && changes.isEmpty();
+  }
+
   /** Lets the next statement pin a newer snapshot, if nothing was read or written in this one. */
   public void unpinIfUnused() {
-    if (reads.isEmpty() && changes.isEmpty()) {
+    if (isUnused()) {
       base = null;
     }
   }

@@ -215,7 +215,7 @@ public final class Validator {
       if (reservation.ownerId().equals(submission.summary.id())) {
         break;
       }
-      submission.clearedReservations.add(reservation.ownerId());
+      submission.clearReservation(reservation);
     }
   }
 

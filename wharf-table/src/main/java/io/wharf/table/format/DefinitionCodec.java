@@ -116,6 +116,7 @@ public final class DefinitionCodec {
         .setStartSequence(reservation.startSequence())
         .setTargetTableId(reservation.targetTableId())
         .addAllReads(convertAll(reservation.reads(), DefinitionCodec::encodeRead))
+        .setAdmitsNewRows(reservation.admitsNewRows())
         .build();
   }
 
@@ -124,7 +125,8 @@ public final class DefinitionCodec {
         ValueCodec.decodeUuid(reservation.getOwnerId()),
         reservation.getStartSequence(),
         reservation.getTargetTableId(),
-        convertAll(reservation.getReadsList(), DefinitionCodec::decodeRead));
+        convertAll(reservation.getReadsList(), DefinitionCodec::decodeRead),
+        reservation.getAdmitsNewRows());
   }
 
   private static Stored.Field encodeField(Field field) {

@@ -10,9 +10,15 @@ import java.util.UUID;
  * @param ownerId the statement id under which the owner commits, which ends the reservation
  * @param startSequence the lowest sequence in the owner's object names; no watermark passes it
  * @param targetTableId the table that the owner writes
+ * @param admitsNewRows whether writers wait only for the rows that they remove. The owner then
+ *     reads the added rows later, after it has extended the reservation without this flag.
  */
 public record Reservation(
-    UUID ownerId, long startSequence, long targetTableId, List<ScanRead> reads) {
+    UUID ownerId,
+    long startSequence,
+    long targetTableId,
+    List<ScanRead> reads,
+    boolean admitsNewRows) {
   /**
    * Returns whether the owner of {@code older} probably changes rows that this one reads: both
    * constrain the same columns of its target table, to overlapping values. A key set that is large

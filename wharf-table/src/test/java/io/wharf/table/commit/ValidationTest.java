@@ -312,7 +312,8 @@ class ValidationTest {
                     request.summary().id(),
                     request.snapshotSequence(),
                     TABLE_ID,
-                    request.reads()))));
+                    request.reads(),
+                    false))));
   }
 
   private static CommitRequest withKey(CommitRequest request, long rowCount) {

@@ -143,7 +143,8 @@ final class SimulatedClient {
                       transaction.getId(),
                       firstSequence,
                       tableId,
-                      List.of(filter.toRead(tableId, false, Map.of())))));
+                      List.of(filter.toRead(tableId, false, Map.of())),
+                      false)));
         }
         Snapshot snapshot = transaction.beginStatement(getFreshSnapshot(node));
         FakeEngine.Effects effects = execute(node.engine, snapshot, tableId, filter, steps);

@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A coordinator's cache of the partial aggregates of partitions. Thread-safe. */
 public final class RollupCache implements ManagedCache, AutoCloseable {
-  /**
-   * The entries of queries, and those of hot rollups, may each take one in this many heap bytes.
-   */
-  private static final int ENTRY_HEAP_RATIO = 16;
+  /** Each kind of content may take one in this many bytes of the heap. */
+  private static final int ENTRY_HEAP_RATIO = 32;
+
+  private static final int HOT_ENTRY_HEAP_RATIO = 16;
 
   private static final int DELTA_HEAP_RATIO = 16;
   private static final int CHANGE_HEAP_RATIO = 64;
@@ -66,16 +66,16 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
       Supplier<Snapshot> newestSnapshot,
       long heapBytes) {
     this.runtime = runtime;
-    long entryBytes = heapBytes / ENTRY_HEAP_RATIO;
+    long hotEntryBytes = heapBytes / HOT_ENTRY_HEAP_RATIO;
     long changeBytes = Math.min(MAX_CHANGE_BYTES, heapBytes / CHANGE_HEAP_RATIO);
-    store = new RollupStore(entryBytes);
+    store = new RollupStore(heapBytes / ENTRY_HEAP_RATIO);
     fetcher = new ChangeFetcher(runtime, changeBytes);
     prepared = new PreparedChanges(runtime.clock(), changeBytes, heapBytes / DELTA_HEAP_RATIO);
     log = new ChangeLog(runtime.clock(), fetcher, prepared);
     hotRollups = new HotRollups(log, runtime.clock());
     RollupMaintainer maintainer = new RollupMaintainer(runtime, log, hotRollups, prepared);
-    filler = new RollupFiller(runtime, log, hotRollups, maintainer, entryBytes);
-    preparer = new WritePreparer(runtime, log, hotRollups, prepared, entryBytes);
+    filler = new RollupFiller(runtime, log, hotRollups, maintainer, hotEntryBytes);
+    preparer = new WritePreparer(runtime, log, hotRollups, prepared, hotEntryBytes);
     subscription.accept(log::recordEntry);
     log.start(newestSnapshot);
     Transport transport = runtime.transport();

@@ -1,5 +1,6 @@
 package io.wharf.exec.aggregate;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.vector.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -20,10 +21,16 @@ final class AdaptiveLongSet {
   private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
   private static final byte PLAIN_TAG = 0;
 
-  /** The window over one range of {@link RangeSetCodec}, with its margins, is smaller than this. */
-  private static final int MAX_RANGE_WORD_COUNT = 2 << (RangeSetCodec.RANGE_BITS - 6);
+  /** More values of one range take less memory, and fewer serialized bytes, in the window. */
+  private static final int MAX_RANGE_VALUE_COUNT = 8192;
 
-  /** Up to this density, gaps take about a third of the bytes of the window, or less. */
+/** Fewer values are serialized in fewer bytes as a list. */
+ private static final int MIN_RANGE_VALUE_COUNT = 5;
+
+  /** The window over one range, with its margins, is smaller than this. */
+  private static final int MAX_RANGE_WORD_COUNT = 2 << (RangeSet.RANGE_BITS - 6);
+
+  /** Up to this density, a {@link RangeSet} is serialized in fewer bytes than the window. */
   private static final int MAX_SPARSE_VALUES_PER_WORD = 4;
 
   private final int maxWordsPerValue;
@@ -40,6 +47,9 @@ final class AdaptiveLongSet {
   private long[] pending = EMPTY;
 
   private int pendingCount;
+
+  /** Further values that may repeat any others, which arrived as runs of one range. */
+  private @Nullable RangeSet range;
 
   /** Creates a set whose bitset has at most about {@code maxWordsPerValue} words for each value. */
   AdaptiveLongSet(int maxWordsPerValue) {
@@ -69,6 +79,13 @@ final class AdaptiveLongSet {
   }
 
   void addValues(long[] values, int start, int end) {
+    if (words.length == 0 && pendingCount == 0 && slots.length == 0 && start < end) {
+      RangeSet target = range != null ? range : new RangeSet(values[start] >> RangeSet.RANGE_BITS);
+      if (target.tryAddValues(values, start, end)) {
+        setRange(target);
+        return;
+      }
+    }
     int count = pendingCount + end - start;
     if (words.length > 0 || count > MAX_PENDING_COUNT) {
       for (int i = start; i < end; i++) {
@@ -81,6 +98,34 @@ final class AdaptiveLongSet {
     }
     System.arraycopy(values, start, pending, pendingCount, end - start);
     pendingCount = count;
+  }
+
+  /** Takes ownership of {@code added}. */
+  private void addRange(RangeSet added) {
+      if (words.length == 0 && (range == null || range.tryAddAll(added))) {
+        setRange(range == null ? added : range);
+      } else {
+        added.forEachValue(this::add);
+      }
+  }
+
+  private void setRange(RangeSet values) {
+    range = values;
+    if (values.getSize() > MAX_RANGE_VALUE_COUNT && values.deduplicate() > MAX_RANGE_VALUE_COUNT * 3 / 4) {
+      flushRange();
+    }
+  }
+
+  private void flushRange() {
+    if (range != null) {
+      range.forEachValue(this::add);
+      range = null;
+    }
+  }
+
+  /** Returns the {@link #range} if it has all values, and otherwise null. */
+  private @Nullable RangeSet findOnlyRange() {
+    return words.length == 0 && slots.length == 0 && pendingCount == 0 ? range : null;
   }
 
   private void growPending(int count) {
@@ -116,6 +161,11 @@ final class AdaptiveLongSet {
   }
 
   long countValues() {
+    RangeSet onlyRange = findOnlyRange();
+    if (onlyRange != null) {
+      return onlyRange.deduplicate();
+    }
+    flushRange();
     flushPending();
     return countFlushedValues();
   }
@@ -129,21 +179,25 @@ final class AdaptiveLongSet {
   }
 
   long getRetainedBytes() {
-    return 64 + 8L * words.length + 8L * slots.length + 8L * pending.length;
+    return 64 + 8L * words.length + 8L * slots.length + 8L * pending.length + (range == null ? 0 : range.getRetainedBytes());
   }
 
   /**
-   * Returns the set in the format of {@link RangeSetCodec} if it is a sparse subset of one of its
-   * ranges. Otherwise returns the window, if it is smaller than a list of its values, and a list of
+   * Returns the set in the format of {@link RangeSet} if it is a sparse subset of one range. Otherwise returns the window, if it is smaller than a list of its values, and a list of
    * the others.
    */
   byte[] serialize() {
+    RangeSet onlyRange = findOnlyRange();
+    if (onlyRange != null && onlyRange.getSize() >= MIN_RANGE_VALUE_COUNT) { return onlyRange.serialize();
+    }
+    flushRange();
     long windowCount = countFlushedValues() - slotValueCount - (hasZero ? 1 : 0);
     if (words.length <= MAX_RANGE_WORD_COUNT
         && windowCount <= (long) MAX_SPARSE_VALUES_PER_WORD * words.length) {
       long[] values = listValues((int) windowCount);
-      if (isOneRange(values)) {
-        return RangeSetCodec.encode(values);
+      RangeSet all = new RangeSet(values.length == 0 ? 0 : values[0] >> RangeSet.RANGE_BITS);
+      if (values.length >= MIN_RANGE_VALUE_COUNT && all.tryAddValues(values, 0, values.length)) {
+        return all.serialize();
       }
     }
     int wordCount = windowCount >= words.length ? words.length : 0;
@@ -166,19 +220,12 @@ final class AdaptiveLongSet {
     return list.put(pending, 0, pendingCount).array();
   }
 
-  private static boolean isOneRange(long[] values) {
-    long differingBits = 0;
-    for (long value : values) {
-      differingBits |= value ^ values[0];
-    }
-    return values.length > 0 && differingBits >>> RangeSetCodec.RANGE_BITS == 0;
-  }
+  
 
   /** Adds the values of a result of {@link #serialize}. */
   void addSerialized(byte[] data, int start, int end) {
-    if (data[start] == RangeSetCodec.TAG) {
-      long[] values = RangeSetCodec.decode(data, start, end);
-      addValues(values, 0, values.length);
+    if (data[start] == RangeSet.TAG) {
+      addRange(RangeSet.deserialize(data, start, end));
       return;
     }
     ByteBuffer input =
@@ -203,6 +250,9 @@ final class AdaptiveLongSet {
     }
     forEachTableValue(other.slots, other.hasZero, this::add);
     addValues(other.pending, 0, other.pendingCount);
+    if (other.range != null) {
+      addRange(other.range.copy());
+    }
   }
 
   /**

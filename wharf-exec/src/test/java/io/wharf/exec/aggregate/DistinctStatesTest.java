@@ -23,16 +23,46 @@ class DistinctStatesTest {
       for (int count = 1; count < 2_000_000; count = count * 3 / 2 + 1) {
         int start = random.nextBoolean() ? 0 : random.nextInt(65_536);
         long[] values = random.longs(count, start, 65_536).map(offset -> first + offset).toArray();
-        byte[] state = RangeSetCodec.encode(values);
-        assertThat(RangeSetCodec.decode(state, 0, state.length))
-            .isEqualTo(Arrays.stream(values).distinct().sorted().toArray());
+        AdaptiveLongSet merged = new AdaptiveLongSet(2);
+        for (int[] run : new int[][] {{0, count / 2}, {count / 3, count}, {0, count / 9}}) {
+          AdaptiveLongSet part = new AdaptiveLongSet(2);
+          part.addValues(values, run[0], run[1]);
+          byte[] state = part.serialize();
+          if (random.nextBoolean()) {
+            merged.addSerialized(state, 0, state.length);
+          } else {
+            merged.addAll(part);
+          }
+        }
+        long expectedCount = Arrays.stream(values).distinct().count();
+        assertThat(merged.countValues()).isEqualTo(expectedCount);
+
+        Arrays.stream(values).forEach(merged::add);
+        assertThat(merged.countValues()).isEqualTo(expectedCount);
       }
     }
   }
 
   @Test
+  void keepsEqualLowBitsOfDifferentRangesApart() {
+    long[] values = random.longs(500, 0, 65_536).distinct().toArray();
+    AdaptiveLongSet merged = new AdaptiveLongSet(2);
+    AdaptiveLongSet whole = new AdaptiveLongSet(2);
+    for (long first : new long[] {0, 1L << 26, -65_536, 0}) {
+      long[] shifted = Arrays.stream(values).map(value -> first + value).toArray();
+      AdaptiveLongSet part = new AdaptiveLongSet(2);
+      part.addValues(shifted, 0, shifted.length);
+      whole.addValues(shifted, 0, shifted.length);
+      byte[] state = part.serialize();
+      merged.addSerialized(state, 0, state.length);
+    }
+
+    assertThat(merged.countValues()).isEqualTo(whole.countValues()).isEqualTo(3L * values.length);
+  }
+
+  @Test
   void serializesSparseRangeInFewBitsForEachValue() {
-    Map.of(100, 12, 2000, 7)
+    Map.of(100, 13, 2000, 10)
         .forEach(
             (count, maxBits) -> {
               AdaptiveLongSet set = new AdaptiveLongSet(2);

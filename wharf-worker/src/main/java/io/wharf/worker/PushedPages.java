@@ -68,8 +68,11 @@ final class PushedPages {
                           offsets[bucket],
                           offsets[bucket + 1],
                           false);
-                  transport.notify(
-                      nodes.get(index), new PushPages(request, store.readPages(request)));
+                  PushPages push = new PushPages(request, store.readPages(request));
+                  transport.notify(nodes.get(index), push);
+                  if (nodes.get(index).equals(transport.getAddress())) {
+                    transport.notify(nodes.get((index + 1) % nodes.size()), push);
+                  }
                 }
               }
             });

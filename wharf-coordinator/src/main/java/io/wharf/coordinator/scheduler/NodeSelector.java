@@ -1,11 +1,12 @@
 package io.wharf.coordinator.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.FileVersion;
-import io.wharf.vector.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -98,13 +99,18 @@ final class NodeSelector {
     }
     PlanNode.Scan scan = stage.partitionedScan;
     if (scan == null) {
-      long key = 31L * assignment.node().hashCode() + stage.startNanos;
-      List<NodeAddress> peers = listTwoLevelPeers(stage, assignment, excluded);
-      if (!peers.isEmpty()) {
-        return List.of(
-            assignment.withNode(peers.get(Hashing.toBucket(Hashing.mix(key), peers.size()))));
+      Stage producer = stage.findTwoLevelProducer();
+      if (producer != null) {
+        for (NodeAddress peer :
+            requireNonNull(producer.twoLevelExchange)
+                .listOtherReaders(producer, assignment.node())) {
+          if (!excluded.contains(peer) && isAvailable(peer)) {
+            return List.of(assignment.withNode(peer));
+          }
+        }
       }
-      WorkerState worker = router.findSubstitute(key, excluded);
+      WorkerState worker =
+          router.findSubstitute(31L * assignment.node().hashCode() + stage.startNanos, excluded);
       return worker == null ? List.of() : List.of(assignment.withNode(worker.getAddress()));
     }
     List<SplitAssignment> assignments = new ArrayList<>();
@@ -113,18 +119,5 @@ final class NodeSelector {
         .forEach(
             (node, files) -> assignments.add(assignment.withNode(node).withFiles(scan, files)));
     return assignments;
-  }
-
-  /** The producers of a share of a two-level exchange already have connections to each other. */
-  private List<NodeAddress> listTwoLevelPeers(
-      Stage stage, SplitAssignment assignment, Set<NodeAddress> excluded) {
-    Stage producer = stage.findTwoLevelProducer();
-    return producer == null
-        ? List.of()
-        : stage.listDividedInputIds().stream()
-            .flatMap(exchangeId -> producer.selectPages(exchangeId, assignment).nodes().stream())
-            .filter(
-                node -> !node.equals(coordinator) && !excluded.contains(node) && isAvailable(node))
-            .toList();
   }
 }

@@ -323,8 +323,8 @@ final class QueryStateMachine {
     Set<NodeAddress> lostNodes = new LinkedHashSet<>();
     for (Task task : stage.tasks) {
       if (task.state instanceof Task.Result result
-          && result.reply().output().isRetained()
-          && isLost.test(result.node())) {
+          && isLost.test(result.node())
+          && result.reply().output().isRetained()) {
         releaseTasks(List.of(task));
         task.state = new Task.Pending(true);
         task.failedNodes.add(result.node());

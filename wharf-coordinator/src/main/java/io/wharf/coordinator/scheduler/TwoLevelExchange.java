@@ -7,6 +7,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -139,8 +140,26 @@ final class TwoLevelExchange {
     }
     // A bucket is a range of hashes, so a column's rows fall into consecutive finer buckets.
     int column = task.getAssignment().firstBucket();
-    return new PushTargets(
-        column * grid.getRowCount(), nodesByRow.stream().map(row -> row.get(column)).toList());
+    return new PushTargets(column * grid.getRowCount(), listColumn(column));
+  }
+
+  /**
+   * Returns the nodes that share the producers of {@code reader}, and so have connections to them.
+   * The first also has the pages that {@code reader} produced for itself.
+   */
+  List<NodeAddress> listOtherReaders(Stage producer, NodeAddress reader) {
+    List<NodeAddress> row = nodesByRow.get(grid.findRow(reader));
+    if (!row.contains(reader)) {
+      return List.of();
+    }
+    List<NodeAddress> readers =
+        new ArrayList<>(isScan(producer) ? row : listColumn(row.indexOf(reader)));
+    Collections.rotate(readers, -readers.indexOf(reader));
+    return readers.subList(1, readers.size());
+  }
+
+  private List<NodeAddress> listColumn(int column) {
+    return nodesByRow.stream().map(row -> row.get(column)).toList();
   }
 
   private static PlanNode.@Nullable Aggregate findPartialAggregate(

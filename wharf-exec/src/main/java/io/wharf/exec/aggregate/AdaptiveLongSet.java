@@ -1,12 +1,12 @@
 package io.wharf.exec.aggregate;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.vector.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of 64-bit values: a bitset over one window, and a hash table for the rest. The window is
@@ -24,8 +24,8 @@ final class AdaptiveLongSet {
   /** More values of one range take less memory, and fewer serialized bytes, in the window. */
   private static final int MAX_RANGE_VALUE_COUNT = 8192;
 
-/** Fewer values are serialized in fewer bytes as a list. */
- private static final int MIN_RANGE_VALUE_COUNT = 5;
+  /** Fewer values are serialized in fewer bytes as a list. */
+  private static final int MIN_RANGE_VALUE_COUNT = 5;
 
   /** The window over one range, with its margins, is smaller than this. */
   private static final int MAX_RANGE_WORD_COUNT = 2 << (RangeSet.RANGE_BITS - 6);
@@ -102,16 +102,17 @@ final class AdaptiveLongSet {
 
   /** Takes ownership of {@code added}. */
   private void addRange(RangeSet added) {
-      if (words.length == 0 && (range == null || range.tryAddAll(added))) {
-        setRange(range == null ? added : range);
-      } else {
-        added.forEachValue(this::add);
-      }
+    if (words.length == 0 && (range == null || range.tryAddAll(added))) {
+      setRange(range == null ? added : range);
+    } else {
+      added.forEachValue(this::add);
+    }
   }
 
   private void setRange(RangeSet values) {
     range = values;
-    if (values.getSize() > MAX_RANGE_VALUE_COUNT && values.deduplicate() > MAX_RANGE_VALUE_COUNT * 3 / 4) {
+    if (values.getSize() > MAX_RANGE_VALUE_COUNT
+        && values.deduplicate() > MAX_RANGE_VALUE_COUNT * 3 / 4) {
       flushRange();
     }
   }
@@ -179,16 +180,22 @@ final class AdaptiveLongSet {
   }
 
   long getRetainedBytes() {
-    return 64 + 8L * words.length + 8L * slots.length + 8L * pending.length + (range == null ? 0 : range.getRetainedBytes());
+    return 64
+        + 8L * words.length
+        + 8L * slots.length
+        + 8L * pending.length
+        + (range == null ? 0 : range.getRetainedBytes());
   }
 
   /**
-   * Returns the set in the format of {@link RangeSet} if it is a sparse subset of one range. Otherwise returns the window, if it is smaller than a list of its values, and a list of
-   * the others.
+   * Returns the set in the format of {@link RangeSet} if it is a sparse subset of one range.
+   * Otherwise returns the window, if it is smaller than a list of its values, and a list of the
+   * others.
    */
   byte[] serialize() {
     RangeSet onlyRange = findOnlyRange();
-    if (onlyRange != null && onlyRange.getSize() >= MIN_RANGE_VALUE_COUNT) { return onlyRange.serialize();
+    if (onlyRange != null && onlyRange.getSize() >= MIN_RANGE_VALUE_COUNT) {
+      return onlyRange.serialize();
     }
     flushRange();
     long windowCount = countFlushedValues() - slotValueCount - (hasZero ? 1 : 0);
@@ -219,8 +226,6 @@ final class AdaptiveLongSet {
     forEachTableValue(slots, hasZero, list::put);
     return list.put(pending, 0, pendingCount).array();
   }
-
-  
 
   /** Adds the values of a result of {@link #serialize}. */
   void addSerialized(byte[] data, int start, int end) {

@@ -37,7 +37,8 @@ final class RangeSet {
 
   /** Reads a result of {@link #serialize}. */
   static RangeSet deserialize(byte[] data, int start, int end) {
-    ByteBuffer input = ByteBuffer.wrap(data, start + 1, end - start - 1).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer input =
+        ByteBuffer.wrap(data, start + 1, end - start - 1).order(ByteOrder.LITTLE_ENDIAN);
     long zigzag = readVarint(input);
     RangeSet set = new RangeSet((zigzag >>> 1) ^ -(zigzag & 1));
     char[] values = new char[(int) readVarint(input)];

@@ -14,6 +14,10 @@ public final class BatchBuilder {
     columns = types.stream().map(ColumnBuilder::new).toArray(ColumnBuilder[]::new);
   }
 
+  public int getColumnCount() {
+    return columns.length;
+  }
+
   public int getRowCount() {
     return rowCount;
   }
@@ -23,6 +27,15 @@ public final class BatchBuilder {
     long bytes = 0;
     for (ColumnBuilder column : columns) {
       bytes += column.getStringBytes();
+    }
+    return bytes;
+  }
+
+  /** Returns the size of a copy of the rows. */
+  public long getUsedBytes() {
+    long bytes = 0;
+    for (ColumnBuilder column : columns) {
+      bytes += column.getUsedBytes();
     }
     return bytes;
   }

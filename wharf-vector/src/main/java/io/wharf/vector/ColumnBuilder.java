@@ -39,6 +39,11 @@ public final class ColumnBuilder {
     return dataLength;
   }
 
+  long getUsedBytes() {
+    long bytesPerRow = (physicalType == PhysicalType.INT128 ? 16L : 8L) + (hasNulls ? 1 : 0);
+    return bytesPerRow * rowCount + dataLength;
+  }
+
   public long getRetainedBytes() {
     return nulls.length
         + 8L * longs.length

@@ -82,7 +82,7 @@ final class PlanCompiler {
               runtime, top, compile(top.input()), top.step() == PlanNode.Step.FINAL);
       case PlanNode.Join join ->
           new HashJoin(runtime, join, compile(join.left()), compile(join.right()));
-      case PlanNode.Sort sort -> compileSort(sort, Long.MAX_VALUE);
+      case PlanNode.Sort sort -> compileSort(sort, 0, Long.MAX_VALUE);
       case PlanNode.Limit limit -> compileLimit(limit);
       case PlanNode.Window window -> new WindowOperator(runtime, window, compile(window.input()));
       case PlanNode.UnionAll union ->
@@ -132,20 +132,13 @@ final class PlanCompiler {
         : new PartialAggregation(runtime, node, compileInput(node.input(), selector));
   }
 
-  private Producer compileSort(PlanNode.Sort sort, long rowLimit) {
+  private Producer compileSort(PlanNode.Sort sort, long rowOffset, long rowLimit) {
     Producer input = compileInput(sort.input(), ThresholdPushdown.findSelector(sort, rowLimit));
     List<Variable> columns = sort.outputs();
-    ExternalSorter sorter =
-        new ExternalSorter(
-            runtime,
-            Expressions.getTypes(columns),
-            List.of(),
-            SortColumn.resolve(sort.keys(), columns),
-            rowLimit);
-    return sinks -> sorter.sort(input, sinks);
+    return new ExternalSorter(runtime, Expressions.getTypes(columns), SortColumn.resolve(sort.keys(), columns)).sortAll(input, rowOffset, rowLimit);
   }
 
-  private Producer compileLimit(PlanNode.Limit limit) {
+private Producer compileLimit(PlanNode.Limit limit) {
     long offset =
         evaluateRowCount(
             limit.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
@@ -158,7 +151,7 @@ final class PlanCompiler {
     long end = offset + Math.min(count, Long.MAX_VALUE - offset);
     Producer input =
         limit.input() instanceof PlanNode.Sort sort
-            ? compileMeasured(sort, compiler -> compiler.compileSort(sort, end))
+            ? compileMeasured(sort, compiler -> compiler.compileSort(sort, offset, end))
             : compile(limit.input());
     AtomicLong position = new AtomicLong();
     return sinks -> input.produce(() -> new LimitSink(position, offset, end, sinks.get()));

@@ -1,5 +1,6 @@
 package io.wharf.exec.sort;
 
+import io.wharf.vector.FlatBytesColumn;
 import io.wharf.type.Intervals;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.BytesColumn;
@@ -45,6 +46,29 @@ final class NormalizedKeys {
       return kind == TypeKind.UUID ? high ^ Long.MIN_VALUE : high;
     }
     return low ^ Long.MIN_VALUE;
+  }
+
+  /** Stores the word of {@code rows[i]}, XOR {@code inversion}, in {@code words[i]}, for i in [start, end). */
+  static void encodeWords(TypeKind kind, ColumnVector column, int wordIndex, long inversion, int[] rows, int start, int end, long[] words) {
+    if (column instanceof LongColumn longs) {
+      long[] values = longs.values();
+      for (int i = start; i < end; i++) {
+        words[i] = values[rows[i]] ^ inversion;
+      }
+    } else if (column instanceof DoubleColumn doubles) {
+      double[] values = doubles.values();
+      for (int i = start; i < end; i++) {
+        words[i] = Ordering.toOrderedKey(values[rows[i]]) ^ inversion;
+      }
+    } else if (column instanceof FlatBytesColumn(byte[] data, int[] starts, int[] ends, var _)) {
+      for (int i = start; i < end; i++) {
+        words[i] = encodeBytes(data, starts[rows[i]] + BYTES_PER_WORD * wordIndex, ends[rows[i]]) ^ inversion;
+      }
+    } else {
+      for (int i = start; i < end; i++) {
+        words[i] = encodeWord(kind, column, rows[i], wordIndex) ^ inversion;
+      }
+    }
   }
 
   /** Returns whether values whose word at {@code wordIndex} is {@code word} have another word. */

@@ -1,5 +1,6 @@
 package io.wharf.exec.sort;
 
+import io.wharf.vector.DoubleColumn;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
@@ -42,47 +43,57 @@ public final class RowComparator {
 
   /**
    * Lists in {@code rows} the rows of {@code batch} that precede the first row of {@code limit}.
+   *
+   * @param prefixes scratch space for one element per row
    */
-  int selectRowsBefore(Batch batch, Batch limit, int[] rows) {
+  int selectRowsBefore(Batch batch, Batch limit, long[] prefixes, int[] rows) {
     long limitPrefix = computePrefix(limit, 0);
-    int candidateCount = 0;
-    if (keys.length > 0
-        && batch.getColumn(keys[0].index()) instanceof LongColumn column
-        && column.nulls() == null) {
-      long[] values = column.values();
-      long inversion = keys[0].descending() ? -1 : 0;
-      for (int row = 0; row < batch.rowCount(); row++) {
-        if ((values[row] ^ inversion) <= limitPrefix) {
-          rows[candidateCount++] = row;
-        }
-      }
-    } else if (keys.length > 0
-        && keys[0].type().kind() == TypeKind.DECIMAL
-        && batch.getColumn(keys[0].index()) instanceof Int128Column(var high, var low, var nulls)
-        && nulls == null) {
-      long inversion = keys[0].descending() ? -1 : 0;
-      for (int row = 0; row < batch.rowCount(); row++) {
-        if ((saturate(high[row], low[row]) ^ inversion) <= limitPrefix) {
-          rows[candidateCount++] = row;
-        }
-      }
-    } else {
-      for (int row = 0; row < batch.rowCount(); row++) {
-        if (computePrefix(batch, row) <= limitPrefix) {
-          rows[candidateCount++] = row;
-        }
-      }
-    }
+    computePrefixes(batch, prefixes);
     int count = 0;
-    for (int i = 0; i < candidateCount; i++) {
-      if (compare(batch, rows[i], limit, 0) < 0) {
-        rows[count++] = rows[i];
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (prefixes[row] <= limitPrefix) {
+        rows[count++] = row;
       }
     }
-    return count;
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      if (prefixes[rows[i]] < limitPrefix || compare(batch, rows[i], limit, 0) < 0) {
+        rows[keptCount++] = rows[i];
+      }
+    }
+    return keptCount;
   }
 
-  /** Returns a number such that a row with a smaller one precedes a row with a greater one. */
+  /** Stores {@link #computePrefix} of each row in {@code prefixes}. */
+  public void computePrefixes(Batch batch, long[] prefixes) {
+    int rowCount = batch.rowCount();
+    ColumnVector column = keys.length == 0 ? null : batch.getColumn(keys[0].index());
+    if (column instanceof LongColumn longs) {
+      long[] values = longs.values();
+      long inversion = keys[0].descending() ? -1 : 0;
+      for (int row = 0; row < rowCount; row++) {
+        prefixes[row] = values[row] ^ inversion;
+      }
+    } else if (column instanceof DoubleColumn doubles) {
+      double[] values = doubles.values();
+      long inversion = keys[0].descending() ? -1 : 0;
+      for (int row = 0; row < rowCount; row++) {
+        prefixes[row] = Ordering.toOrderedKey(values[row]) ^ inversion;
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        prefixes[row] = computePrefix(batch, row);
+      }
+      return;
+    }
+    boolean[] nulls = column.nulls();
+    long nullPrefix = keys[0].nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      prefixes[row] = nulls[row] ? nullPrefix : prefixes[row];
+    }
+  }
+
+/** Returns a number such that a row with a smaller one precedes a row with a greater one. */
   public long computePrefix(Batch batch, int row) {
     if (keys.length == 0) {
       return 0;

@@ -1,5 +1,7 @@
 package io.wharf.exec.sort;
 
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.LongColumn;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
@@ -18,34 +20,45 @@ public final class RowSorter {
   private static final int MAX_INSERTION_SORT_ROWS = 24;
   private static final int MAX_RADIX_BITS = 11;
 
-  private final Batch batch;
+  /** From this many rows on, two digits are sorted at once, which leaves few rows tied. */
+  private static final int MIN_TWO_DIGIT_ROWS = 256;
+
   private final List<SortColumn> keys;
-  private final int[] rows;
-  private final long[] words;
-  private final int[] scratchRows;
-  private final long[] scratchWords;
   private final ArrayDeque<TiedRange> pendingRanges = new ArrayDeque<>();
+  private int[] rows = {};
+  private long[] words = {};
+  private int[] scratchRows = {};
+  private long[] scratchWords = {};
+  private int[] digitOffsets = {};
 
   private record TiedRange(int start, int end, int keyIndex, int wordIndex) {}
 
-  private RowSorter(Batch batch, List<SortColumn> keys) {
-    this.batch = batch;
+  /** Creates a sorter that reuses its arrays, and is not thread-safe. */
+  RowSorter(List<SortColumn> keys) {
     this.keys = keys;
-    rows = new int[batch.rowCount()];
-    Arrays.setAll(rows, row -> row);
-    words = new long[rows.length];
-    scratchRows = new int[rows.length];
-    scratchWords = new long[rows.length];
   }
 
   /** Returns the row indexes of {@code batch}, which may have any size, ordered by {@code keys}. */
   public static int[] sort(Batch batch, List<SortColumn> keys) {
-    RowSorter sorter = new RowSorter(batch, keys);
-    sorter.addRange(0, batch.rowCount(), 0, 0);
-    while (!sorter.pendingRanges.isEmpty()) {
-      sorter.sortRange(sorter.pendingRanges.pop());
+    return new RowSorter(keys).sortRows(batch);
+  }
+
+  /** Returns an array that starts with the ordered row indexes, valid until the next call. */
+  int[] sortRows(Batch batch) {
+    int rowCount = batch.rowCount();
+    if (rows.length < rowCount) {
+      rows = new int[Math.max(rowCount, rows.length + rows.length / 2)];
+      words = new long[rows.length];
+      scratchRows = new int[rows.length];
+      scratchWords = new long[rows.length];
+      digitOffsets = new int[Math.min(rows.length, 1 << MAX_RADIX_BITS)];
     }
-    return sorter.rows;
+    Arrays.setAll(rows, row -> row);
+    addRange(0, rowCount, 0, 0);
+    while (!pendingRanges.isEmpty()) {
+      sortRange(batch, pendingRanges.pop());
+    }
+    return rows;
   }
 
   private void addRange(int start, int end, int keyIndex, int wordIndex) {
@@ -54,7 +67,7 @@ public final class RowSorter {
     }
   }
 
-  private void sortRange(TiedRange range) {
+  private void sortRange(Batch batch, TiedRange range) {
     SortColumn key = keys.get(range.keyIndex());
     ColumnVector column = batch.getColumn(key.index());
     int start = range.start();
@@ -71,16 +84,13 @@ public final class RowSorter {
       }
     }
     long inversion = key.descending() ? -1 : 0;
-    TypeKind kind = key.type().kind();
-    for (int i = start; i < end; i++) {
-      words[i] = NormalizedKeys.encodeWord(kind, column, rows[i], range.wordIndex()) ^ inversion;
-    }
+    NormalizedKeys.encodeWords(key.type().kind(), column, range.wordIndex(), inversion, rows, start, end, words);
     sortWords(start, end);
+    if (range.keyIndex() == keys.size() - 1 && (column instanceof LongColumn || column instanceof DoubleColumn)) {
+      return;
+    }
     while (start < end) {
-      int tieEnd = start + 1;
-      while (tieEnd < end && words[tieEnd] == words[start]) {
-        tieEnd++;
-      }
+      int tieEnd = findTieEnd(words, start, end, 0, 0);
       if (NormalizedKeys.hasNextWord(column, words[start] ^ inversion, range.wordIndex())) {
         addRange(start, tieEnd, range.keyIndex(), range.wordIndex() + 1);
       } else {
@@ -90,7 +100,17 @@ public final class RowSorter {
     }
   }
 
-  /** Moves the NULL rows to one end, and returns the index at which the second part starts. */
+  /** Returns the end of the words from {@code start} on that have an equal {@code (word - minimum) >>> shift}. */
+  private static int findTieEnd(long[] words, int start, int end, long minimum, int shift) {
+    long digits = (words[start] - minimum) >>> shift;
+    int tieEnd = start + 1;
+    while (tieEnd < end && (words[tieEnd] - minimum) >>> shift == digits) {
+      tieEnd++;
+    }
+    return tieEnd;
+  }
+
+/** Moves the NULL rows to one end, and returns the index at which the second part starts. */
   private int partitionNulls(boolean[] nulls, boolean nullsFirst, int start, int end) {
     int boundary = start;
     int secondCount = 0;
@@ -107,46 +127,74 @@ public final class RowSorter {
   }
 
   private void sortWords(int start, int end) {
+    long[] values = words;
     int count = end - start;
     if (count <= MAX_INSERTION_SORT_ROWS) {
-      sortByInsertion(start, end);
+      sortByInsertion(values, rows, start, end);
       return;
     }
-    long minimum = words[start];
-    long maximum = minimum;
-    boolean sorted = true;
-    for (int i = start + 1; i < end; i++) {
-      sorted &= words[i] >= maximum;
-      minimum = Math.min(minimum, words[i]);
-      maximum = Math.max(maximum, words[i]);
-    }
-    if (sorted) {
+    if (isSorted(values, start, end)) {
       return;
     }
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int i = start; i < end; i++) {
+      minimum = Math.min(minimum, values[i]);
+      maximum = Math.max(maximum, values[i]);
+    }
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
     int radixBits = Math.min(MAX_RADIX_BITS, 31 - Integer.numberOfLeadingZeros(count));
-    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - radixBits);
-    int[] offsets = new int[(int) ((maximum - minimum) >>> shift) + 2];
-    for (int i = start; i < end; i++) {
-      offsets[(int) ((words[i] - minimum) >>> shift) + 1]++;
+    boolean hasTwoDigits = count >= MIN_TWO_DIGIT_ROWS && bitCount > radixBits;
+    int shift = Math.max(0, bitCount - (hasTwoDigits ? 2 * radixBits : radixBits));
+    int highBits = hasTwoDigits ? (bitCount - shift) / 2 : 0;
+    int lowBits = bitCount - shift - highBits;
+    distribute(values, rows, start, end, minimum, shift, lowBits, scratchWords, scratchRows);
+    if (hasTwoDigits) {
+      distribute(scratchWords, scratchRows, start, end, minimum, shift + lowBits, highBits, values, rows);
+    } else {
+      System.arraycopy(scratchWords, start, values, start, count);
+      System.arraycopy(scratchRows, start, rows, start, count);
     }
-    for (int digit = 1; digit < offsets.length; digit++) {
-      offsets[digit] += offsets[digit - 1];
-    }
-    for (int i = start; i < end; i++) {
-      int target = offsets[(int) ((words[i] - minimum) >>> shift)]++;
-      scratchWords[target] = words[i];
-      scratchRows[target] = rows[i];
-    }
-    System.arraycopy(scratchWords, 0, words, start, count);
-    System.arraycopy(scratchRows, 0, rows, start, count);
-    if (shift > 0) {
-      for (int digit = 0; digit < offsets.length - 1; digit++) {
-        sortWords(start + (digit == 0 ? 0 : offsets[digit - 1]), start + offsets[digit]);
+    for (int first = start; shift > 0 && first < end; ) {
+      int tieEnd = findTieEnd(values, first, end, minimum, shift);
+      if (tieEnd - first > 1) {
+        sortWords(first, tieEnd);
       }
+      first = tieEnd;
     }
   }
 
-  private void sortByInsertion(int start, int end) {
+  /** Copies [start, end) to the targets, stably sorted by {@code bitCount} bits of {@code word - minimum}. */
+  private void distribute(long[] sourceWords, int[] sourceRows, int start, int end, long minimum, int shift, int bitCount, long[] targetWords, int[] targetRows) {
+    int[] offsets = digitOffsets;
+    int mask = (1 << bitCount) - 1;
+    Arrays.fill(offsets, 0, mask + 1, 0);
+    for (int i = start; i < end; i++) {
+      offsets[(int) ((sourceWords[i] - minimum) >>> shift) & mask]++;
+    }
+    for (int digit = 0, offset = start; digit <= mask; digit++) {
+      int count = offsets[digit];
+      offsets[digit] = offset;
+      offset += count;
+    }
+    for (int i = start; i < end; i++) {
+      long word = sourceWords[i];
+      int target = offsets[(int) ((word - minimum) >>> shift) & mask]++;
+      targetWords[target] = word;
+      targetRows[target] = sourceRows[i];
+    }
+  }
+
+  private static boolean isSorted(long[] words, int start, int end) {
+    for (int i = start + 1; i < end; i++) {
+      if (words[i - 1] > words[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void sortByInsertion(long[] words, int[] rows, int start, int end) {
     for (int i = start + 1; i < end; i++) {
       long word = words[i];
       int row = rows[i];

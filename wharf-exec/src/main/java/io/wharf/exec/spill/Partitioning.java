@@ -20,27 +20,33 @@ public record Partitioning(int[] rows, int[] offsets) {
     return compute(hashes, rowCount, level, PARTITION_COUNT);
   }
 
-  /** The same with {@code partitionCount} partitions, at most 128. */
+  /** The same with {@code partitionCount} partitions. */
   public static Partitioning compute(long[] hashes, int rowCount, int level, int partitionCount) {
-    byte[] partitions = new byte[rowCount];
-    int[] offsets = new int[partitionCount + 1];
+    int[] partitions = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      int partition = Hashing.toBucket(Hashing.mix(hashes[row] + level), partitionCount);
-      partitions[row] = (byte) partition;
+      partitions[row] = Hashing.toBucket(Hashing.mix(hashes[row] + level), partitionCount);
+    }
+    return groupRows(partitions, partitionCount);
+  }
+
+  /** Groups the rows by {@code partitions}, which has the partition of each. The sort is stable. */
+  public static Partitioning groupRows(int[] partitions, int partitionCount) {
+    int[] offsets = new int[partitionCount + 1];
+    for (int partition : partitions) {
       offsets[partition + 1]++;
     }
     for (int partition = 0; partition < partitionCount; partition++) {
       offsets[partition + 1] += offsets[partition];
     }
     int[] nextIndexes = offsets.clone();
-    int[] rows = new int[rowCount];
-    for (int row = 0; row < rowCount; row++) {
+    int[] rows = new int[partitions.length];
+    for (int row = 0; row < rows.length; row++) {
       rows[nextIndexes[partitions[row]]++] = row;
     }
     return new Partitioning(rows, offsets);
   }
 
-  public int getStart(int partition) {
+public int getStart(int partition) {
     return offsets[partition];
   }
 

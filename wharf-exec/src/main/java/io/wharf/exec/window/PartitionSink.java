@@ -1,5 +1,6 @@
 package io.wharf.exec.window;
 
+import java.util.function.Consumer;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.TaskRuntime;
@@ -28,33 +29,42 @@ final class PartitionSink implements BatchSink {
   /** A smaller partition would need as much memory in {@link SlidingEvaluator}. */
   private static final int MIN_SPILLED_ROW_COUNT = 4 * Batch.MAX_ROWS;
 
+  private static final int MIN_PARALLEL_ROW_COUNT = 1 << 17;
+
+  private static final long MAX_REUSED_BYTES = 256 << 10;
+
   private final TaskRuntime runtime;
   private final PlanNode.Window node;
   private final MemoryBudget.Lease lease;
-  private final List<MemoryBudget.Lease> resultLeases;
+  private final MemoryBudget budget;
+  private final ChunkEmitter emitter;
+
+  /** Takes a large partition, which this sink then does not evaluate; null if it evaluates all. */
+  private final @Nullable Consumer<SpilledPartition> largePartitions;
+
   private final BatchSink downstream;
   private final List<Type> types;
   private final RowComparator partitionComparator;
-  private final Gatherer[] gatherers;
+  
 
   /** The rows of the current partition, or only its first if it is spilled. */
   private BatchBuilder buffer;
 
   private @Nullable SpilledPartition spilled;
+  private boolean isParallel;
 
   PartitionSink(
-      TaskRuntime runtime, PlanNode.Window node, MemoryBudget.Lease lease, BatchSink downstream) {
+      TaskRuntime runtime, PlanNode.Window node, MemoryBudget budget, @Nullable Consumer<SpilledPartition> largePartitions, BatchSink downstream) {
     this.runtime = runtime;
     this.node = node;
-    this.lease = lease;
-    resultLeases =
-        Stream.generate(runtime.createMemoryBudget("window")::createLease)
-            .limit(node.calls().size())
-            .toList();
-    this.downstream = downstream;
+    this.budget = budget;
+    this.largePartitions = largePartitions;
+    emitter = new ChunkEmitter(runtime, node, budget);
+    lease = emitter.rowLease;
+this.downstream = downstream;
     types = Expressions.getTypes(node.input().outputs());
     partitionComparator = new RowComparator(WindowChunk.resolvePartitioning(node));
-    gatherers = Gatherer.createArray(node.outputs().size());
+    
     buffer = new BatchBuilder(types);
   }
 
@@ -74,10 +84,14 @@ final class PartitionSink implements BatchSink {
       }
     }
     int lastRow = batch.rowCount() - 1;
-    int boundary = lastRow;
-    while (boundary > start
-        && partitionComparator.compare(batch, boundary - 1, batch, lastRow) == 0) {
-      boundary--;
+    int boundary = start;
+    for (int high = lastRow; boundary < high; ) {
+      int middle = (boundary + high) >>> 1;
+      if (partitionComparator.compare(batch, middle, batch, lastRow) == 0) {
+        high = middle;
+      } else {
+        boundary = middle + 1;
+      }
     }
     boolean continuesPartition = boundary == 0 && continuesPartition(batch, 0);
     buffer.appendRange(batch, start, boundary - start);
@@ -88,7 +102,7 @@ final class PartitionSink implements BatchSink {
     long bytes = WindowChunk.estimateBytes(buffer, node);
     if (buffer.getRowCount() < MIN_SPILLED_ROW_COUNT) {
       lease.resize(bytes);
-    } else if (!lease.tryResize(bytes)) {
+    } else if ((largePartitions != null && buffer.getRowCount() >= MIN_PARALLEL_ROW_COUNT) || !lease.tryResize(bytes)) {
       spillBuffer();
     }
     return true;
@@ -97,8 +111,7 @@ final class PartitionSink implements BatchSink {
   @Override
   public void finish() {
     emitRows();
-    lease.release();
-    resultLeases.forEach(MemoryBudget.Lease::release);
+    emitter.releaseMemory();
     downstream.finish();
   }
 
@@ -109,6 +122,8 @@ final class PartitionSink implements BatchSink {
 
   private void spillBuffer() {
     Batch rows = buffer.getView();
+    // Rows that filled the memory sooner leave no room for a chunk on each driver.
+    isParallel = rows.rowCount() >= MIN_PARALLEL_ROW_COUNT;
     spilled = new SpilledPartition(runtime, node.input().outputs());
     spilled.appendRange(rows, 0, rows.rowCount());
     buffer = new BatchBuilder(types);
@@ -121,39 +136,27 @@ final class PartitionSink implements BatchSink {
     if (rows.rowCount() == 0) {
       return true;
     }
-    buffer = new BatchBuilder(types);
     SpilledPartition partition = spilled;
-    if (partition == null) {
-      return emitChunk(new WindowChunk(rows, node), 0, rows.rowCount());
-    }
+    boolean needsInput = partition == null ? emitter.emitChunk(new WindowChunk(rows, node), 0, rows.rowCount(), downstream) : emitBlocks(partition);
     spilled = null;
-    partition.flush();
-    boolean needsMore = new SlidingEvaluator(node, partition, lease).evaluate(this::emitChunk);
-    partition.close();
-    return needsMore;
-  }
-
-  private boolean emitChunk(WindowChunk chunk, int start, int end) {
-    ColumnVector[] results = new ColumnVector[node.calls().size()];
-    Arrays.setAll(results, i -> evaluateCall(chunk, node.calls().get(i), resultLeases.get(i)));
-    Batch output = Batches.appendColumns(chunk.rows, results);
-    for (int first = start; first < end; first += Batch.MAX_ROWS) {
-      runtime.checkpoint();
-      int[] range = Buffers.createRange(first, Math.min(end, first + Batch.MAX_ROWS));
-      if (!BatchSplitter.emitSlices(
-          Batches.selectAscending(gatherers, output, range, range.length), downstream)) {
-        return false;
-      }
+    if (buffer.getRetainedBytes() > MAX_REUSED_BYTES) {
+      buffer = new BatchBuilder(types);
+    } else {
+      buffer.reset();
     }
-    return true;
+    return needsInput;
   }
 
-  private ColumnVector evaluateCall(
-      WindowChunk chunk, WindowCall call, MemoryBudget.Lease resultLease) {
-    return switch (call) {
-      case WindowCall.Builtin builtin -> BuiltinEvaluator.evaluate(chunk, builtin);
-      case WindowCall.Aggregated aggregated ->
-          new FrameAggregator(runtime, chunk, aggregated, resultLease).evaluate();
-    };
+  private boolean emitBlocks(SpilledPartition partition) {
+    partition.flush();
+    if (largePartitions != null && isParallel) {
+      largePartitions.accept(partition);
+      return true;
+    }
+    MemoryBudget.Lease stateLease = budget.createLease();
+    int next = new SlidingEvaluator(node, partition, stateLease).evaluate(0, partition.getBlockCount(), Integer.MAX_VALUE, emitter, downstream);
+    stateLease.release();
+    partition.close();
+    return next != SlidingEvaluator.STOPPED;
   }
 }

@@ -1,5 +1,6 @@
 package io.wharf.exec.window;
 
+import io.wharf.vector.BatchSink;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.sql.plan.AggregateCall;
@@ -22,24 +23,23 @@ import java.util.stream.Stream;
  * frame needs no margin, because it merges the states of the blocks outside the chunk.
  */
 final class SlidingEvaluator {
+  /** The result of {@link #evaluate} if the sink needs no more input. */
+  static final int STOPPED = -1;
+
   private static final int MIN_TARGET_BLOCK_COUNT = 4;
 
   private final PlanNode.Window node;
   private final SpilledPartition partition;
-  private final MemoryBudget.Lease lease;
+  
   private final Batch firstBlock;
   private final Map<AggregateCall, ColumnBuilder> prefixStates = new HashMap<>();
   private final Map<AggregateCall, ColumnBuilder> suffixStates = new HashMap<>();
 
-  /** Evaluates a chunk and passes on its rows [start, end). Returns false to stop. */
-  interface ChunkConsumer {
-    boolean accept(WindowChunk chunk, int start, int end);
-  }
-
-  SlidingEvaluator(PlanNode.Window node, SpilledPartition partition, MemoryBudget.Lease lease) {
+  /** {@code stateLease} covers the states of the blocks. */
+SlidingEvaluator(PlanNode.Window node, SpilledPartition partition, MemoryBudget.Lease stateLease) {
     this.node = node;
     this.partition = partition;
-    this.lease = lease;
+    
     firstBlock = partition.readBlock(0);
     for (WindowCall call : node.calls()) {
       if (call instanceof WindowCall.Aggregated(var aggregate, var frame)
@@ -52,18 +52,42 @@ final class SlidingEvaluator {
         }
       }
     }
+  stateLease.resize(
+        Stream.of(prefixStates, suffixStates)
+            .flatMap(states -> states.values().stream())
+            .mapToLong(ColumnBuilder::getRetainedBytes)
+            .sum());
   }
 
-  /** Returns false if {@code consumer} did. Throws 53200 if a margin exceeds the memory. */
-  boolean evaluate(ChunkConsumer consumer) {
+  /** Returns whether ranges of blocks can be evaluated independently, and usually with a narrow margin. */
+  static boolean isDivisible(PlanNode.Window node) {
+    return node.calls().stream().allMatch(call -> switch (call) {
+          case WindowCall.Aggregated aggregated -> FrameAggregator.mergesStates(aggregated.call());
+          case WindowCall.Builtin builtin ->
+              switch (builtin.function()) {
+                case ROW_NUMBER, NTILE, RANK, PERCENT_RANK, CUME_DIST, LAG, LEAD -> true;
+                case DENSE_RANK, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> false;
+              };
+        });
+  }
+
+  /**
+   * Evaluates blocks from {@code startBlock} until {@code endBlock}, or until one needs a margin of more than {@code
+   * maxMargin} blocks. Unless the window {@link #isDivisible}, {@code startBlock} is 0. Threads may call it concurrently.
+   * Throws 53200 if a margin exceeds the memory.
+   *
+   * @return the first block that was not evaluated, or {@link #STOPPED}
+   */
+  int evaluate(int startBlock, int endBlock, int maxMargin, ChunkEmitter emitter, BatchSink sink) {
     int blockCount = partition.getBlockCount();
     int margin = 1;
     long lastPeerIndex = 0;
-    for (int target = 0; target < blockCount; ) {
-      int targetEnd = Math.min(blockCount, target + Math.max(MIN_TARGET_BLOCK_COUNT, 2 * margin));
-      int first = Math.max(0, target - margin);
+    int target = startBlock;
+    while (target < endBlock && margin <= maxMargin) {
+      int targetEnd = Math.min(endBlock, target + Math.max(MIN_TARGET_BLOCK_COUNT, 2 * margin));
+int first = Math.max(0, target - margin);
       int last = Math.min(blockCount, targetEnd + margin);
-      WindowChunk chunk = new WindowChunk(readBlocks(first, last), node);
+      WindowChunk chunk = new WindowChunk(readBlocks(first, last, emitter.rowLease), node);
       int start = (target - first) * Batch.MAX_ROWS;
       int end = Math.min(chunk.rows.rowCount(), (targetEnd - first) * Batch.MAX_ROWS);
       IntPredicate isExact =
@@ -85,13 +109,14 @@ final class SlidingEvaluator {
               partition.getRowCount(),
               firstBlock,
               call -> collectStates(call, first, blockCount - last)));
-      if (!consumer.accept(chunk, start, end)) {
-        return false;
+      if (!emitter.emitChunk(chunk, start, end, sink)) {
+ return STOPPED;
       }
       lastPeerIndex = precedingPeerCount + peerOfRow[end - 1];
       target = targetEnd;
-    }
-    return true;
+ }
+ emitter.releaseMemory();
+ return target;
   }
 
   /** Without an ordering, all rows are peers of the current row. */
@@ -103,16 +128,11 @@ final class SlidingEvaluator {
             && node.ordering().isEmpty());
   }
 
-  private Batch readBlocks(int first, int last) {
-    long stateBytes =
-        Stream.of(prefixStates, suffixStates)
-            .flatMap(states -> states.values().stream())
-            .mapToLong(ColumnBuilder::getRetainedBytes)
-            .sum();
-    BatchBuilder rows = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
+  private Batch readBlocks(int first, int last, MemoryBudget.Lease lease) {
+BatchBuilder rows = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
     for (int index = first; index < last; index++) {
       rows.append(partition.readBlock(index));
-      lease.resize(stateBytes + WindowChunk.estimateBytes(rows, node));
+      lease.resize(WindowChunk.estimateBytes(rows, node));
     }
     return rows.getView();
   }

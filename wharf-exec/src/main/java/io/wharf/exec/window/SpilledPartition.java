@@ -16,7 +16,10 @@ import io.wharf.vector.ColumnBuilder;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The sorted rows of one partition on disk, in blocks of {@link Batch#MAX_ROWS} but the last. */
+/**
+ * The sorted rows of one partition on disk, in blocks of {@link Batch#MAX_ROWS} but the last. After
+ * the last flush, threads may read it concurrently.
+ */
 final class SpilledPartition {
   private final TaskRuntime runtime;
   private final List<Variable> columns;

@@ -1,5 +1,9 @@
 package io.wharf.exec.window;
 
+import io.wharf.exec.morsel.MorselSource;
+import io.wharf.vector.BatchSource;
+import io.wharf.exec.pipeline.LazySink;
+import java.util.concurrent.atomic.AtomicReference;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.Producer;
@@ -30,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** Executes a Window node: sorts its input, and numbers or evaluates the rows of each partition. */
 public final class WindowOperator implements Producer {
 
+  private static final int BLOCKS_PER_MORSEL = 32;
+  private static final int MAX_PARALLEL_MARGIN = 2;
+
   private final TaskRuntime runtime;
   private final PlanNode.Window node;
   private final Producer input;
@@ -56,21 +63,72 @@ public final class WindowOperator implements Producer {
             .toList();
     boolean numbersRows = node.calls().stream().allMatch(WindowOperator::isRowNumber);
     AtomicLong rowCount = new AtomicLong();
+    AtomicReference<@Nullable SpilledPartition> largePartition = new AtomicReference<>();
+    boolean isDivisible = partitioning.isEmpty() && SlidingEvaluator.isDivisible(node);
     Supplier<BatchSink> windowSinks =
         () ->
             numbersRows
                 ? new RowNumberSink(
                     partitioning.isEmpty() ? rowCount : new AtomicLong(), sinks.get())
-                : new PartitionSink(runtime, node, budget.createLease(), sinks.get());
+                : new PartitionSink(runtime, node, budget, isDivisible ? largePartition::set : null, new LazySink(sinks));
     if (numbersRows && keys.isEmpty()) {
       return input.produce(windowSinks);
     }
-    return new ExternalSorter(
-            runtime, Expressions.getTypes(columns), partitioning, keys, Long.MAX_VALUE)
-        .sort(input, windowSinks);
+    ExternalSorter sorter = new ExternalSorter(runtime, Expressions.getTypes(columns), keys);
+    return (partitioning.isEmpty() ? sorter.sortAll(input, 0, Long.MAX_VALUE) : sorter.sortBuckets(input, partitioning))
+        .produce(windowSinks)
+        .thenCompose(_ -> {
+              SpilledPartition partition = largePartition.get();
+              return partition == null ? TaskRuntime.complete() : evaluateInParallel(partition, budget, sinks);
+            });
   }
 
-  private static boolean isRowNumber(WindowCall call) {
+  /**
+   * Evaluates ranges of blocks on all drivers. One driver then takes those that need a wide margin,
+   * so that only one copy of it is in memory.
+   */
+  private CompletableFuture<Void> evaluateInParallel(SpilledPartition partition, MemoryBudget budget, Supplier<BatchSink> sinks) {
+    SlidingEvaluator evaluator = new SlidingEvaluator(node, partition, budget.createLease());
+    int blockCount = partition.getBlockCount();
+    boolean[] isPending = new boolean[blockCount];
+    Supplier<BatchSource.Reader> narrowReaders =
+        () -> {
+          ChunkEmitter emitter = new ChunkEmitter(runtime, node, budget);
+          return (morsel, sink) -> {
+            int start = morsel * BLOCKS_PER_MORSEL;
+            int end = Math.min(blockCount, start + BLOCKS_PER_MORSEL);
+            int next = evaluator.evaluate(start, end, MAX_PARALLEL_MARGIN, emitter, sink);
+            if (next != SlidingEvaluator.STOPPED) {
+              Arrays.fill(isPending, next, end, true);
+            }
+            return next != SlidingEvaluator.STOPPED;
+          };
+        };
+    BatchSource.Reader wideReader =
+        (_, sink) -> {
+          ChunkEmitter emitter = new ChunkEmitter(runtime, node, budget);
+          for (int start = 0, end = 0; start < blockCount; start = ++end) {
+            while (end < blockCount && isPending[end]) {
+              end++;
+            }
+            if (start < end && evaluator.evaluate(start, end, Integer.MAX_VALUE, emitter, sink) == SlidingEvaluator.STOPPED) {
+              return false;
+            }
+          }
+          return true;
+        };
+    return Producer.concatenate(
+            List.of(
+                outputs -> runtime.run(new MorselSource(Math.ceilDiv(blockCount, BLOCKS_PER_MORSEL), narrowReaders), outputs),
+                outputs -> runtime.run(new MorselSource(1, () -> wideReader), outputs)))
+        .produce(sinks)
+        .thenRun(() -> {
+           partition.close();
+           budget.close();
+        });
+  }
+
+private static boolean isRowNumber(WindowCall call) {
     return call instanceof WindowCall.Builtin builtin
         && builtin.function() == WindowFunction.ROW_NUMBER;
   }

@@ -56,13 +56,15 @@ class SortTest extends OperatorTestBase {
   }
 
   @Test
-  void mergesSpilledRunsInSeveralPasses() {
+  void sortsSpilledRuns() {
     checkRandomSort(100_000, Long.MAX_VALUE, 1, 64 << 10);
-    assertThat(fixture.getSpillFileCount()).isOne();
+    checkRandomSort(100_000, 100, 60_000, 64 << 10);
+    checkRandomSort(300_000, Long.MAX_VALUE, 1, 16 << 20);
+    assertThat(fixture.getSpillFileCount()).isPositive();
   }
 
   @Test
-  void mergesResidentRunsByRange() {
+  void sortsResidentRunsByRange() {
     checkRandomSort(150_000, Long.MAX_VALUE, 1, PlanFixture.AMPLE_BYTES);
     checkRandomSort(150_000, 100, 90_000, PlanFixture.AMPLE_BYTES);
     assertThat(fixture.getSpillFileCount()).isZero();

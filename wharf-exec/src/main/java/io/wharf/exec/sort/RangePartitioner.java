@@ -1,0 +1,149 @@
+package io.wharf.exec.sort;
+
+import io.wharf.type.Type;
+import io.wharf.vector.Hashing;
+import java.util.List;
+import io.wharf.vector.Batch;
+import java.util.concurrent.CompletableFuture;
+import io.wharf.exec.pipeline.Batches;
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.exec.pipeline.TaskRuntime;
+/**
+ * Divides unsorted runs into key ranges of similar sizes, by splitters from a sample. Immutable.
+ *
+ * <p>Invariant: rows are ordered by key, then run, then position, so equal keys cannot enlarge a
+ * range.
+ */
+final class RangePartitioner implements RunPartitioner {
+  private static final long MAX_SAMPLE_BYTES = 8 << 20;
+  private static final int SAMPLES_PER_RANGE = 16;
+
+  private final RowComparator comparator;
+  private final int rangeCount;
+  private final int[] keyIndexes;
+
+  /** The keys of the first row of each range but the first. */
+  private final Batch splitters;
+
+  /** For each splitter, its run in the high half and its row in the low half. */
+  private final long[] splitterPositions;
+
+  /** Padded with the greatest value to a power of two. */
+  private final long[] splitterPrefixes;
+
+  private RangePartitioner(Batch sample, long[] positions, List<SortColumn> keys, int maxRangeCount) {
+    rangeCount = Math.min(maxRangeCount, positions.length);
+    keyIndexes = keys.stream().mapToInt(SortColumn::index).toArray();
+    List<SortColumn> sampleKeys = new ArrayList<>();
+    for (SortColumn key : keys) {
+      sampleKeys.add(new SortColumn(sampleKeys.size(), key.type(), key.descending(), key.nullsFirst()));
+    }
+    comparator = new RowComparator(sampleKeys);
+    int[] order = RowSorter.sort(sample, sampleKeys);
+    int[] rows = new int[rangeCount - 1];
+    Arrays.setAll(rows, i -> order[(int) ((i + 1L) * order.length / rangeCount)]);
+    splitters = Batches.gather(sample, rows, 0, rows.length);
+    splitterPositions = Arrays.stream(rows).mapToLong(row -> positions[row]).toArray();
+    splitterPrefixes = new long[2 * Integer.highestOneBit(rangeCount - 1)];
+    Arrays.fill(splitterPrefixes, Long.MAX_VALUE);
+    comparator.computePrefixes(splitters, splitterPrefixes);
+  }
+
+  /**
+   * Samples {@code runs}, which have at least two rows, in parallel. The result has from two to {@code
+   * maxRangeCount} ranges, none of which is empty.
+   */
+  static CompletableFuture<RangePartitioner> create(TaskRuntime runtime, UnsortedRun[] runs, List<SortColumn> keys, int maxRangeCount) {
+    long rowCount = Arrays.stream(runs).mapToLong(UnsortedRun::rowCount).sum();
+    long byteCount = Arrays.stream(runs).mapToLong(UnsortedRun::byteCount).sum();
+    long stride = Math.clamp(Math.max(rowCount / maxRangeCount / SAMPLES_PER_RANGE, byteCount / MAX_SAMPLE_BYTES), 1, rowCount / 2);
+    long[] positions = new long[(int) (rowCount / stride)];
+    int[] rows = new int[positions.length];
+    int[] offsets = new int[runs.length + 1];
+    long firstIndex = 0;
+    for (int run = 0, i = 0; run < runs.length; firstIndex += runs[run++].rowCount()) {
+      for (; i < rows.length && getSampleIndex(i, stride) - firstIndex < runs[run].rowCount(); i++) {
+        rows[i] = (int) (getSampleIndex(i, stride) - firstIndex);
+        positions[i] = toPosition(run, rows[i]);
+      }
+      offsets[run + 1] = i;
+    }
+    List<Type> keyTypes = keys.stream().map(SortColumn::type).toList();
+    int[] keyIndexes = keys.stream().mapToInt(SortColumn::index).toArray();
+    BatchBuilder[] samples = new BatchBuilder[runs.length];
+    return runtime
+        .runForEach(runs.length, run -> {
+              samples[run] = new BatchBuilder(keyTypes);
+              if (offsets[run] < offsets[run + 1]) {
+                samples[run].appendSelected(runs[run].rows().get().selectColumns(keyIndexes), rows, offsets[run], offsets[run + 1] - offsets[run]);
+              }
+            })
+        .thenApply(_ -> {
+              BatchBuilder sample = new BatchBuilder(keyTypes);
+              Arrays.stream(samples).forEach(part -> sample.append(part.getView()));
+              return new RangePartitioner(sample.getView(), positions, keys, maxRangeCount);
+            });
+  }
+
+  /** The jitter keeps periodic input from biasing the sample. */
+  private static long getSampleIndex(int sampleNumber, long stride) {
+    return sampleNumber * stride + Math.floorMod(Hashing.mix(sampleNumber), stride);
+  }
+
+  @Override
+  public Partitioning partitionRun(Batch run, int runIndex) {
+    Batch rows = run.selectColumns(keyIndexes);
+    long[] prefixes = new long[rows.rowCount()];
+    comparator.computePrefixes(rows, prefixes);
+    long[] bounds = splitterPrefixes;
+    int[] ranges = new int[prefixes.length];
+    for (int step = bounds.length / 2; step > 0; step /= 2) {
+      advanceRanges(bounds, step, prefixes, ranges);
+    }
+    for (int row = 0; row < ranges.length; row++) {
+      if (bounds[ranges[row]] == prefixes[row]) {
+        ranges[row] = searchTiedSplitters(rows, row, toPosition(runIndex, row), ranges[row]);
+      }
+    }
+    return Partitioning.groupRows(ranges, rangeCount);
+  }
+
+/** Takes one step of each row's binary search, without a branch. */
+  private static void advanceRanges(long[] bounds, int step, long[] prefixes, int[] ranges) {
+    for (int row = 0; row < ranges.length; row++) {
+      long bound = bounds[ranges[row] + step - 1];
+      long difference = bound - prefixes[row];
+      long lessThanMask = (difference ^ ((bound ^ prefixes[row]) & (difference ^ bound))) >> 63;
+      ranges[row] += step & (int) lessThanMask;
+    }
+  }
+
+  /** Returns the range of a row whose prefix equals that of the splitter {@code firstTied}. */
+  private int searchTiedSplitters(Batch rows, int row, long position, int firstTied) {
+    int low = firstTied;
+    int high = rangeCount - 1;
+    if (low < high && splitterPrefixes[low + 1] != splitterPrefixes[low]) {
+      high = low + 1;
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order =
+          splitterPrefixes[middle] == splitterPrefixes[firstTied]
+              ? comparator.compare(splitters, middle, rows, row)
+              : 1;
+      if (order < 0 || (order == 0 && splitterPositions[middle] <= position)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static long toPosition(int runIndex, int row) {
+    return (long) runIndex << Integer.SIZE | row;
+  }
+}

@@ -67,16 +67,33 @@ public final class ByteRanges {
   }
 
   public boolean isEqual(int row, ByteRanges other, int otherRow) {
-    return Arrays.equals(
-        data,
-        getStart(row),
-        getEnd(row),
-        other.data,
-        other.getStart(otherRow),
-        other.getEnd(otherRow));
+    int start = getStart(row);
+    int otherStart = other.getStart(otherRow);
+    int length = getEnd(row) - start;
+    return length == other.getEnd(otherRow) - otherStart
+        && areEqual(data, start, other.data, otherStart, length);
   }
 
-  /**
+  /** Compares a short value as one or three words, which may overlap. */
+  private static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+    if (length >= Long.BYTES && length <= SHORT_LENGTH) {
+      int last = length - Long.BYTES;
+      return ((readWord(left, leftStart) ^ readWord(right, rightStart))
+              | (readWord(left, leftStart + last / 2) ^ readWord(right, rightStart + last / 2))
+              | (readWord(left, leftStart + last) ^ readWord(right, rightStart + last)))
+          == 0;
+    }
+    if (length < Long.BYTES && leftStart <= left.length - Long.BYTES && rightStart <= right.length - Long.BYTES) {
+      return ((readWord(left, leftStart) ^ readWord(right, rightStart)) & ((1L << (Byte.SIZE * length)) - 1)) == 0;
+    }
+    return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+  }
+
+  private static long readWord(byte[] data, int index) {
+    return (long) LONG_VIEW.get(data, index);
+  }
+
+/**
    * Copies a row to {@code target[offset]}, and returns its end there. Later bytes may be
    * overwritten.
    */

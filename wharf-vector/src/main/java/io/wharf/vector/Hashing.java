@@ -1,5 +1,6 @@
 package io.wharf.vector;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -69,22 +70,50 @@ public final class Hashing {
   }
 
   private static void combineColumn(Type type, ColumnVector column, int rowCount, long[] hashes) {
-    if (column instanceof LongColumn longs && column.nulls() == null) {
-      long[] values = longs.values();
-      for (int row = 0; row < rowCount; row++) {
-        hashes[row] = mix(hashes[row] * GOLDEN_RATIO + values[row]);
+    boolean[] nulls = column.nulls();
+    switch (column) {
+      case LongColumn longs when nulls == null -> combineWords(longs.values(), rowCount, hashes);
+      case LongColumn longs -> {
+        long[] values = longs.values();
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] = combine(hashes[row], nulls, row, values[row]);
+        }
       }
-      return;
+      case DictionaryColumn encoded when encoded.dictionary().getSize() <= rowCount / 2 -> combineCodes(encoded, rowCount, hashes);
+      case BytesColumn bytes -> combineBytes(bytes, rowCount, hashes);
+      case Int128Column(long[] highs, long[] lows, var _) when type.kind() != TypeKind.INTERVAL -> {
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] = combine(hashes[row], nulls, row, mix(highs[row]) + lows[row]);
+        }
+      }
+      case Int128Column _, DoubleColumn _ -> {
+ for (int row = 0; row < rowCount; row++) {
+ hashes[row] = combine(hashes[row], nulls, row, column.isNull(row) ? 0 : reduceValue(type, column, row));
+        }
+      }
     }
-    if (column instanceof BytesColumn bytes) {
-      combineBytes(bytes, rowCount, hashes);
-      return;
-    }
+  }
+
+  private static long combine(long hash, boolean @Nullable [] nulls, int row, long value) {
+    return mix(hash * GOLDEN_RATIO + (nulls != null && nulls[row] ? NULL_HASH : value));
+  }
+
+  private static void combineWords(long[] values, int rowCount, long[] hashes) {
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] =
-          mix(
-              hashes[row] * GOLDEN_RATIO
-                  + (column.isNull(row) ? NULL_HASH : reduceValue(type, column, row)));
+      hashes[row] = mix(hashes[row] * GOLDEN_RATIO + values[row]);
+    }
+  }
+
+  private static void combineCodes(DictionaryColumn column, int rowCount, long[] hashes) {
+    int[] offsets = column.dictionary().getOffsets();
+    long[] entryHashes = new long[column.dictionary().getSize()];
+    for (int code = 0; code < entryHashes.length; code++) {
+      entryHashes[code] = hashBytes(column.data(), offsets[code], offsets[code + 1]);
+    }
+    int[] codes = column.codes();
+    boolean[] nulls = column.nulls();
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = combine(hashes[row], nulls, row, entryHashes[codes[row]]);
     }
   }
 
@@ -92,14 +121,11 @@ public final class Hashing {
     ByteRanges ranges = new ByteRanges(column);
     boolean[] nulls = column.nulls();
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] =
-          mix(
-              hashes[row] * GOLDEN_RATIO
-                  + (nulls != null && nulls[row] ? NULL_HASH : ranges.hashRow(row)));
+      hashes[row] = combine(hashes[row], nulls, row, ranges.hashRow(row));
     }
   }
 
-  /** Reduces a non-null value to 64 bits. Key indexes store the result, so it never changes. */
+/** Reduces a non-null value to 64 bits. Key indexes store the result, so it never changes. */
   public static long reduceValue(Type type, ColumnVector column, int row) {
     if (column instanceof BytesColumn bytes) {
       return hashBytes(bytes.data(), bytes.getStart(row), bytes.getEnd(row));

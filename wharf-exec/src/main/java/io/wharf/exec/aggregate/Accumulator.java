@@ -28,6 +28,13 @@ public interface Accumulator {
 
   void appendResult(int group, ColumnBuilder output);
 
+  /** Appends the states of {@code groups[start, end)}. */
+  default void appendStates(int[] groups, int start, int end, ColumnBuilder output) {
+    for (int i = start; i < end; i++) {
+      appendState(groups[i], output);
+    }
+  }
+
   /** Appends the results of {@code groups[start, end)}. */
   default void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
     for (int i = start; i < end; i++) {

@@ -30,6 +30,11 @@ abstract class AggregatingSink implements BatchSink {
   /** Disposes of the final groups of this sink, which are merged with no other's. */
   abstract void finishAlone();
 
+  /** Returns false if this sink holds input that its aggregator lacks, and a merge would lose. */
+  boolean hasOnlyGroups() {
+    return true;
+  }
+
   /** Called when another sink has merged this sink's groups into its own. */
   void finishMerged() {
     lease.release();
@@ -37,7 +42,7 @@ abstract class AggregatingSink implements BatchSink {
 
   @Override
   public final void finish() {
-    while (aggregator.getGroupCount() <= MAX_MERGED_GROUP_COUNT
+    while (hasOnlyGroups() && aggregator.getGroupCount() <= MAX_MERGED_GROUP_COUNT
         && aggregator.getRetainedBytes() <= MAX_MERGED_BYTES
         && lease.tryResize(aggregator.getRetainedBytes())) {
       if (mergeSlot.compareAndSet(null, this)) {

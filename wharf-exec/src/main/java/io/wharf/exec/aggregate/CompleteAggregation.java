@@ -1,5 +1,6 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.Producer;
@@ -34,6 +35,9 @@ public final class CompleteAggregation implements Producer {
 
   /** Input is deferred beyond this many groups, or a quarter of them if rows are hardly reduced. */
   private static final int MAX_DRIVER_GROUP_COUNT = 1 << 17;
+
+  /** The same for groups that keep their values, which are expensive to merge. */
+  private static final int MAX_DRIVER_LARGE_GROUP_COUNT = 32;
 
   private static final double MIN_REDUCTION = 1.3;
 
@@ -249,7 +253,7 @@ public final class CompleteAggregation implements Producer {
   private final class CollectingSink extends AggregatingSink {
     private long aggregatedRowCount;
 
-    /** Null until input is deferred. The aggregator is then too large for a pairwise merge. */
+    /** Null until input is deferred.  */
     private @Nullable PartitionedInput deferred;
 
     CollectingSink(AtomicReference<@Nullable AggregatingSink> mergeSlot) {
@@ -278,24 +282,16 @@ public final class CompleteAggregation implements Producer {
     }
 
     @Override
-    void finishMerged() {
-      if (deferred != null) {
-        throw new IllegalStateException(
-            "a pairwise merge would lose " + deferred.getRowCount() + " deferred rows");
-      }
-      super.finishMerged();
+    boolean hasOnlyGroups() {
+      return deferred == null;
     }
 
-    /**
-     * Must be false up to {@link #MAX_MERGED_GROUP_COUNT}: a pairwise merge ignores deferred rows.
-     */
     private boolean hasManyGroups() {
       int groupCount = aggregator.getGroupCount();
-      if (node.calls().stream().anyMatch(call -> !call.ordering().isEmpty())) {
-        // Such a call keeps its rows, and merging encodes those of each group separately.
-        return groupCount > MAX_MERGED_GROUP_COUNT;
+      if (node.step() == PlanNode.Step.SINGLE && node.calls().stream().anyMatch(AggregateCall::keepsValues)) {
+        return groupCount > MAX_DRIVER_LARGE_GROUP_COUNT && aggregatedRowCount >= Batch.MAX_ROWS;
       }
-      if (aggregatedRowCount >= MIN_REDUCTION * groupCount) {
+if (aggregatedRowCount >= MIN_REDUCTION * groupCount) {
         return groupCount > MAX_DRIVER_GROUP_COUNT;
       }
       // The PARTIAL step has already reduced what it could.
@@ -401,7 +397,8 @@ public final class CompleteAggregation implements Producer {
 
     /** A recycled aggregator keeps its size, which a small memory limit may refuse again. */
     private void clearAggregator() {
-      replaceAggregator(hasSpilled ? new GroupedAggregator(node) : aggregator.recycle());
+      boolean hasRoom = !hasSpilled && lease.tryResize(2 * aggregator.getRetainedBytes());
+      replaceAggregator(hasRoom ? aggregator.recycle() : new GroupedAggregator(node));
     }
 
     private void replaceAggregator(GroupedAggregator empty) {

@@ -61,7 +61,17 @@ final class CountAccumulator implements InvertibleAccumulator {
   }
 
   @Override
-  public boolean tryClear() {
+  public void appendStates(int[] groups, int start, int end, ColumnBuilder output) {
+    appendResults(groups, start, end, output);
+  }
+
+  @Override
+  public void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
+output.appendSelected(new LongColumn(counts, null, Long.MIN_VALUE, Long.MAX_VALUE), groups, start, end - start);
+  }
+
+@Override
+ public boolean tryClear() {
     Arrays.fill(counts, 0);
     return true;
   }

@@ -1,5 +1,6 @@
 package io.wharf.exec.aggregate;
 
+import java.util.Arrays;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
@@ -69,7 +70,14 @@ final class DoubleSumAccumulator implements Accumulator {
   }
 
   @Override
-  public long getRetainedBytes() {
+  public boolean tryClear() {
+    Arrays.fill(sums, 0);
+    Arrays.fill(counts, 0);
+    return true;
+  }
+
+  @Override
+ public long getRetainedBytes() {
     return 16L * sums.length;
   }
 

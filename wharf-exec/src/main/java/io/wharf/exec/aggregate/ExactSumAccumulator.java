@@ -41,12 +41,16 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
 
   @Override
   public void addInput(GroupIds groups, Batch arguments) {
-    int rowCount = groups.getRowCount();
-    if (!(arguments.getColumn(0) instanceof LongColumn column)) {
+    if (arguments.getColumn(0) instanceof LongColumn column) {
+      addNarrowValues(groups, column);
+    } else {
       addWideValues(groups, (Int128Column) arguments.getColumn(0));
-      return;
     }
-    long[] values = column.values();
+  }
+
+  private void addNarrowValues(GroupIds groups, LongColumn column) {
+    int rowCount = groups.getRowCount();
+long[] values = column.values();
     if (groups.isConstant() && hasNarrowSum(column, rowCount)) {
       add(groups.getConstantGroup(), sum(values, rowCount), rowCount);
     } else if (groups.hasFewSlots() && hasNarrowSum(column, rowCount)) {
@@ -59,10 +63,25 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
       }
     } else {
       int[] ids = groups.getIds();
-      for (int row = 0; row < rowCount; row++) {
+      for (int row = addUntilOverflow(words, ids, values, 0, rowCount); row < rowCount; row = addUntilOverflow(words, ids, values, row + 1, rowCount)) {
         add(ids[row], values[row], 1);
       }
     }
+  }
+
+  /** Returns the first row from {@code start} on that would overflow a low word, or {@code end}. */
+  private static int addUntilOverflow(long[] words, int[] ids, long[] values, int start, int end) {
+    for (int row = start; row < end; row++) {
+      int offset = WIDTH * ids[row];
+      long previous = words[offset + LOW];
+      long sum = previous + values[row];
+      if (((previous ^ sum) & (values[row] ^ sum)) < 0) {
+        return row;
+      }
+      words[offset + LOW] = sum;
+      words[offset + COUNT]++;
+    }
+    return end;
   }
 
   @Override
@@ -118,21 +137,41 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
     Accumulators.appendExactResult(result, resultType, output);
   }
 
-  /** A sum of 64 bits is within the precision of every result type. */
   @Override
-  public void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
-    boolean isDecimalSum = !average && resultType.kind() == TypeKind.DECIMAL;
-    for (int i = start; i < end; i++) {
-      int offset = WIDTH * groups[i];
-      if (isDecimalSum && words[offset + HIGH] == 0 && words[offset + COUNT] != 0) {
-        output.appendInt128(words[offset + LOW] >> 63, words[offset + LOW]);
-      } else {
-        appendResult(groups[i], output);
-      }
+  public void appendStates(int[] groups, int start, int end, ColumnBuilder output) {
+    if (average || !tryAppendNarrowSums(groups, start, end, output)) {
+      InvertibleAccumulator.super.appendStates(groups, start, end, output);
     }
   }
 
   @Override
+  public void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
+    if (average || resultType.kind() != TypeKind.DECIMAL || !tryAppendNarrowSums(groups, start, end, output)) {
+      InvertibleAccumulator.super.appendResults(groups, start, end, output);
+    }
+  }
+
+  /**
+   * Appends the sums as decimals, or nothing and returns false if one is NULL or exceeds 64 bits. Such sums
+   * are within the precision of every result type.
+   */
+  private boolean tryAppendNarrowSums(int[] groups, int start, int end, ColumnBuilder output) {
+    long[] lows = new long[end - start];
+    long[] highs = new long[lows.length];
+    long[] sums = words;
+    for (int i = 0; i < lows.length; i++) {
+      int offset = WIDTH * groups[start + i];
+      if (sums[offset + HIGH] != 0 || sums[offset + COUNT] == 0) {
+        return false;
+      }
+      lows[i] = sums[offset + LOW];
+      highs[i] = lows[i] >> 63;
+    }
+    output.appendRange(new Int128Column(highs, lows, null), 0, lows.length);
+    return true;
+  }
+
+@Override
   public boolean tryClear() {
     Arrays.fill(words, 0);
     return true;
@@ -169,6 +208,14 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
     long[] highs = column.high();
     long[] lows = column.low();
     int rowCount = groups.getRowCount();
+    long excessBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      excessBits |= highs[row] ^ (lows[row] >> 63);
+    }
+    if (excessBits == 0) {
+      addNarrowValues(groups, new LongColumn(lows, null, Long.MIN_VALUE, Long.MAX_VALUE));
+      return;
+    }
     if (groups.isConstant() && tryAddAll(groups.getConstantGroup(), highs, lows, rowCount)) {
       return;
     }

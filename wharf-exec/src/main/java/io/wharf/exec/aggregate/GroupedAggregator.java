@@ -24,7 +24,7 @@ import java.util.List;
  * read it concurrently, each through its own {@link Output}.
  */
 public final class GroupedAggregator {
-  private static final long MAX_RECYCLED_BYTES = 1 << 20;
+  private static final long MAX_RECYCLED_BYTES = 8 << 20;
 
   private final PlanNode.Aggregate node;
   private final List<Type> keyTypes;
@@ -94,31 +94,12 @@ public final class GroupedAggregator {
     return this;
   }
 
-  /**
-   * Estimates the distinct keys of the whole input from those that the last batch had once and
-   * twice (the bias-corrected Chao1 estimator).
-   */
-  long estimateGroupCountFromLastRows() {
-    GroupIds groups = table.getLastGroups();
-    int groupCount = getGroupCount();
-    if (groupCount < groups.getRowCount() / 2) {
-      return groupCount;
-    }
-    int[] ids = groups.getIds();
-    int[] rowCounts = new int[groupCount];
-    for (int row = 0; row < groups.getRowCount(); row++) {
-      rowCounts[ids[row]]++;
-    }
-    long singleCount = 0;
-    long doubleCount = 0;
-    for (int rowCount : rowCounts) {
-      singleCount += rowCount == 1 ? 1 : 0;
-      doubleCount += rowCount == 2 ? 1 : 0;
-    }
-    return groupCount + singleCount * (singleCount - 1) / (2 * (doubleCount + 1));
+  /** Returns the group of each row of the last batch. */
+  GroupIds getLastGroups() {
+    return table.getLastGroups();
   }
 
-  /** Returns how many rows of the last batch went to the first {@code groupCount} groups. */
+/** Returns how many rows of the last batch went to the first {@code groupCount} groups. */
   int countLastRowsInFirstGroups(int groupCount) {
     GroupIds groups = table.getLastGroups();
     int[] ids = groups.getIds();
@@ -244,10 +225,8 @@ public final class GroupedAggregator {
         Accumulator accumulator, int[] groups, int offset, int count, ColumnBuilder column) {
       if (results) {
         accumulator.appendResults(groups, offset, offset + count, column);
-        return;
-      }
-      for (int i = offset; i < offset + count; i++) {
-        accumulator.appendState(groups[i], column);
+        } else {
+        accumulator.appendStates(groups, offset, offset + count, column);
       }
     }
   }

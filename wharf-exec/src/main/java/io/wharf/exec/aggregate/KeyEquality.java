@@ -1,5 +1,8 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.vector.Int128Column;
+import org.jspecify.annotations.Nullable;
+import io.wharf.vector.DoubleColumn;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
@@ -12,6 +15,8 @@ import java.util.List;
 
 /** Compares keys as GROUP BY does: NULL equals NULL, NaN equals NaN and the zeros are equal. */
 public final class KeyEquality {
+  private static final int MAX_CACHED_BYTES = 512 << 10;
+
   private KeyEquality() {}
 
   public static boolean areEqual(
@@ -40,18 +45,11 @@ public final class KeyEquality {
 
   private static boolean areAllEqual(
       TypeKind kind, ColumnVector column, int rowCount, ColumnVector other, int[] otherRows) {
-    if (column instanceof LongColumn longs && column.nulls() == null && other.nulls() == null) {
-      long[] values = longs.values();
-      long[] otherValues = ((LongColumn) other).values();
-      long difference = 0;
-      for (int row = 0; row < rowCount; row++) {
-        difference |= values[row] ^ otherValues[otherRows[row]];
-      }
-      return difference == 0;
+    // Equal bits prove equality. Floats and intervals with other bits may be equal too.
+    if (haveEqualBits(column, rowCount, other, otherRows)) {
+      return true;
     }
-    if (column instanceof BytesColumn bytes && column.nulls() == null && other.nulls() == null) {
-      return areAllBytesEqual(bytes, rowCount, (BytesColumn) other, otherRows);
-    }
+
     for (int row = 0; row < rowCount; row++) {
       if (!areEqual(kind, column, row, other, otherRows[row])) {
         return false;
@@ -60,12 +58,54 @@ public final class KeyEquality {
     return true;
   }
 
-  /**
-   * The first loop compares only lengths and first bytes, so that the cache misses on {@code other}
-   * overlap.
-   */
-  private static boolean areAllBytesEqual(
-      BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
+  private static boolean haveEqualBits(ColumnVector column, int rowCount, ColumnVector other, int[] otherRows) {
+    boolean[] nulls = column.nulls();
+    return haveEqualNulls(nulls, rowCount, other.nulls(), otherRows)
+        && switch (column) {
+          case LongColumn longs -> haveEqualWords(longs.values(), nulls, rowCount, ((LongColumn) other).values(), otherRows);
+          case Int128Column wide ->
+              haveEqualWords(wide.low(), nulls, rowCount, ((Int128Column) other).low(), otherRows)
+                  && haveEqualWords(wide.high(), nulls, rowCount, ((Int128Column) other).high(), otherRows);
+          case BytesColumn bytes -> haveEqualBytes(bytes, rowCount, (BytesColumn) other, otherRows);
+          case DoubleColumn _ -> false;
+        };
+  }
+
+  private static boolean haveEqualNulls(boolean @Nullable [] nulls, int rowCount, boolean @Nullable [] otherNulls, int[] otherRows) {
+    boolean differs = false;
+    if (nulls != null || otherNulls != null) {
+      for (int row = 0; row < rowCount; row++) {
+        differs |= (nulls != null && nulls[row]) ^ (otherNulls != null && otherNulls[otherRows[row]]);
+      }
+    }
+    return !differs;
+  }
+
+  private static boolean haveEqualWords(long[] words, boolean @Nullable [] nulls, int rowCount, long[] otherWords, int[] otherRows) {
+    long difference = 0;
+    for (int row = 0; row < rowCount; row++) {
+      difference |= nulls != null && nulls[row] ? 0 : words[row] ^ otherWords[otherRows[row]];
+    }
+    return difference == 0;
+  }
+
+  private static boolean haveEqualBytes(BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
+    boolean[] nulls = column.nulls();
+    if (nulls == null && other.data().length > MAX_CACHED_BYTES && !haveEqualFirstBytes(column, rowCount, other, otherRows)) {
+      return false;
+    }
+    ByteRanges left = new ByteRanges(column);
+    ByteRanges right = new ByteRanges(other);
+    for (int row = 0; row < rowCount; row++) {
+      if (!left.isEqual(row, right, otherRows[row]) && (nulls == null || !nulls[row])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** This short loop lets the cache misses on {@code other} overlap. */
+  private static boolean haveEqualFirstBytes(BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
     ByteRanges left = new ByteRanges(column);
     ByteRanges right = new ByteRanges(other);
     byte[] leftData = column.data();
@@ -79,13 +119,10 @@ public final class KeyEquality {
         difference |= leftData[left.getStart(row)] ^ rightData[rightStart];
       }
     }
-    for (int row = 0; difference == 0 && row < rowCount; row++) {
-      difference = left.isEqual(row, right, otherRows[row]) ? 0 : 1;
-    }
     return difference == 0;
   }
 
-  private static boolean areEqual(
+private static boolean areEqual(
       TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     boolean leftNull = left.isNull(leftRow);
     boolean rightNull = right.isNull(rightRow);

@@ -89,7 +89,32 @@ final class LongFoldAccumulator implements Accumulator {
   }
 
   @Override
-  public long getRetainedBytes() {
+  public void appendStates(int[] groups, int start, int end, ColumnBuilder output) {
+    appendResults(groups, start, end, output);
+  }
+
+  @Override
+  public void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
+long[] values = new long[end - start];
+    boolean[] nulls = new boolean[values.length];
+    boolean hasNulls = false;
+    for (int i = 0; i < values.length; i++) {
+      values[i] = results[groups[start + i]];
+      nulls[i] = values[i] == operation.identity && !present[groups[start + i]];
+      hasNulls |= nulls[i];
+    }
+    output.appendRange(new LongColumn(values, hasNulls ? nulls : null, Long.MIN_VALUE, Long.MAX_VALUE), 0, values.length);
+  }
+
+@Override
+  public boolean tryClear() {
+    Arrays.fill(results, operation.identity);
+    Arrays.fill(present, false);
+    return true;
+  }
+
+  @Override
+ public long getRetainedBytes() {
     return 9L * results.length;
   }
 

@@ -32,6 +32,12 @@ public final class PartialAggregation implements Producer {
   private static final int MIN_INITIAL_BYPASS_ROW_COUNT = 1 << 14;
   private static final int MAX_INITIAL_BYPASS_ROW_COUNT = 1 << 17;
 
+  private static final int SAMPLE_COUNT = 2;
+  private static final int SAMPLED_GROUP_COUNT = CACHED_GROUP_COUNT / 2;
+
+  /** A group in a table that exceeds the CPU cache costs as much as passing this many rows on. */
+  private static final int UNCACHED_GROUP_COST_IN_ROWS = 3;
+
   private final TaskRuntime runtime;
   private final PlanNode.Aggregate node;
   private final Producer input;
@@ -78,7 +84,8 @@ public final class PartialAggregation implements Producer {
     private int sampledRowCount;
     private int revisitCount;
     private boolean needsInput = true;
-    private boolean hasSampled;
+    private int sampleCount;
+ private GroupCountEstimator estimator = new GroupCountEstimator();
 
     /** Null until a bypass starts, or if rows cannot be states, so that each batch is grouped. */
     private @Nullable RowStates rowStates;
@@ -115,18 +122,32 @@ public final class PartialAggregation implements Producer {
           startBypass((long) BYPASSED_ROWS_PER_GROUP * groupCount);
         }
         flushGroups();
-      } else if (!hasSampled && batch.rowCount() >= MIN_SAMPLE_ROW_COUNT) {
-        hasSampled = true;
-        long estimate = aggregator.estimateGroupCountFromLastRows();
-        if (estimate >= MIN_INITIAL_BYPASS_ROW_COUNT && canPassRows()) {
-          startBypass(Math.min(estimate, MAX_INITIAL_BYPASS_ROW_COUNT));
-          flushGroups();
-        }
+      } else if (sampleCount < SAMPLE_COUNT) {
+        sampleGroups(groupCount);
       }
       return needsInput;
     }
 
-    private boolean canPassRows() {
+    /** The first sample is one batch. The second fills the CPU cache, which skewed keys mislead less. */
+    private void sampleGroups(int groupCount) {
+      if (groupCount < bufferedRowCount / 2 || !canPassRows()) {
+        sampleCount = SAMPLE_COUNT;
+        return;
+      }
+      estimator.addRows(aggregator.getLastGroups());
+      boolean isFirst = sampleCount == 0;
+      if (isFirst ? bufferedRowCount < MIN_SAMPLE_ROW_COUNT : groupCount < SAMPLED_GROUP_COUNT) {
+        return;
+      }
+      sampleCount++;
+      long estimate = estimator.estimateGroupCount();
+      if (estimate >= (isFirst ? MIN_INITIAL_BYPASS_ROW_COUNT : 2L * CACHED_GROUP_COUNT)) {
+        startBypass(isFirst ? Math.min(estimate, MAX_INITIAL_BYPASS_ROW_COUNT) : Math.min(UNCACHED_GROUP_COST_IN_ROWS * estimate, MAX_GROUP_COUNT));
+        flushGroups();
+      }
+    }
+
+private boolean canPassRows() {
       return !mergesStates && RowStates.isSupported(node);
     }
 
@@ -169,7 +190,9 @@ public final class PartialAggregation implements Producer {
       sampledRowCount = 0;
       revisitCount = 0;
       emitGroups();
-      aggregator = new GroupedAggregator(node);
+      // A recycled aggregator keeps its size, so it needs room to spare.
+      aggregator = lease.tryResize(2 * aggregator.getRetainedBytes()) ? aggregator.recycle() : new GroupedAggregator(node);
+      estimator = new GroupCountEstimator();
       bufferedRowCount = 0;
       lease.release();
     }

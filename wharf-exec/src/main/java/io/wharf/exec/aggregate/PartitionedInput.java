@@ -1,5 +1,6 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.exec.spill.PartitionedRun;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.spill.Partitioning;
 import io.wharf.sql.plan.Expressions;
@@ -18,24 +19,20 @@ import java.util.function.Consumer;
  * #finishRun}, threads may read it concurrently.
  */
 final class PartitionedInput {
-  static final int PARTITION_COUNT = 128;
+  static final int PARTITION_COUNT = 256;
 
-  private static final int MAX_RUN_ROWS = 1 << 14;
-  private static final long MAX_RUN_BYTES = 4 << 20;
-
-  private final List<Type> types;
+  
+private final List<Type> types;
   private final List<Type> keyTypes;
   private final int[] keyIndexes;
-  private final List<Run> runs = new ArrayList<>();
+  private final List<PartitionedRun> runs = new ArrayList<>();
   private final BatchBuilder pending;
   private long[] hashes = {};
   private long runBytes;
   private long rowCount;
 
-  /** The rows of partition p are [offsets[p], offsets[p + 1]). */
-  private record Run(Batch rows, int[] offsets) {}
-
-  PartitionedInput(PlanNode.Aggregate node) {
+  
+PartitionedInput(PlanNode.Aggregate node) {
     types = Expressions.getTypes(node.input().outputs());
     keyTypes = Expressions.getTypes(node.keys());
     keyIndexes = Batches.findIndexes(node.keys(), node.input().outputs());
@@ -52,24 +49,20 @@ final class PartitionedInput {
 
   void append(Batch batch) {
     rowCount += batch.rowCount();
-    if (pending.getRowCount() + batch.rowCount() > MAX_RUN_ROWS
-        || (pending.getRetainedBytes() > MAX_RUN_BYTES
-            && pending.getRowCount() >= 4 * Batch.MAX_ROWS)) {
-      finishRun();
-    }
-    pending.append(batch);
+    if (PartitionedRun.isFull(pending)) {
+ finishRun();
+}
+pending.append(batch);
   }
 
   void finishRun() {
     Batch rows = pending.getView();
-    hashes = hashes.length < rows.rowCount() ? new long[MAX_RUN_ROWS] : hashes;
+    hashes = States.grow(hashes, rows.rowCount());
     Hashing.hashRows(keyTypes, rows.selectColumns(keyIndexes), hashes);
     Partitioning partitioning = Partitioning.compute(hashes, rows.rowCount(), 0, PARTITION_COUNT);
-    BatchBuilder ordered = new BatchBuilder(types);
-    ordered.appendSelected(rows, partitioning.rows(), 0, rows.rowCount());
-    runs.add(new Run(ordered.getView(), partitioning.offsets()));
-    runBytes += ordered.getRetainedBytes();
-    pending.reset();
+    runs.add(PartitionedRun.create(types, rows, partitioning));
+ runBytes += runs.getLast().retainedBytes();
+pending.reset();
   }
 
   /**
@@ -79,7 +72,7 @@ final class PartitionedInput {
   void readPartitions(
       int firstPartition, int endPartition, BatchBuilder buffer, Consumer<Batch> consumer) {
     buffer.reset();
-    for (Run run : runs) {
+    for (PartitionedRun run : runs) {
       int end = run.offsets()[endPartition];
       for (int start = run.offsets()[firstPartition]; start < end; ) {
         int count = Math.min(Batch.MAX_ROWS - buffer.getRowCount(), end - start);

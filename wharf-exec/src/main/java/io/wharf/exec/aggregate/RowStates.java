@@ -1,5 +1,6 @@
 package io.wharf.exec.aggregate;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.sql.function.AggregateFunction;
@@ -23,6 +24,7 @@ final class RowStates {
   private final int[] keyIndexes;
   private final int[][] argumentIndexes;
   private final long[][] buffers;
+  private final boolean[][] nullBuffers;
 
   RowStates(PlanNode.Aggregate node) {
     this.node = node;
@@ -32,6 +34,7 @@ final class RowStates {
     Arrays.setAll(
         argumentIndexes, i -> Batches.findIndexes(node.calls().get(i).arguments(), columns));
     buffers = new long[argumentIndexes.length][0];
+ nullBuffers = new boolean[argumentIndexes.length][0];
   }
 
   static boolean isSupported(PlanNode.Aggregate node) {
@@ -39,8 +42,7 @@ final class RowStates {
   }
 
   private static boolean isSupported(AggregateCall call) {
-    return call.filter() == null
-        && !call.distinct()
+    return !call.distinct()
         && switch (call.function()) {
           case COUNT, SUM, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> true;
           default -> false;
@@ -58,10 +60,11 @@ final class RowStates {
     AggregateCall call = node.calls().get(callIndex);
     int[] indexes = argumentIndexes[callIndex];
     int rowCount = rows.rowCount();
+ boolean[] nulls = findIgnoredRows(callIndex, rows);
     if (call.function() == AggregateFunction.COUNT) {
       long[] counts = reserveBuffer(callIndex, rowCount);
       Arrays.fill(counts, 0, rowCount, 1);
-      boolean[] nulls = indexes.length == 0 ? null : rows.getColumn(indexes[0]).nulls();
+      
       for (int row = 0; nulls != null && row < rowCount; row++) {
         counts[row] = nulls[row] ? 0 : 1;
       }
@@ -75,9 +78,35 @@ final class RowStates {
       for (int row = 0; row < rowCount; row++) {
         signs[row] = values[row] >> 63;
       }
-      return new Int128Column(signs, values, narrow.nulls());
+      return new Int128Column(signs, values, nulls);
     }
-    return argument;
+    return Batches.replaceNulls(argument, nulls);
+  }
+
+  /** Flags the rows that have a NULL argument or that FILTER rejects, or returns null for none. */
+  private boolean @Nullable [] findIgnoredRows(int callIndex, Batch rows) {
+    int[] indexes = argumentIndexes[callIndex];
+    boolean[] nulls = indexes.length == 0 ? null : rows.getColumn(indexes[0]).nulls();
+    Variable filter = node.calls().get(callIndex).filter();
+    if (filter == null) {
+      return nulls;
+    }
+    LongColumn accepted = (LongColumn) rows.getColumn(node.input().outputs().indexOf(filter));
+    long[] values = accepted.values();
+    boolean[] ignored = Buffers.reserve(nullBuffers[callIndex], rows.rowCount());
+    nullBuffers[callIndex] = ignored;
+    for (int row = 0; row < rows.rowCount(); row++) {
+      ignored[row] = values[row] == 0;
+    }
+    addFlags(accepted.nulls(), rows.rowCount(), ignored);
+    addFlags(nulls, rows.rowCount(), ignored);
+    return ignored;
+  }
+
+  private static void addFlags(boolean @Nullable [] source, int rowCount, boolean[] target) {
+    for (int row = 0; source != null && row < rowCount; row++) {
+      target[row] |= source[row];
+    }
   }
 
   private long[] reserveBuffer(int callIndex, int rowCount) {

@@ -35,16 +35,24 @@ final class SketchAccumulator implements Accumulator {
     int[] ids = groups.getIds();
     hashes = Buffers.reserve(hashes, groups.getRowCount());
     Hashing.hashRows(types, arguments, hashes);
-    for (int row = 0; row < groups.getRowCount(); row++) {
+    long[] values = hashes;
+    int rowCount = groups.getRowCount();
+    for (int row = 0; row < rowCount; row++) {
       // Mixing again removes the bias of rows that an exchange selected by this hash.
-      SparseSketch sketch = getSketch(ids[row]);
+      values[row] = Hashing.mix(~values[row]);
+    }
+    for (int start = 0, end = 1; start < rowCount; start = end++) {
+      while (end < rowCount && ids[end] == ids[start]) {
+        end++;
+      }
+      SparseSketch sketch = getSketch(ids[start]);
       sketchBytes -= sketch.getRetainedBytes();
-      sketch.addHash(Hashing.mix(~hashes[row]));
+      sketch.addHashes(values, start, end);
       sketchBytes += sketch.getRetainedBytes();
     }
   }
 
-  @Override
+@Override
   public void addStates(GroupIds groups, ColumnVector states) {
     int[] ids = groups.getIds();
     for (int row = 0; row < groups.getRowCount(); row++) {

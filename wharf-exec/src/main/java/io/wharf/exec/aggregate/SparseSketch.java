@@ -16,12 +16,22 @@ final class SparseSketch {
   private static final long[] EMPTY = {};
 
   /** Open addressing; 0 marks an empty slot. */
-  private long[] slots = new long[4];
+  private long[] slots = new long[8];
 
   private int hashCount;
 
   /** Null while {@code slots} holds all hashes. */
   private @Nullable UltraLogLog registers;
+
+  void addHashes(long[] hashes, int start, int end) {
+    int index = start;
+    while (index < end && registers == null) {
+      addHash(hashes[index++]);
+    }
+    for (UltraLogLog dense = registers; dense != null && index < end; index++) {
+      dense.add(hashes[index] | 1);
+    }
+  }
 
   void addHash(long hash) {
     long stored = hash | 1;
@@ -41,7 +51,7 @@ final class SparseSketch {
       registers = UltraLogLog.create(PRECISION);
       replaceSlots(EMPTY);
     } else if (2 * hashCount > slots.length) {
-      replaceSlots(new long[2 * slots.length]);
+      replaceSlots(new long[Math.min(4 * slots.length, 2 * MAX_HASH_COUNT)]);
     }
   }
 

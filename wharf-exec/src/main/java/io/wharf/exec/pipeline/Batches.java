@@ -44,6 +44,17 @@ public final class Batches {
     return new Batch(batch.rowCount(), columns);
   }
 
+  /** Returns {@code column} with {@code nulls}, which flags at least the rows that are NULL in it. */
+  public static ColumnVector replaceNulls(ColumnVector column, boolean @Nullable [] nulls) {
+    return switch (column) {
+      case LongColumn longs -> new LongColumn(longs.values(), nulls, longs.minimum(), longs.maximum());
+      case DoubleColumn doubles -> new DoubleColumn(doubles.values(), nulls);
+      case Int128Column wide -> new Int128Column(wide.high(), wide.low(), nulls);
+      case DictionaryColumn encoded -> new DictionaryColumn(encoded.dictionary(), encoded.codes(), nulls);
+      case FlatBytesColumn flat -> new FlatBytesColumn(flat.data(), flat.starts(), flat.ends(), nulls);
+    };
+  }
+
   /** Returns rows [start, end), which are valid as long as {@code batch} is. */
   public static Batch slice(Batch batch, int start, int end) {
     return BatchSplitter.sliceBatch(batch, start, end);

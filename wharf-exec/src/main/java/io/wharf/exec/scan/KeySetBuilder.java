@@ -1,6 +1,8 @@
 package io.wharf.exec.scan;
 
 import io.wharf.memory.HeapGuard;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.type.Value;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.sql.plan.Expressions;
@@ -82,6 +84,10 @@ public final class KeySetBuilder implements AutoCloseable {
 
   /** Returns the bounds of {@code rows[0, count)} of {@code column}, none of which is NULL. */
   private static Domain.Range computeBounds(Type type, ColumnVector column, int[] rows, int count) {
+    if (column instanceof LongColumn longs && count == rows[count - 1] + 1) {
+      LongColumn bounded = Batches.computeBounds(longs, count);
+        return Domain.Range.between(Value.of(bounded.minimum()), Value.of(bounded.maximum()));
+    }
     int leastRow = rows[0];
     int greatestRow = rows[0];
     for (int i = 1; i < count; i++) {

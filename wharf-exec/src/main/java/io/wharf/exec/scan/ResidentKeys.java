@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keys in one array. */
 final class ResidentKeys implements SortedKeys {
+  private static final int MERGE_BLOCK_LENGTH = 128;
+
   private final long[] keys;
   private volatile @Nullable LongLookup lookup;
 
@@ -81,11 +83,24 @@ final class ResidentKeys implements SortedKeys {
     int rightIndex = 0;
     int count = 0;
     while (leftIndex < left.length && rightIndex < right.length) {
-      long leftKey = left[leftIndex];
-      long rightKey = right[rightIndex];
-      merged[count++] = Math.min(leftKey, rightKey);
-      leftIndex += leftKey <= rightKey ? 1 : 0;
-      rightIndex += rightKey <= leftKey ? 1 : 0;
+      // The keys of a clustered column alternate in long runs, which are copied whole.
+      int length = Math.min(MERGE_BLOCK_LENGTH, Math.min(left.length - leftIndex, right.length - rightIndex));
+      if (left[leftIndex + length - 1] < right[rightIndex]) {
+        System.arraycopy(left, leftIndex, merged, count, length);
+        leftIndex += length;
+      } else if (right[rightIndex + length - 1] < left[leftIndex]) {
+        System.arraycopy(right, rightIndex, merged, count, length);
+        rightIndex += length;
+      } else {
+        for (int i = 0; i < length; i++) {
+          long leftKey = left[leftIndex];
+          long rightKey = right[rightIndex];
+          merged[count + i] = Math.min(leftKey, rightKey);
+          leftIndex += leftKey <= rightKey ? 1 : 0;
+          rightIndex += rightKey <= leftKey ? 1 : 0;
+        }
+      }
+      count += length;
     }
     System.arraycopy(left, leftIndex, merged, count, left.length - leftIndex);
     count += left.length - leftIndex;

@@ -62,6 +62,12 @@ public final class ByteRanges {
     return length;
   }
 
+  /** Loads the start of a row into the CPU cache, provided that the caller stores the result. */
+  public int prefetchRow(int row) {
+    int start = getStart(row);
+    return start < data.length ? data[start] : 0;
+  }
+
   public long hashRow(int row) {
     return Hashing.hashBytes(data, getStart(row), getEnd(row));
   }

@@ -1,5 +1,8 @@
 package io.wharf.worker;
 
+import io.wharf.vector.Batch;
+import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetBuilder;
 import io.wharf.exec.scan.KeySetStore;
@@ -25,6 +28,7 @@ final class KeySetOutput implements AutoCloseable {
   private final RunTask task;
   private final KeySetStore store;
   private final KeySetBuilder builder;
+ private final AtomicLong rowCount = new AtomicLong();
   private final Queue<byte[]> runs = new ConcurrentLinkedQueue<>();
 
   KeySetOutput(
@@ -42,14 +46,27 @@ final class KeySetOutput implements AutoCloseable {
 
   /** Returns a sink for one thread. */
   BatchSink createSink() {
-    return builder.createSink();
+    return new StreamingSink(builder.createSink()) {
+      @Override
+      public boolean accept(Batch batch) {
+        rowCount.addAndGet(batch.rowCount());
+        return isAbandoned() || downstream.accept(batch);
+      }
+    };
+  }
+
+  private boolean isAbandoned() {
+    return source.isSpeculative() && rowCount.get() > Fragment.DynamicFilterSource.MAX_SPECULATIVE_ROW_COUNT / task.taskCount();
   }
 
   /**
-   * Returns serialized sets whose union is the task's keys. Called after the sinks have finished.
+   * Returns serialized sets whose union is the task's keys, or none for a speculative set with too many. Called after the sinks have finished.
    */
   List<byte[]> finish() {
-    KeySet remainder = builder.build();
+    if (isAbandoned()) {
+ return List.of();
+ }
+ KeySet remainder = builder.build();
     if (!source.isStorable()
         || remainder.getSize() <= Math.max(MIN_INLINE_KEYS, STAGE_INLINE_KEYS / task.taskCount())) {
       runs.add(remainder.serialize());

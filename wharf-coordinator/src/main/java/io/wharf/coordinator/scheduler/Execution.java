@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.copy.RejectedRow;
@@ -108,13 +109,13 @@ public final class Execution implements AutoCloseable {
         cancellation);
   }
 
-  /** Returns the key set that the scans of this execution were given as {@code filterId}. */
-  public MergedKeySet getKeySet(int filterId) {
+  /** Returns the key set that the scans of this execution were given as {@code filterId}, if any. */
+ public Optional<MergedKeySet> findKeySet(int filterId) {
     return stages.stream()
         .filter(stage -> stage.findDynamicFilterSource(filterId).isPresent())
         .findFirst()
-        .map(stage -> stage.getKeySet(filterId, keySetMerger))
-        .orElseGet(() -> requireNonNull(knownKeySets.get(filterId)));
+        .map(stage -> stage.findKeySet(filterId, keySetMerger))
+        .orElseGet(() -> Optional.of(requireNonNull(knownKeySets.get(filterId))));
   }
 
   /** Summarizes the bytes that each task wrote to an exchange; of none if any is unfinished. */

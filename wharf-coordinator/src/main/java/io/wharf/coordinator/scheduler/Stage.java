@@ -61,7 +61,7 @@ final class Stage {
   /** Null unless this stage writes one of the levels of such an exchange. */
   @Nullable TwoLevelExchange twoLevelExchange;
 
-  private final Map<Integer, MergedKeySet> keySets = new HashMap<>();
+  private final Map<Integer, Optional<MergedKeySet>> keySets = new HashMap<>();
   private final IdentityHashMap<ExchangeOutput, List<List<byte[]>>> dividedOutputs =
       new IdentityHashMap<>();
 
@@ -218,16 +218,15 @@ final class Stage {
         : Optional.empty();
   }
 
-  /** Returns a key set of this stage, whose tasks have all had an accepted attempt. */
-  MergedKeySet getKeySet(int filterId, KeySetMerger merger) {
+  /** Returns a key set of this stage, whose tasks have all had an accepted attempt, or nothing if one has abandoned it. */
+  Optional<MergedKeySet> findKeySet(int filterId, KeySetMerger merger) {
     return keySets.computeIfAbsent(
         filterId,
-        _ ->
+        _ -> tasks.stream().anyMatch(task -> requireNonNull(task.keySets.get(filterId)).isEmpty()) ? Optional.empty() : Optional.of(
             merger.merge(
                 findDynamicFilterSource(filterId).orElseThrow(),
                 tasks.stream()
-                    .flatMap(task -> requireNonNull(task.keySets.get(filterId)).stream())
-                    .toList()));
+                    .flatMap(task -> requireNonNull(task.keySets.get(filterId)).stream()).toList())));
   }
 
   void forgetKeySets() {

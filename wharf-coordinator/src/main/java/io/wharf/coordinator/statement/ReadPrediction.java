@@ -48,8 +48,7 @@ final class ReadPrediction {
         if (fragment.destination() instanceof Fragment.ToExchanges destination
             && dependsOnlyOnFiles(fragment.root())) {
           for (Fragment.DynamicFilterSource source : destination.dynamicFilterSources()) {
-            repeatableKeySets.put(
-                Source.of(fragment, source), execution.getKeySet(source.filterId()));
+            execution.findKeySet(source.filterId()).ifPresent(keySet -> repeatableKeySets.put(Source.of(fragment, source), keySet));
           }
         }
       }

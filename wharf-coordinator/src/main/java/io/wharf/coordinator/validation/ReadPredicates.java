@@ -70,13 +70,13 @@ public final class ReadPredicates implements PredicateEvaluator {
       @Nullable Execution execution) {
     PlanNode.Scan scan = read.scan();
     List<PlanNode.DynamicFilter> dynamicFilters =
-        execution == null ? List.of() : scan.dynamicFilters();
+        execution == null ? List.of() : scan.dynamicFilters().stream().filter(filter -> execution.findKeySet(filter.filterId()).isPresent()).toList();
     Map<Integer, KeySet> keySets = new HashMap<>();
     Map<Integer, byte[]> inlineKeySets = new HashMap<>();
     Map<Integer, String> objectNames = new HashMap<>();
     List<String> allObjectNames = new ArrayList<>();
     for (PlanNode.DynamicFilter filter : dynamicFilters) {
-      MergedKeySet keySet = requireNonNull(execution).getKeySet(filter.filterId());
+      MergedKeySet keySet = requireNonNull(execution).findKeySet(filter.filterId()).orElseThrow();
       keySets.put(filter.filterId(), keySet.keys());
       keySet
           .storeIfLarge(store, table.id(), context.startSequence())

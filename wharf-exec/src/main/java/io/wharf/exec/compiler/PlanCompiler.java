@@ -59,7 +59,8 @@ final class PlanCompiler {
   private Producer compileOperator(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan scan -> sinks -> runtime.run(runtime.openScan(scan), sinks);
-      case PlanNode.ExternalInput _, PlanNode.ExchangeInput _ ->
+      case PlanNode.ExchangeInput input -> sinks -> runtime.run(runtime.openExchange(input), sinks);
+case PlanNode.ExternalInput _ ->
           sinks -> runtime.run(runtime.getContext().openSource(node), sinks);
       case PlanNode.Values values ->
           sinks -> runtime.runInOrder(new ValuesSource(values, evaluationContext), sinks);

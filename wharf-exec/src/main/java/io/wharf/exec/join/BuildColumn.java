@@ -1,5 +1,7 @@
 package io.wharf.exec.join;
 
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Int128Column;
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.type.PhysicalType;
@@ -51,7 +53,8 @@ sealed interface BuildColumn {
     return switch (type.getPhysicalType()) {
       case LONG -> Longs.create(vectors);
       case BYTES -> new Strings(type, vectors);
-      case DOUBLE, INT128 -> new Paged(type, vectors);
+ case DOUBLE -> new Doubles(vectors);
+ case INT128 -> new Int128s(vectors);
     };
   }
 
@@ -64,63 +67,48 @@ sealed interface BuildColumn {
     }
   }
 
-  /** Values of any type, copied one at a time. */
-  record Paged(Type type, ColumnVector[] vectors) implements BuildColumn {
+  /** Floats in several pages. */
+  record Doubles(ColumnVector[] vectors) implements BuildColumn {
     @Override
     public Reader openReader() {
-      ColumnBuilder builder = new ColumnBuilder(type);
+      double[] result = new double[Batch.MAX_ROWS];
+      PagedNulls nulls = new PagedNulls(vectors);
       return (ids, count) -> {
-        builder.reset();
         for (int i = 0; i < count; i++) {
-          builder.appendRow(vectors[ids[i] >>> BuildPages.ROW_BITS], ids[i] & BuildPages.ROW_MASK);
+          result[i] = ((DoubleColumn) vectors[ids[i] >>> BuildPages.ROW_BITS]).values()[ids[i] & BuildPages.ROW_MASK];
         }
-        return builder.getView();
+        return new DoubleColumn(result, nulls.gather(ids, count));
       };
     }
   }
 
-  /** Strings, which are located first and copied afterward, so that cache misses overlap. */
+  /** 128-bit values in several pages. */
+  record Int128s(ColumnVector[] vectors) implements BuildColumn {
+    @Override
+    public Reader openReader() {
+      long[] highs = new long[Batch.MAX_ROWS];
+      long[] lows = new long[Batch.MAX_ROWS];
+      PagedNulls nulls = new PagedNulls(vectors);
+      return (ids, count) -> {
+        for (int i = 0; i < count; i++) {
+          Int128Column page = (Int128Column) vectors[ids[i] >>> BuildPages.ROW_BITS];
+          highs[i] = page.high()[ids[i] & BuildPages.ROW_MASK];
+          lows[i] = page.low()[ids[i] & BuildPages.ROW_MASK];
+        }
+        return new Int128Column(highs, lows, nulls.gather(ids, count));
+      };
+    }
+  }
+
+  /** Strings in several pages. */
   record Strings(Type type, ColumnVector[] vectors) implements BuildColumn {
     @Override
     public Reader openReader() {
-      return new Reader() {
-        private final ColumnBuilder builder = new ColumnBuilder(type);
-        private int[] starts = {};
-        private int[] ends = {};
-        private int[] firstBytes = {};
-
-        @Override
-        public ColumnVector gather(int[] ids, int count) {
-          starts = Buffers.reserve(starts, count);
-          ends = Buffers.reserve(ends, count);
-          firstBytes = Buffers.reserve(firstBytes, count);
-          for (int i = 0; i < count; i++) {
-            starts[i] = getPage(ids[i]).getStart(ids[i] & BuildPages.ROW_MASK);
-            ends[i] = getPage(ids[i]).getEnd(ids[i] & BuildPages.ROW_MASK);
-          }
-          for (int i = 0; i < count; i++) {
-            firstBytes[i] = starts[i] < ends[i] ? getPage(ids[i]).data()[starts[i]] : 0;
-          }
-          builder.reset();
-          for (int i = 0; i < count; i++) {
-            BytesColumn page = getPage(ids[i]);
-            if (page.isNull(ids[i] & BuildPages.ROW_MASK)) {
-              builder.appendNull();
-            } else {
-              builder.appendBytes(page.data(), starts[i], ends[i]);
-            }
-          }
-          return builder.getView();
-        }
-      };
-    }
-
-    private BytesColumn getPage(int id) {
-      return (BytesColumn) vectors[id >>> BuildPages.ROW_BITS];
+      return new PagedStringReader(vectors);
     }
   }
 
-  /** Strings that one reader encodes once they have been read often enough to repay it. */
+/** Strings that one reader encodes once they have been read often enough to repay it. */
   final class LazilyEncoded implements BuildColumn {
     private static final long READS_PER_ROW = 4;
 
@@ -187,7 +175,7 @@ sealed interface BuildColumn {
     public Reader openReader() {
       return new Reader() {
         private long[] result = {};
-        private boolean[] nulls = {};
+ private final PagedNulls nulls = new PagedNulls(vectors);
 
         @Override
         public ColumnVector gather(int[] ids, int count) {
@@ -195,15 +183,8 @@ sealed interface BuildColumn {
           for (int i = 0; i < count; i++) {
             result[i] = values[ids[i] >>> BuildPages.ROW_BITS][ids[i] & BuildPages.ROW_MASK];
           }
-          if (!nullable) {
-            return new LongColumn(result, null, minimum, maximum);
-          }
-          nulls = Buffers.reserve(nulls, count);
-          for (int i = 0; i < count; i++) {
-            nulls[i] = vectors[ids[i] >>> BuildPages.ROW_BITS].isNull(ids[i] & BuildPages.ROW_MASK);
-          }
-          return new LongColumn(result, nulls, minimum, maximum);
-        }
+          return new LongColumn(result, nulls.gather(ids, count), minimum, maximum);
+}
       };
     }
   }

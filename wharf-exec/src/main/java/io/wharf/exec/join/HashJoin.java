@@ -1,5 +1,7 @@
 package io.wharf.exec.join;
 
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.StreamingSink;
@@ -45,6 +47,9 @@ public final class HashJoin implements Producer {
 
   @Override
   public CompletableFuture<Void> produce(Supplier<BatchSink> sinks) {
+    if (isKnownEmpty(node)) {
+      return TaskRuntime.complete();
+    }
     CachedBuild cachedBuild = CachedBuild.tryCreate(runtime, node, layout);
     JoinTable cachedTable = cachedBuild == null ? null : cachedBuild.findTable();
     if (cachedTable != null) {
@@ -64,6 +69,21 @@ public final class HashJoin implements Producer {
                   ? probeTable(left, table, null, sinks)
                   : join(left, build, 0, true, cachedBuild, null, sinks);
             });
+  }
+
+  /** Returns true only if {@code plan} has no rows, because the source that it probes has no morsel. */
+  private boolean isKnownEmpty(PlanNode plan) {
+    if (plan instanceof PlanNode.Scan scan) {
+      return runtime.openScan(scan).getMorselCount() == 0;
+    }
+    if (plan instanceof PlanNode.ExchangeInput input) {
+      return runtime.openExchange(input).getMorselCount() == 0;
+    }
+    boolean needsFirstInput =
+        plan instanceof PlanNode.Join join
+            ? !join.kind().tracksBuildMatches() || join.kind() == PlanNode.JoinKind.RIGHT_SEMI
+            : RowOperators.isRowOperator(plan) || (plan instanceof PlanNode.Aggregate aggregate && !aggregate.keys().isEmpty());
+    return needsFirstInput && isKnownEmpty(PlanNodes.getChildren(plan).getFirst());
   }
 
   private BatchSink selectBuildColumns(BatchSink sink) {

@@ -121,7 +121,7 @@ public final class Batches {
 
   private static ColumnVector copyColumn(ColumnVector column, int rowCount) {
     boolean[] sourceNulls = column.nulls();
-    boolean[] nulls = sourceNulls == null ? null : Arrays.copyOf(sourceNulls, rowCount);
+    boolean[] nulls = sourceNulls == null || !containsTrue(sourceNulls, rowCount) ? null : Arrays.copyOf(sourceNulls, rowCount);
     return switch (column) {
       case LongColumn longs ->
           computeBounds(
@@ -161,5 +161,14 @@ public final class Batches {
       ends[row] = position;
     }
     return new FlatBytesColumn(data, starts, ends, nulls);
+  }
+
+private static boolean containsTrue(boolean[] flags, int count) {
+    for (int index = 0; index < count; index++) {
+      if (flags[index]) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -35,6 +35,7 @@ public final class TaskRuntime {
   private final UnaryOperator<BatchSource> sourceDecorator;
 
   private final Map<Integer, BatchSource> scansById;
+private final Map<Integer, BatchSource> exchangesById;
 
   public TaskRuntime(MorselScheduler scheduler, CpuAccount account, TaskContext context) {
     this.scheduler = scheduler;
@@ -42,6 +43,7 @@ public final class TaskRuntime {
     this.context = context;
     this.releaseActions = new ConcurrentLinkedQueue<>();
     this.scansById = new ConcurrentHashMap<>();
+this.exchangesById = new ConcurrentHashMap<>();
     this.sourceDecorator = UnaryOperator.identity();
   }
 
@@ -52,6 +54,7 @@ public final class TaskRuntime {
     this.context = runtime.context;
     this.releaseActions = runtime.releaseActions;
     this.scansById = runtime.scansById;
+this.exchangesById = runtime.exchangesById;
     this.sourceDecorator = sourceDecorator;
   }
 
@@ -66,6 +69,11 @@ public final class TaskRuntime {
   /** Returns the task's share of {@code scan}, which is opened once. */
   public BatchSource openScan(PlanNode.Scan scan) {
     return scansById.computeIfAbsent(scan.scanId(), _ -> context.openSource(scan));
+  }
+
+  /** Returns the task's part of an exchange, which is opened once. */
+  public BatchSource openExchange(PlanNode.ExchangeInput input) {
+    return exchangesById.computeIfAbsent(input.exchangeId(), _ -> context.openSource(input));
   }
 
   /** Returns the most drivers that a pipeline has. */

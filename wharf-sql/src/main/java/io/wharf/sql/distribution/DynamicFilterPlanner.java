@@ -58,6 +58,8 @@ final class DynamicFilterPlanner {
   private static final double MAX_MATCHED_FRACTION = 0.5;
   private static final double MIN_SCANNED_ROWS_PER_KEY = 8;
 
+  private static final double MAX_NARROWED_FRACTION_RATIO = 5;
+
   private final CardinalityEstimator estimator;
   private final OptionalInt targetScanId;
   private final Map<Integer, List<DynamicFilter>> filtersByScanId = new HashMap<>();
@@ -84,14 +86,16 @@ final class DynamicFilterPlanner {
     Map<List<Variable>, DynamicFilterSource> sources = new LinkedHashMap<>();
     // The target comes first, so that a key set that it shares with another scan may be stored.
     candidates.sort(Comparator.comparing(candidate -> !isTarget(candidate.scan())));
-    for (Candidate candidate : candidates) {
-      if (isTarget(candidate.scan()) || isProfitable(join, candidate)) {
-        long tableId =
+    for (Candidate composite : candidates) {
+      Candidate candidate = isTarget(composite.scan()) ? composite : narrowKeys(join, composite);
+      boolean isExpected = isTarget(candidate.scan()) || isProfitable(join, candidate);
+      if (isExpected || mayBeProfitable(join, candidate)) {
+long tableId =
             isTarget(candidate.scan()) ? candidate.scan().tableId() : DynamicFilterSource.NO_TABLE;
         DynamicFilterSource source =
             sources.computeIfAbsent(
                 mapAll(candidate.keys(), JoinKey::right),
-                keys -> new DynamicFilterSource(nextFilterId++, keys, tableId));
+                keys -> new DynamicFilterSource(nextFilterId++, keys, tableId, !isExpected));
         filtersByScanId
             .computeIfAbsent(candidate.scan().scanId(), _ -> new ArrayList<>())
             .add(new DynamicFilter(source.filterId(), mapAll(candidate.keys(), JoinKey::left)));
@@ -130,8 +134,38 @@ final class DynamicFilterPlanner {
     double scannedRowCount = estimator.estimateScannedRowCount(candidate.scan());
     return keyCount <= MAX_KEY_COUNT
         && scannedRowCount >= Math.max(MIN_SCANNED_ROW_COUNT, keyCount * MIN_SCANNED_ROWS_PER_KEY)
-        && estimator.estimateMatchedFraction(candidate.scan(), join.right(), candidate.keys())
+        && estimateMatchedFraction(join, candidate)
             <= MAX_MATCHED_FRACTION;
+  }
+
+  /** The rows that HAVING keeps cannot be estimated, and often are very few. */
+  private boolean mayBeProfitable(Join join, Candidate candidate) {
+    return estimator.estimateScannedRowCount(candidate.scan()) >= DynamicFilterSource.MAX_SPECULATIVE_ROW_COUNT * MIN_SCANNED_ROWS_PER_KEY
+        && PlanNodes.containsMatch(join.right(), node -> node instanceof Filter filter && filter.input() instanceof Aggregate);
+  }
+
+  /**
+   * Returns {@code candidate} with only one integer key, if that is nearly as selective. Its set is
+   * usually a bitmap, which is several times faster than a set of hashes, and prunes files.
+   */
+  private Candidate narrowKeys(Join join, Candidate candidate) {
+    if (candidate.keys().size() == 1) {
+      return candidate;
+    }
+    Candidate best = candidate;
+    double maxFraction = MAX_NARROWED_FRACTION_RATIO * estimateMatchedFraction(join, candidate);
+    for (JoinKey key : candidate.keys()) {
+      Candidate narrowed = new Candidate(candidate.scan(), List.of(key));
+      if (key.left().type().isInteger() && isProfitable(join, narrowed) && estimateMatchedFraction(join, narrowed) < maxFraction) {
+        best = narrowed;
+        maxFraction = estimateMatchedFraction(join, narrowed);
+      }
+    }
+    return best;
+  }
+
+  private double estimateMatchedFraction(Join join, Candidate candidate) {
+    return estimator.estimateMatchedFraction(candidate.scan(), join.right(), candidate.keys());
   }
 
   /** Follows the left columns of {@code allKeys} down to the scans that they are copied from. */

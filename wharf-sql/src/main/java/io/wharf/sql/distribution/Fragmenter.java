@@ -1,5 +1,6 @@
 package io.wharf.sql.distribution;
 
+import io.wharf.sql.optimizer.CardinalityEstimator;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.function.AggregateFunction;
@@ -54,6 +55,9 @@ final class Fragmenter {
   private static final int GROUPS_PER_SKETCH = 100;
 
   private static final double MIN_PARTITIONED_SERIES_LENGTH = 100_000;
+
+  private static final double MIN_SHUFFLED_GROUPS_PER_WORKER = 48;
+  private static final double MAX_SPARSE_SKETCH_VALUE_COUNT = 256;
 
   private final OptimizerContext context;
   private final FragmentGraph graph;
@@ -149,8 +153,7 @@ final class Fragmenter {
 
   private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
     List<Variable> keys = aggregate.keys();
-    if (isGroupedBy(inputs, keys)
-        || !aggregate.calls().stream()
+    if (isGroupedBy(inputs, keys) || hasIrreducibleStates(aggregate) || !aggregate.calls().stream()
             .allMatch(
                 call -> call.function().isDecomposable(call.argumentTypes(), call.distinct()))) {
       return groupRows(inputs, keys).append(aggregate);
@@ -171,6 +174,28 @@ final class Fragmenter {
     Branch ranges =
         aggregateInTwoSteps(split.byRange(), appendToAll(inputs, split.byRange().input()), false);
     return groupRows(List.of(ranges), gathers ? List.of() : keys).append(split.total());
+  }
+
+  /**
+   * Returns whether partial states would hold nearly every input value, while the groups are enough to
+   * spread the rows over all threads.
+   */
+  private boolean hasIrreducibleStates(Aggregate aggregate) {
+    if (aggregate.calls().stream().noneMatch(AggregateCall::keepsValues)) {
+      return false;
+    }
+    CardinalityEstimator estimator = context.getEstimator();
+    double groupCount = estimator.estimateRowCount(aggregate);
+    double rowsPerGroup = estimator.estimateRowCount(aggregate.input()) / groupCount;
+    return groupCount >= MIN_SHUFFLED_GROUPS_PER_WORKER * workerCount
+        && aggregate.keys().stream().allMatch(estimator::hasDistinctCount)
+        
+// One row for each group is also the estimate for keys without statistics.
+&& rowsPerGroup > 1
+        && aggregate.calls().stream()
+            .anyMatch(call -> call.keepsValues()
+                        && rowsPerGroup <= estimator.multiplyDistinctCounts(call.arguments())
+                        && (call.distinct() || rowsPerGroup <= MAX_SPARSE_SKETCH_VALUE_COUNT * workerCount));
   }
 
   private Branch aggregateInTwoSteps(Aggregate aggregate, List<Branch> inputs, boolean gathers) {

@@ -82,6 +82,10 @@ public final class CardinalityEstimator {
     this.sharedPlans = sharedPlans;
   }
 
+  int getWorkerCount() {
+    return Math.max(1, statistics.getWorkerCount());
+  }
+
   /** Returns at least 1. Also makes the columns of {@code node} known to the other methods. */
   public double estimateRowCount(PlanNode node) {
     Double rowCount = rowCounts.get(node);

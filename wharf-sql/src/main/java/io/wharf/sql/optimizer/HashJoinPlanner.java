@@ -32,6 +32,9 @@ final class HashJoinPlanner {
 
   private static final double MAX_LOOKUP_ROW_COUNT = 100_000;
 
+  /** Bounds the cost of a first execution, in which every worker builds the table. */
+  private static final double MAX_REPLICATED_ROWS_PER_PROBE_ROW = 10;
+
   private final OptimizerContext context;
   private final OptionalInt targetScanId;
 
@@ -76,11 +79,34 @@ final class HashJoinPlanner {
         && (join.left() instanceof Join || join.right() instanceof Join)) {
       return isLookupTable(join.left());
     }
+    if (kind == JoinKind.INNER && hasKeys) {
+      boolean replicatesLeft = avoidsShuffle(join.left(), join.right());
+      if (replicatesLeft || avoidsShuffle(join.right(), join.left())) {
+        return replicatesLeft;
+      }
+    }
     double ratio =
         context.getEstimator().estimateRowCount(join.right())
             / context.getEstimator().estimateRowCount(join.left());
     boolean symmetric = kind == JoinKind.INNER || kind == JoinKind.FULL;
     return symmetric ? ratio > 1 : (hasKeys && ratio > MIN_OUTER_COMMUTE_RATIO);
+  }
+
+  /**
+   * Returns whether {@code table} should be the build side even if {@code other} has fewer rows. Workers then
+   * cache its join table, and neither input is exchanged.
+   */
+  private boolean avoidsShuffle(PlanNode table, PlanNode other) {
+    CardinalityEstimator estimator = context.getEstimator();
+    return isReplicable(table)
+        && ((Scan) table).filter().equals(Expression.TRUE)
+        && !isReplicable(other)
+        && estimator.estimateRowCount(table) * estimator.getWorkerCount() <= MAX_REPLICATED_ROWS_PER_PROBE_ROW * estimator.estimateRowCount(other);
+  }
+
+  private boolean isReplicable(PlanNode node) {
+    return node instanceof Scan scan
+        && context.getEstimator().estimateScannedRowCount(scan) <= Plans.MAX_REPLICATED_ROW_COUNT;
   }
 
   private boolean isLookupTable(PlanNode node) {

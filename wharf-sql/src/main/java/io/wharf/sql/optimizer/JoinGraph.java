@@ -36,6 +36,7 @@ import java.util.function.UnaryOperator;
  */
 final class JoinGraph {
   private static final double BUILD_COST = 3;
+  private static final double JOINED_RELATION_COST = 2;
   private static final double PROBE_COST = 0.5;
 
   private final OptimizerContext context;
@@ -125,7 +126,7 @@ final class JoinGraph {
     }
     double joinCost =
         hashable
-            ? BUILD_COST * Math.min(left.rowCount(), right.rowCount())
+            ? estimateBuildCost(left.rowCount() < right.rowCount() ? left : right)
                 + PROBE_COST * Math.max(left.rowCount(), right.rowCount())
             : pairCount;
     return new Tree(
@@ -134,6 +135,11 @@ final class JoinGraph {
         Math.max(1, rowCount),
         left.cost() + right.cost() + joinCost + rowCount,
         connected);
+  }
+
+  /** The rows of a join are wider, and are exchanged before they are indexed. */
+  private static double estimateBuildCost(Tree build) {
+    return build.rowCount() * (BUILD_COST + JOINED_RELATION_COST * (build.relations().cardinality() - 1));
   }
 
   /**

@@ -85,7 +85,8 @@ public final class Optimizer {
     root = runPass("MonotonicBounds", root, plan -> MonotonicBounds.rewrite(plan, context));
     // The target of a modification must be scanned exactly once.
     if (targetScanId.isEmpty()) {
-      root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));
+      root = runPass("EagerAggregation", root, plan -> EagerAggregation.rewrite(plan, context));
+ root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));
       root =
           runPass(
               "WindowAggregateJoiner", root, plan -> WindowAggregateJoiner.rewrite(plan, context));

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds and classifies plan nodes. */
 public final class Plans {
+  /** The most rows of a build side that every worker scans, and caches, by itself. */
+  public static final double MAX_REPLICATED_ROW_COUNT = 2_000_000;
+
   static final Values ONE_ROW = new Values(List.of(List.of()), List.of());
   static final Constant NO_BOUND = new Constant(Type.BIGINT, Value.NULL);
 

@@ -1,0 +1,231 @@
+package io.wharf.sql.optimizer;
+
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.type.Value;
+import java.util.List;
+import io.wharf.type.Type;
+import io.wharf.sql.plan.Expressions;
+import java.util.Map;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.PhysicalType;
+import java.util.ArrayList;
+import java.util.Set;
+import static io.wharf.sql.collection.Lists.mapAll;
+import io.wharf.sql.plan.PlanNode;
+import java.util.HashSet;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Assignment;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import static io.wharf.sql.plan.Expressions.collectVariables;
+import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.sql.plan.Expression.Coalesce;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.Step;
+
+/**
+ * Aggregates one input of a join before the join (Yan and Larson's eager aggregation). That input
+ * is grouped by the columns that the join and the grouping keys read, and the aggregation above
+ * combines the results.
+ *
+ * <p>Rows without a match are aggregated too, so only calls that cannot fail are moved.
+ */
+final class EagerAggregation {
+  private static final double MIN_ROW_COUNT = 100_000;
+  private static final double MIN_ROWS_PER_GROUP = 8;
+ private static final double MAX_PARTIAL_GROUP_COUNT = 2_000_000;
+
+  /** A join that keeps less of the input is better served by a dynamic filter. */
+  private static final double MIN_JOINED_FRACTION = 0.5;
+
+  private static final double MIN_EXPENSIVE_FANOUT = 2;
+
+  private final OptimizerContext context;
+  private final Aggregate aggregate;
+  private final Join join;
+
+  /** The aggregation's input columns as expressions of the join's outputs. */
+  private final Map<Variable, Expression> definitions;
+
+  private final boolean isLeft;
+  private final PlanNode input;
+  private final Set<Variable> inputColumns;
+
+  /** Whether the join emits rows in which all of {@code inputColumns} are NULL. */
+  private final boolean isNullExtended;
+
+  private EagerAggregation(OptimizerContext context, Aggregate aggregate, Project project, boolean isLeft) {
+    this.context = context;
+    this.aggregate = aggregate;
+    this.isLeft = isLeft;
+    join = (Join) project.input();
+    definitions = Plans.indexByVariable(project.assignments());
+    input = isLeft ? join.left() : join.right();
+    inputColumns = new HashSet<>(input.outputs());
+    isNullExtended = join.kind() == JoinKind.FULL || join.kind() == (isLeft ? JoinKind.RIGHT : JoinKind.LEFT);
+  }
+
+  /** Runs after joins are ordered, and before they have keys. */
+  static PlanNode rewrite(PlanNode original, OptimizerContext context) {
+    context.checkCancellation();
+    PlanNode node = original instanceof Aggregate aggregate ? rewriteAggregate(aggregate, context) : original;
+    return PlanNodes.mapChildren(node, child -> rewrite(child, context));
+  }
+
+  private static PlanNode rewriteAggregate(Aggregate aggregate, OptimizerContext context) {
+    PlanNode source = aggregate.input();
+    while (source instanceof Project project) {
+      source = project.input();
+    }
+    if (!(source instanceof Join)) {
+      return aggregate;
+    }
+    Project used = new Project(aggregate.input(), Plans.passThrough(List.copyOf(PlanVariables.collectUsed(aggregate))));
+    while (used.input() instanceof Project inner) {
+      if (!isRenaming(used) && !isRenaming(inner)) {
+        return aggregate;
+      }
+      Map<Variable, Expression> innerDefinitions = Plans.indexByVariable(inner.assignments());
+      used = new Project(inner.input(), mapAll(used.assignments(), column -> new Assignment(column.variable(), ExpressionAnalysis.substitute(column.expression(), innerDefinitions))));
+    }
+    if (Plans.hasExpression(used, ExpressionAnalysis::isVolatile) || Plans.hasExpression(source, ExpressionAnalysis::isVolatile)) {
+      return aggregate;
+    }
+    for (boolean isLeft : new boolean[] {true, false}) {
+      EagerAggregation candidate = new EagerAggregation(context, aggregate, used, isLeft);
+      if (candidate.isApplicable() && candidate.isProfitable()) {
+        return candidate.createPlan();
+      }
+    }
+    return aggregate;
+  }
+
+  private static boolean isRenaming(Project project) {
+    return project.assignments().stream().allMatch(column -> ExpressionAnalysis.isTrivial(column.expression()));
+  }
+
+  private boolean isApplicable() {
+    boolean emitsEachRow =
+        switch (join.kind()) {
+          case INNER, LEFT, RIGHT, FULL -> true;
+          case SEMI, ANTI, MARK, SINGLE -> isLeft;
+          case RIGHT_SEMI, RIGHT_ANTI -> !isLeft;
+        };
+    List<Variable> keys = listInnerKeys();
+    // An aggregation without keys would turn an empty input into a row.
+    return emitsEachRow
+        && !keys.isEmpty()
+        && keys.stream().noneMatch(key -> key.type().hasUnequalEquivalents())
+        && aggregate.calls().stream().allMatch(this::isMovable);
+  }
+
+  private boolean isMovable(AggregateCall call) {
+    boolean combinesResults =
+        switch (call.function()) {
+          case COUNT, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> true;
+          // Only a sum of 64-bit values cannot overflow.
+          case SUM -> call.argumentTypes().getFirst().getPhysicalType() == PhysicalType.LONG;
+          default -> false;
+        };
+    return combinesResults
+        && !call.distinct()
+        && call.ordering().isEmpty()
+        && listCallInputs(call).stream()
+            .map(this::getDefinition)
+            .allMatch(
+                expression ->
+                    ExpressionAnalysis.usesOnly(expression, inputColumns)
+                        && (isNullExtended ? expression instanceof Variable : !ExpressionAnalysis.mayFail(expression)));
+  }
+
+  /** A probe of a replicated table costs less than grouping a row: see journal/sql-cliffs.md. */
+  private boolean isProfitable() {
+    CardinalityEstimator estimator = context.getEstimator();
+    double rowCount = estimator.estimateRowCount(input);
+    double joinedCount = estimator.estimateRowCount(join);
+    double groupCount = estimator.multiplyDistinctCounts(listInnerKeys());
+ if (rowCount < MIN_ROW_COUNT
+        || joinedCount < MIN_JOINED_FRACTION * rowCount
+        || groupCount * MIN_ROWS_PER_GROUP > rowCount) {
+      return false;
+    }
+    // A shuffle shrinks only if each worker's partial step holds, and reduces, its groups.
+    boolean shrinksShuffle =
+        estimator.estimateRowCount(isLeft ? join.right() : join.left()) > Plans.MAX_REPLICATED_ROW_COUNT
+            && groupCount <= MAX_PARTIAL_GROUP_COUNT
+            && groupCount * MIN_ROWS_PER_GROUP * estimator.getWorkerCount() <= rowCount;
+    return isNullExtended || joinedCount >= MIN_EXPENSIVE_FANOUT * rowCount || shrinksShuffle;
+  }
+
+private List<Variable> listInnerKeys() {
+    Set<Variable> used = new HashSet<>(collectVariables(join.condition()));
+    aggregate.keys().forEach(key -> used.addAll(collectVariables(getDefinition(key))));
+    return input.outputs().stream().filter(used::contains).distinct().toList();
+  }
+
+  private PlanNode createPlan() {
+    List<Variable> innerKeys = listInnerKeys();
+    List<Assignment> innerInputs = Plans.passThrough(innerKeys);
+    List<Assignment> outerInputs = Plans.assignAll(aggregate.keys(), mapAll(aggregate.keys(), this::getDefinition));
+    List<Assignment> results = Plans.passThrough(aggregate.keys());
+    List<AggregateCall> innerCalls = new ArrayList<>();
+    List<AggregateCall> outerCalls = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      AggregateCall inner = createInnerCall(call, innerInputs);
+      boolean isCount = call.function() == AggregateFunction.COUNT;
+      Expression partial = isNullExtended && listCallInputs(call).isEmpty() ? replaceNull(inner.output(), 1) : inner.output();
+      AggregateCall outer = createCall(isCount ? AggregateFunction.SUM : call.function(), List.of(assign(partial, outerInputs)), null);
+      Type type = call.output().type();
+      Expression result = outer.output().type().equals(type) ? outer.output() : new Cast(outer.output(), type, false);
+      results.add(new Assignment(call.output(), isCount ? replaceNull(result, 0) : result));
+      innerCalls.add(inner);
+      outerCalls.add(outer);
+    }
+    PlanNode groups = new Aggregate(new Project(input, innerInputs), innerKeys, innerCalls, Step.SINGLE);
+    Join joined = Plans.createJoin(join.kind(), isLeft ? groups : join.left(), isLeft ? join.right() : groups, join.condition(), join.mark());
+    return new Project(new Aggregate(new Project(joined, outerInputs), aggregate.keys(), outerCalls, Step.SINGLE), results);
+  }
+
+  private AggregateCall createInnerCall(AggregateCall call, List<Assignment> inputs) {
+    List<Variable> arguments = new ArrayList<>();
+    for (Variable argument : call.arguments()) {
+      // The sum of a narrower integer is a bigint, which could overflow.
+      boolean needsWidening = call.function() == AggregateFunction.SUM && call.output().type().isInteger();
+      Expression value = getDefinition(argument);
+      arguments.add(assign(needsWidening ? new Cast(value, Type.BIGINT, false) : value, inputs));
+    }
+    Variable filter = call.filter();
+    return createCall(call.function(), arguments, filter == null ? null : assign(getDefinition(filter), inputs));
+  }
+
+  private AggregateCall createCall(AggregateFunction function, List<Variable> arguments, @Nullable Variable filter) {
+    List<Type> types = Expressions.getTypes(arguments);
+    Variable output = context.allocate(function.getSqlName(), function.resolve(types).resultType());
+    return new AggregateCall(output, function, arguments, types, false, filter, List.of());
+  }
+
+  private Variable assign(Expression expression, List<Assignment> assignments) {
+    Variable variable = context.allocate(expression instanceof Variable column ? column.name() : "expression", expression.type());
+    assignments.add(new Assignment(variable, expression));
+    return variable;
+  }
+
+  private Expression getDefinition(Variable column) {
+    return requireNonNull(definitions.get(column));
+  }
+
+  private static List<Variable> listCallInputs(AggregateCall call) {
+    return Stream.concat(call.arguments().stream(), Stream.ofNullable(call.filter())).toList();
+  }
+
+  private static Expression replaceNull(Expression count, long replacement) {
+    return new Coalesce(List.of(count, new Constant(Type.BIGINT, Value.of(replacement))), Type.BIGINT);
+  }
+}

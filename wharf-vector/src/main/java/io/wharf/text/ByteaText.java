@@ -1,5 +1,6 @@
 package io.wharf.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.TypeKind;
@@ -8,18 +9,22 @@ import java.util.Locale;
 
 /** The hex and escape encodings of bytea. */
 public final class ByteaText {
-  private static final HexFormat HEX = HexFormat.of();
+  /** A table, because the branches of {@link HexFormat} are mispredicted on hashes. */
+ private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(UTF_8);
 
   private ByteaText() {}
 
   public static void encodeHex(byte[] data, int start, int end, TextBuffer output) {
+    byte[] digits = output.reserve(2L * (end - start));
+    int length = output.getLength();
     for (int index = start; index < end; index++) {
-      output.appendByte(HEX.toHighHexDigit(data[index]));
-      output.appendByte(HEX.toLowHexDigit(data[index]));
+      digits[length++] = HEX_DIGITS[(data[index] >> 4) & 0xF];
+      digits[length++] = HEX_DIGITS[data[index] & 0xF];
     }
+    output.setLength(length);
   }
 
-  /** Decodes pairs of hexadecimal digits, which whitespace may separate. */
+/** Decodes pairs of hexadecimal digits, which whitespace may separate. */
   public static void decodeHex(byte[] data, int start, int end, TextBuffer output) {
     int index = start;
     while (index < end) {

@@ -1,5 +1,8 @@
 package io.wharf.text;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -11,6 +14,9 @@ import java.util.HexFormat;
 public final class Utf8 {
   /** A String of 2 bytes for each character, and the copies that functions on it make. */
   private static final int STRING_BYTES_PER_BYTE = 8;
+
+  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   private Utf8() {}
 
@@ -63,7 +69,12 @@ public final class Utf8 {
 
   public static int countCharacters(byte[] data, int start, int end) {
     int count = 0;
-    for (int index = start; index < end; index++) {
+    int index = start;
+    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+      long word = (long) LONG_VIEW.get(data, index);
+      count += Long.BYTES - Long.bitCount(word & ~(word << 1) & HIGH_BITS);
+    }
+    for (; index < end; index++) {
       count += isContinuation(data[index]) ? 0 : 1;
     }
     return count;
@@ -78,7 +89,10 @@ public final class Utf8 {
       return end;
     }
     int index = start;
-    for (long i = 0; i < characterCount && index < end; i++) {
+    while (index - start + Long.BYTES <= characterCount && ((long) LONG_VIEW.get(data, index) & HIGH_BITS) == 0) {
+      index += Long.BYTES;
+    }
+    for (int i = index - start; i < characterCount && index < end; i++) {
       index += getSequenceLength(data[index]);
     }
     return Math.min(index, end);

@@ -273,7 +273,7 @@ public final class Int128 {
   }
 
   /** Returns the value with a relative error below 2^-51. */
-  private static double approximate(long high, long low) {
+  public static double approximate(long high, long low) {
     return ((double) high + (double) (low >>> 63)) * 0x1p64 + (double) low;
   }
 

@@ -75,8 +75,13 @@ final class DecimalEvaluators {
   static Evaluator createBucketing(Call call, long width, Evaluator dividend, Evaluator divisor) {
     Call quotient = (Call) call.arguments().getFirst();
     Evaluator input = batch -> batch.getColumn(0);
-    Evaluator ofLongs =
-        new LongFunctionEvaluator(input, value -> Math.floorDiv(value, width), call.type());
+    Divisor reciprocal = new Divisor(width);
+ Evaluator ofLongs =
+        new LongFunctionEvaluator(input, (values, count) -> {
+ for (int row = 0; row < count; row++) {
+ values[row] = reciprocal.divideFloor(values[row]);
+ }
+ }, call.type());
     Evaluator ofWideValues =
         requireNonNull(
             findRounding(
@@ -164,8 +169,9 @@ final class DecimalEvaluators {
     }
     long[] values = dividends.values();
     Int128 quotient = new Int128();
+ Divisor reciprocal = new Divisor(divisor);
     for (int row = 0; row < rowCount; row++) {
-      long fraction = Decimals.divideRounded(values[row] * remainder, divisor);
+      long fraction = reciprocal.divideRounded(values[row] * remainder);
       quotient
           .set(Math.multiplyHigh(values[row], factor), values[row] * factor)
           .add(fraction >> 63, fraction);
@@ -174,6 +180,31 @@ final class DecimalEvaluators {
       }
       highs[row] = quotient.getHigh();
       lows[row] = quotient.getLow();
+    }
+    return true;
+  }
+
+  /**
+   * Rounds half away from zero, or returns false unless every result has under 15 digits. A floating-point
+   * quotient of that size is off by at most one, which its exact remainder corrects.
+   */
+  private static boolean tryRoundSmallValues(Int128Column column, int droppedCount, Type type, int rowCount, long[] results) {
+    if (droppedCount > Type.MAX_LONG_DECIMAL_PRECISION) {
+      return false;
+    }
+    long divisor = Decimals.getPowerOfTen(droppedCount);
+    double reciprocal = 1 / (double) divisor;
+    double limit = (double) (Decimals.getPowerOfTen(Math.min(type.precision(), 14)) - 1);
+    long[] highs = column.high();
+    long[] lows = column.low();
+    for (int row = 0; row < rowCount; row++) {
+      double estimate = Math.rint(Int128.approximate(highs[row], lows[row]) * reciprocal);
+      if (Math.abs(estimate) >= limit) {
+        return false;
+      }
+      // A tie belongs to the greater quotient unless the value is negative.
+      long excess = 2 * (lows[row] - (long) estimate * divisor) + (highs[row] >> 63);
+      results[row] = (long) estimate + 1 + ((excess - divisor) >> 63) + ((excess + divisor) >> 63);
     }
     return true;
   }
@@ -204,6 +235,9 @@ final class DecimalEvaluators {
       boolean[] nulls = column.nulls();
       long[] highs = buffers.getHighs(rowCount);
       long[] lows = buffers.getLongs(rowCount);
+      if (mode == RoundingMode.HALF_UP && tryRoundSmallValues(column, droppedCount, type, rowCount, lows)) {
+        return ExactVectors.widenColumn(LongColumn.ofUnbounded(lows, nulls), type, rowCount, buffers);
+      }
       Int128 value = new Int128();
       for (int row = 0; row < rowCount; row++) {
         if (nulls == null || !nulls[row]) {

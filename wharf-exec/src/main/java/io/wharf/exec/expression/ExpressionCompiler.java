@@ -1,5 +1,8 @@
 package io.wharf.exec.expression;
 
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.vector.DoubleColumn;
+import java.util.concurrent.ThreadLocalRandom;
 import io.wharf.error.WharfException;
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.collection.Lists;
@@ -179,7 +182,14 @@ public final class ExpressionCompiler {
     if (ArrayElementEvaluator.supports(call)) {
       return new ArrayElementEvaluator(arguments[0], arguments[1], kernel);
     }
-    LongUnaryOperator division = LongFunctionEvaluator.findDivision(call);
+    Evaluator like = UnaryEvaluators.findLike(call, arguments);
+    if (like != null) {
+      return like;
+    }
+    if (call.function() == ScalarFunction.RANDOM && arguments.length == 0) {
+      return compileRandom();
+    }
+    LongFunctionEvaluator.Kernel division = LongFunctionEvaluator.findDivision(call);
     if (division != null) {
       return new LongFunctionEvaluator(arguments[0], division, call.type());
     }
@@ -191,6 +201,18 @@ public final class ExpressionCompiler {
       ColumnVector[] columns = new ColumnVector[arguments.length];
       Arrays.setAll(columns, i -> arguments[i].evaluate(batch));
       return kernel.apply(batch.rowCount(), columns);
+    };
+  }
+
+  private static Evaluator compileRandom() {
+    ResultBuffers buffers = new ResultBuffers();
+    return batch -> {
+      double[] values = buffers.getDoubles(batch.rowCount());
+      ThreadLocalRandom random = ThreadLocalRandom.current();
+      for (int row = 0; row < batch.rowCount(); row++) {
+        values[row] = random.nextDouble();
+      }
+      return new DoubleColumn(values, null);
     };
   }
 

@@ -16,28 +16,43 @@ import org.jspecify.annotations.Nullable;
  * serves calls whose other operands are constants, which are interpreted once.
  */
 final class LongFunctionEvaluator implements Evaluator {
+  /** Each function has its own loop, in which the JIT compiler can inline it. */
+  interface Kernel {
+    /** Replaces each of {@code values[0, count)} by its result. */
+    void apply(long[] values, int count);
+  }
+
   private final Evaluator operand;
-  private final LongUnaryOperator function;
-  private final Type resultType;
+  private final Kernel kernel;
+private final Type resultType;
   private final ResultBuffers buffers = new ResultBuffers();
 
   /** {@code function} returns only values of {@code resultType}. */
-  LongFunctionEvaluator(Evaluator operand, LongUnaryOperator function, Type resultType) {
+  LongFunctionEvaluator(Evaluator operand, Kernel kernel, Type resultType) {
     this.operand = operand;
-    this.function = function;
+    this.kernel = kernel;
     this.resultType = resultType;
   }
 
   /**
    * Returns null unless {@code call} is an integer's quotient or remainder by a positive constant.
    */
-  static @Nullable LongUnaryOperator findDivision(Call call) {
+  static @Nullable Kernel findDivision(Call call) {
     boolean isQuotient = call.function() == ScalarFunction.DIVIDE;
     if ((isQuotient || call.function() == ScalarFunction.MODULO)
         && call.type().isInteger()
         && call.arguments().getLast() instanceof Constant(var _, Value.LongValue(long divisor))
         && divisor > 0) {
-      return isQuotient ? value -> value / divisor : value -> value % divisor;
+      Divisor reciprocal = new Divisor(divisor);
+ return isQuotient ? (values, count) -> {
+ for (int row = 0; row < count; row++) {
+ values[row] = reciprocal.divideTruncated(values[row]);
+ }
+ } : (values, count) -> {
+ for (int row = 0; row < count; row++) {
+ values[row] -= reciprocal.divideTruncated(values[row]) * divisor;
+ }
+ };
     }
     return null;
   }
@@ -46,25 +61,29 @@ final class LongFunctionEvaluator implements Evaluator {
   public ColumnVector evaluate(Batch batch) {
     int rowCount = batch.rowCount();
     LongColumn column = (LongColumn) operand.evaluate(batch);
-    long[] inputs = column.values();
-    boolean[] nulls = column.nulls();
+    boolean[] nulls = Masks.findNulls(column, rowCount);
     long[] values = buffers.getLongs(rowCount);
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int row = 0; row < rowCount; row++) {
-      if (nulls == null || !nulls[row]) {
-        long value = function.applyAsLong(inputs[row]);
-        values[row] = value;
-        minimum = Math.min(minimum, value);
-        maximum = Math.max(maximum, value);
-      }
+    System.arraycopy(column.values(), 0, values, 0, rowCount);
+    if (nulls == null || tryReplaceNullValues(values, nulls, rowCount)) {
+      kernel.apply(values, rowCount);
     }
-    return ExactVectors.widenColumn(
-        minimum <= maximum
-            ? new LongColumn(values, nulls, minimum, maximum)
-            : new LongColumn(values, nulls, 0, 0),
-        resultType,
-        rowCount,
-        buffers);
+    return ExactVectors.widenColumn(ExactVectors.measureBounds(LongColumn.ofUnbounded(values, nulls), rowCount), resultType, rowCount, buffers);
+  }
+
+  /** Gives NULL rows the value of another row, so that they raise no error, or returns false if all are NULL. */
+  private static boolean tryReplaceNullValues(long[] values, boolean[] nulls, int rowCount) {
+    int firstValueRow = 0;
+    while (firstValueRow < rowCount && nulls[firstValueRow]) {
+      firstValueRow++;
+    }
+    if (firstValueRow == rowCount) {
+      return false;
+    }
+    long previous = values[firstValueRow];
+    for (int row = 0; row < rowCount; row++) {
+      previous = nulls[row] ? previous : values[row];
+      values[row] = previous;
+    }
+    return true;
   }
 }

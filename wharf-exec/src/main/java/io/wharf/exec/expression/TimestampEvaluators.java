@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import java.time.ZoneOffset;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_HOUR;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_MINUTE;
 
@@ -22,7 +23,7 @@ import io.wharf.type.ZoneConverter;
 import io.wharf.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
+import io.wharf.exec.expression.LongFunctionEvaluator.Kernel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,21 +67,22 @@ final class TimestampEvaluators {
             && column.type().equals(Type.DATE))) {
       return null;
     }
-    LongUnaryOperator toLocal =
-        kind == TypeKind.TIMESTAMP
-            ? LongUnaryOperator.identity()
-            : new ZoneConverter(context.timeZone())::toLocal;
-    boolean truncates = call.function() == ScalarFunction.DATE_TRUNC;
+    ZoneConverter zone = new ZoneConverter(kind == TypeKind.TIMESTAMP ? ZoneOffset.UTC : context.timeZone());
+boolean truncates = call.function() == ScalarFunction.DATE_TRUNC;
     if (unit.compareTo(TimeUnitName.DAY) >= 0
         && unit.compareTo(truncates ? TimeUnitName.MILLENNIUM : TimeUnitName.ISO_YEAR) <= 0) {
       return compileForDates(
           call,
           new LongFunctionEvaluator(
-              operand, value -> DateTimes.getDate(toLocal.applyAsLong(value)), Type.DATE),
+              operand, (values, count) -> {
+ for (int row = 0; row < count; row++) {
+ values[row] = DateTimes.getDate(zone.toLocal(values[row]));
+ }
+ }, Type.DATE),
           context);
     }
-    LongUnaryOperator function =
-        truncates ? findTruncation(unit, toLocal) : findField(unit, toLocal, call.type());
+    Kernel function =
+        truncates ? findTruncation(unit, zone) : findField(unit, zone, call.type());
     return function == null ? null : new LongFunctionEvaluator(operand, function, call.type());
   }
 
@@ -103,28 +105,44 @@ final class TimestampEvaluators {
     return batch -> function.evaluate(new Batch(batch.rowCount(), dates.evaluate(batch)));
   }
 
-  private static @Nullable LongUnaryOperator findTruncation(
-      TimeUnitName unit, LongUnaryOperator toLocal) {
+  private static @Nullable Kernel findTruncation(
+      TimeUnitName unit, ZoneConverter zone) {
     return switch (unit) {
       case HOUR ->
-          value -> value - Math.floorMod(toLocal.applyAsLong(value), MICROSECONDS_PER_HOUR);
+          (values, count) -> {
+ for (int row = 0; row < count; row++) {
+ values[row] -= Math.floorMod(zone.toLocal(values[row]), MICROSECONDS_PER_HOUR);
+ }
+ };
       case MINUTE ->
-          value -> value - Math.floorMod(toLocal.applyAsLong(value), MICROSECONDS_PER_MINUTE);
+          (values, count) -> {
+ for (int row = 0; row < count; row++) {
+ values[row] -= Math.floorMod(zone.toLocal(values[row]), MICROSECONDS_PER_MINUTE);
+ }
+ };
       default -> null;
     };
   }
 
-  private static @Nullable LongUnaryOperator findField(
-      TimeUnitName unit, LongUnaryOperator toLocal, Type resultType) {
+  private static @Nullable Kernel findField(
+      TimeUnitName unit, ZoneConverter zone, Type resultType) {
     if (resultType.kind() != TypeKind.DECIMAL
         || resultType.scale() != (unit == TimeUnitName.EPOCH ? MICROSECOND_SCALE : 0)) {
       return null;
     }
     return switch (unit) {
-      case EPOCH -> LongUnaryOperator.identity();
-      case HOUR -> value -> DateTimes.getTime(toLocal.applyAsLong(value)) / MICROSECONDS_PER_HOUR;
+      case EPOCH -> (_, _) -> {};
+      case HOUR -> (values, count) -> {
+ for (int row = 0; row < count; row++) {
+ values[row] = DateTimes.getTime(zone.toLocal(values[row])) / MICROSECONDS_PER_HOUR;
+ }
+ };
       case MINUTE ->
-          value -> DateTimes.getTime(toLocal.applyAsLong(value)) / MICROSECONDS_PER_MINUTE % 60;
+          (values, count) -> {
+ for (int row = 0; row < count; row++) {
+ values[row] = DateTimes.getTime(zone.toLocal(values[row])) / MICROSECONDS_PER_MINUTE % 60;
+ }
+ };
       default -> null;
     };
   }
@@ -147,7 +165,7 @@ final class TimestampEvaluators {
   }
 
   /** Adds an interval, with a direct-mapped cache of the sums of a date and its months and days. */
-  private static final class IntervalAddition implements LongUnaryOperator {
+  private static final class IntervalAddition implements Kernel {
     private final long intervalHigh;
     private final long intervalLow;
     private long[] dates = {};
@@ -159,13 +177,19 @@ final class TimestampEvaluators {
     }
 
     @Override
-    public long applyAsLong(long timestamp) {
+    public void apply(long[] values, int count) {
       if (dates.length == 0) {
         dates = new long[CACHED_DATE_COUNT];
         shiftedMidnights = new long[CACHED_DATE_COUNT];
         Arrays.fill(dates, Long.MIN_VALUE);
       }
-      long date = DateTimes.getDate(timestamp);
+      for (int row = 0; row < count; row++) {
+ values[row] = addInterval(values[row]);
+ }
+ }
+
+ private long addInterval(long timestamp) {
+ long date = DateTimes.getDate(timestamp);
       long midnight = date * DateTimes.MICROSECONDS_PER_DAY;
       int slot = (int) date & (CACHED_DATE_COUNT - 1);
       if (dates[slot] != date) {

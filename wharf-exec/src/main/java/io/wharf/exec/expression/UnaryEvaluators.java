@@ -1,5 +1,11 @@
 package io.wharf.exec.expression;
 
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.vector.BytesColumn;
+import org.jspecify.annotations.Nullable;
+import io.wharf.exec.function.LikePattern;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.LongColumn;
@@ -36,6 +42,24 @@ final class UnaryEvaluators {
         mask[row] = nulls[row] ? 1 : 0;
       }
       return Masks.toColumn(mask, null);
+    };
+  }
+
+/** Returns null unless {@code call} is LIKE or ILIKE with a constant pattern that is valid. */
+  static @Nullable Evaluator findLike(Call call, Evaluator[] arguments) {
+    boolean ignoresCase = call.function() == ScalarFunction.ILIKE;
+    if (!(ignoresCase || call.function() == ScalarFunction.LIKE)
+        || !(call.arguments().getLast() instanceof Constant(var _, Value.BytesValue pattern))
+        || pattern.toString().endsWith("\\")) {
+      return null;
+    }
+    LikePattern.ColumnMatcher matcher = LikePattern.createColumnMatcher(pattern.toString(), ignoresCase);
+    ResultBuffers buffers = new ResultBuffers();
+    return batch -> {
+      BytesColumn column = (BytesColumn) arguments[0].evaluate(batch);
+      long[] mask = buffers.getLongs(batch.rowCount());
+      matcher.matchRows(column, batch.rowCount(), mask);
+      return Masks.toColumn(mask, column.nulls());
     };
   }
 }

@@ -31,7 +31,8 @@ final class EncodingFunctions {
       digest.update(call.getData(0), call.getStart(0), call.getByteCount(0));
       byte[] hash = digest.digest();
       if (call.getResultType().isString()) {
-        call.returnString(HexFormat.of().formatHex(hash));
+        ByteaText.encodeHex(hash, 0, hash.length, call.startBuffer());
+ call.returnBuffer();
       } else {
         call.returnBytes(hash);
       }

@@ -1,5 +1,11 @@
 package io.wharf.exec.function;
 
+import io.wharf.vector.BytesColumn;
+import org.jspecify.annotations.Nullable;
+import io.wharf.vector.ByteRanges;
+import io.wharf.exec.pipeline.TaskRuntime;
+import java.util.Comparator;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -14,9 +20,11 @@ import java.util.List;
  * A LIKE pattern, split at each {@code %}. Taking the leftmost occurrence of each segment never
  * excludes a match, so matching does not backtrack.
  */
-final class LikePattern {
+public final class LikePattern {
   /** Stands for {@code _}. It never occurs in UTF-8. */
   private static final byte ANY_CHARACTER = (byte) 0xFF;
+
+  private static final int MIN_CHECKPOINT_LENGTH = 512;
 
   private record Segment(byte[] bytes, boolean literal) {}
 
@@ -65,6 +73,57 @@ final class LikePattern {
       call.returnBoolean(
           pattern.getValue(call).matches(lowerCase.getData(), 0, lowerCase.getLength()));
     };
+  }
+
+  /** Matches a constant pattern against whole columns. */
+  public interface ColumnMatcher {
+    /** Stores 1 in {@code mask} for each row that matches, and 0 for the others. */
+    void matchRows(BytesColumn column, int rowCount, long[] mask);
+  }
+
+  /** Returns a matcher that is not thread-safe, or throws 22025. */
+  public static ColumnMatcher createColumnMatcher(String text, boolean ignoresCase) {
+    LikePattern pattern = new LikePattern(ignoresCase ? StringFunctions.mapCase(text, false) : text);
+    // A case-sensitive prefix or suffix is tested faster in its place.
+    SubstringFilter filter =
+        Arrays.stream(pattern.segments)
+            .filter(segment -> segment.literal() && (ignoresCase || pattern.segments.length > 2))
+            .map(Segment::bytes)
+            .filter(bytes -> bytes.length > 0)
+            .max(Comparator.comparingInt(bytes -> bytes.length))
+            .map(bytes -> new SubstringFilter(bytes, ignoresCase))
+            .orElse(null);
+    TextBuffer lowerCase = ignoresCase ? new TextBuffer() : null;
+    return (column, rowCount, mask) -> {
+      if (filter == null) {
+        Arrays.fill(mask, 0, rowCount, 1);
+      } else {
+        filter.markCandidates(column, rowCount, mask);
+      }
+      pattern.matchCandidates(column, rowCount, lowerCase, mask);
+    };
+  }
+
+  /** {@code lowerCase} is null unless case is ignored. */
+  private void matchCandidates(BytesColumn column, int rowCount, @Nullable TextBuffer lowerCase, long[] mask) {
+    ByteRanges ranges = new ByteRanges(column);
+    byte[] data = column.data();
+    for (int row = 0; row < rowCount; row++) {
+      if (mask[row] == 0) {
+        continue;
+      }
+      int start = ranges.getStart(row);
+      int end = ranges.getEnd(row);
+      if (end - start >= MIN_CHECKPOINT_LENGTH) {
+        TaskRuntime.checkpointCurrentTask();
+      }
+      if (lowerCase == null) {
+        mask[row] = matches(data, start, end) ? 1 : 0;
+      } else {
+        StringFunctions.writeWithCase(data, start, end, false, lowerCase);
+        mask[row] = matches(lowerCase.getData(), 0, lowerCase.getLength()) ? 1 : 0;
+      }
+    }
   }
 
   private boolean matches(byte[] data, int start, int end) {

@@ -54,7 +54,14 @@ final class StringFunctions {
    */
   static TextBuffer writeWithCase(Invocation call, boolean upper) {
     TextBuffer text = call.startBuffer();
-    call.appendBytes(0);
+    writeWithCase(call.getData(0), call.getStart(0), call.getEnd(0), upper, text);
+    return text;
+  }
+
+  /** Replaces the content of {@code text} by {@code source[start, end)} in one case. */
+  static void writeWithCase(byte[] source, int start, int end, boolean upper, TextBuffer text) {
+    text.reset();
+    text.append(source, start, end);
     byte[] data = text.reserve(Long.BYTES);
     int length = text.getLength();
     LONG_VIEW.set(data, length, 0L);
@@ -71,9 +78,9 @@ final class StringFunctions {
       signs |= word;
     }
     if ((signs & HIGH_BITS) != 0) {
-      call.startBuffer().append(mapCase(call.getString(0), upper));
-    }
-    return text;
+      text.reset();
+ text.append(mapCase(Utf8.decode(source, start, end), upper));
+ }
   }
 
   static String mapCase(String text, boolean upper) {
@@ -222,6 +229,11 @@ final class StringFunctions {
 
   static void replace(Invocation call) {
     TextBuffer result = call.startBuffer();
+    if (call.getByteCount(1) == 1 && call.getByteCount(2) <= 1) {
+      replaceByte(call, result);
+      call.returnBuffer();
+      return;
+    }
     int start = call.getStart(0);
     for (int index = findNeedle(call, start);
         index >= 0 && call.getByteCount(1) > 0;
@@ -232,6 +244,22 @@ final class StringFunctions {
     }
     result.append(call.getData(0), start, call.getEnd(0));
     call.returnBuffer();
+  }
+
+  /** Replaces or removes one byte without a branch for each occurrence. */
+  private static void replaceByte(Invocation call, TextBuffer result) {
+    byte[] source = call.getData(0);
+    byte[] target = result.reserve(call.getByteCount(0));
+    byte needle = call.getData(1)[call.getStart(1)];
+    int removalMask = call.getByteCount(2) - 1;
+    int changedBits = removalMask == 0 ? needle ^ call.getData(2)[call.getStart(2)] : 0;
+    int length = 0;
+    for (int index = call.getStart(0), end = call.getEnd(0); index < end; index++) {
+      int matchMask = (((source[index] ^ needle) & 0xFF) - 1) >> 31;
+      target[length] = (byte) (source[index] ^ (changedBits & matchMask));
+      length += 1 + (matchMask & removalMask);
+    }
+    result.setLength(length);
   }
 
   static void translate(Invocation call) {

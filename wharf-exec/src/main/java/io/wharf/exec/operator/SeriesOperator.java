@@ -105,40 +105,53 @@ public final class SeriesOperator implements Producer {
 
     @Override
     public boolean accept(Batch batch) {
-      for (int row = 0; row < batch.rowCount(); row++) {
-        if (!tryAppendCounter(batch, row) && !expandRow(batch, row)) {
+      for (int row = appendCounters(batch, 0); row < batch.rowCount(); row = appendCounters(batch, row + 1)) {
+        if (!expandRow(batch, row)) {
           return false;
         }
       }
       return flushValues(batch);
     }
 
-    /** Appends a series of step 1, such as an array's subscripts, if it does not fill the batch. */
-    private boolean tryAppendCounter(Batch batch, int row) {
+    /**
+     * Appends series of step 1, such as arrays' subscripts, from {@code startRow} on while they do not fill the
+     * batch. Returns the first row that remains.
+     */
+    private int appendCounters(Batch batch, int startRow) {
       if (node.partitioned()
           || !(batch.getColumn(argumentColumns[0]) instanceof LongColumn firsts
               && batch.getColumn(argumentColumns[1]) instanceof LongColumn stops
-              && batch.getColumn(argumentColumns[2]) instanceof LongColumn steps)
-          || firsts.isNull(row)
-          || stops.isNull(row)
-          || steps.isNull(row)
-          || steps.values()[row] != 1) {
-        return false;
+              && batch.getColumn(argumentColumns[2]) instanceof LongColumn steps)) {
+        return startRow;
       }
-      long first = firsts.values()[row];
-      long stop = stops.values()[row];
+      buffer = Buffers.reserve(buffer, Batch.MAX_ROWS);
+      long[] counters = buffer;
+      int[] rows = inputRows;
+      long[] firstValues = firsts.values();
+      long[] stopValues = stops.values();
+      long[] stepValues = steps.values();
+      boolean isNullable = firsts.nulls() != null || stops.nulls() != null || steps.nulls() != null;
       int offset = values.getRowCount();
-      if (stop < first || Long.compareUnsigned(stop - first, Batch.MAX_ROWS - offset - 1) >= 0) {
-        return false;
+      int row = startRow;
+      for (; row < batch.rowCount(); row++) {
+        long first = firstValues[row];
+        if (stepValues[row] != 1
+            || stopValues[row] < first
+            || Long.compareUnsigned(stopValues[row] - first, Batch.MAX_ROWS - offset - 1) >= 0
+            || (isNullable && (firsts.isNull(row) || stops.isNull(row) || steps.isNull(row)))) {
+          break;
+        }
+        // The compiler unrolls a counted loop, which costs more than these few iterations.
+        do {
+          counters[offset] = first;
+          rows[offset++] = row;
+        } while (first++ != stopValues[row]);
       }
-      for (int index = 0; index <= (int) (stop - first); index++) {
-        values.appendLong(first + index);
-        inputRows[offset + index] = row;
-      }
-      return true;
+      values.appendRange(LongColumn.ofUnbounded(counters, null), values.getRowCount(), offset - values.getRowCount());
+      return row;
     }
 
-    private boolean expandRow(Batch batch, int row) {
+private boolean expandRow(Batch batch, int row) {
       Value first = batch.getColumn(argumentColumns[0]).getValue(row);
       Value stop = batch.getColumn(argumentColumns[1]).getValue(row);
       Value step = batch.getColumn(argumentColumns[2]).getValue(row);

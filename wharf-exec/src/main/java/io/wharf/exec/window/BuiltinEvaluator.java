@@ -1,5 +1,9 @@
 package io.wharf.exec.window;
 
+import java.util.Objects;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.vector.Gatherer;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.function.WindowFunction;
@@ -30,8 +34,24 @@ final class BuiltinEvaluator {
 
   static ColumnVector evaluate(WindowChunk chunk, WindowCall.Builtin call) {
     BuiltinEvaluator evaluator = new BuiltinEvaluator(chunk, call);
+    if (call.arguments().size() == 1 && (call.function() == WindowFunction.LAG || call.function() == WindowFunction.LEAD)) {
+      return evaluator.gatherAdjacentRows(call.function() == WindowFunction.LAG);
+    }
     IntStream.range(0, chunk.rows.rowCount()).forEach(evaluator.createAppender(call));
     return evaluator.output.getView();
+  }
+
+  private ColumnVector gatherAdjacentRows(boolean isLag) {
+    int rowCount = chunk.rows.rowCount();
+    int[] rows = isLag ? Buffers.createRange(-1, rowCount - 1) : Buffers.createRange(1, rowCount + 1);
+    rows[isLag ? 0 : rowCount - 1] = 0;
+    ColumnVector values = new Gatherer().gather(arguments.getFirst(), rows, 0, rowCount);
+    boolean[] nulls = Objects.requireNonNullElseGet(values.nulls(), () -> new boolean[rowCount]);
+    int[] starts = partitions.starts();
+    for (int run = 0; run <= partitions.runOfRow()[rowCount - 1]; run++) {
+      nulls[isLag ? starts[run] : starts[run + 1] - 1] = true;
+    }
+    return Batches.replaceNulls(values, nulls);
   }
 
   /** Returns the action that appends the result of one row. */

@@ -1,5 +1,6 @@
 package io.wharf.exec.window;
 
+import io.wharf.vector.DoubleColumn;
 import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.aggregate.CallInput;
@@ -71,8 +72,11 @@ final class FrameAggregator {
     if (PrefixSums.tryEvaluate(chunk, call, frames, outerStates.entries, output)) {
       return output.getView();
     }
-    Level rows =
-        new Level(chunk.rows.selectColumns(Batches.findIndexes(inputColumns, chunk.columns)), true);
+    DoubleColumn floatSums = outerStates.entries.rowCount() == 0 ? SlidingFloatSums.tryEvaluate(chunk, call, frames) : null;
+    if (floatSums != null) {
+      return floatSums;
+    }
+    Level rows = new Level(chunk.rows.selectColumns(Batches.findIndexes(inputColumns, chunk.columns)), true);
     if (frames.getRangeCount() == 1 && haveGrowingFrames()) {
       evaluateRunning(rows);
     } else {

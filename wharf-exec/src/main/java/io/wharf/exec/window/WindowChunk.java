@@ -1,5 +1,7 @@
 package io.wharf.exec.window;
 
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ByteRanges;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -206,8 +208,14 @@ final class WindowChunk {
       }
       return;
     }
-    for (int row = 1; row < rowCount; row++) {
-      if (changes[row] == 0 && RowComparator.compare(key, column, row - 1, column, row) != 0) {
+    if (column instanceof BytesColumn strings && strings.nulls() == null) {
+      ByteRanges ranges = new ByteRanges(strings);
+      for (int row = 1; row < rowCount; row++) {
+        changes[row] |= ranges.isEqual(row - 1, ranges, row) ? 0 : 1;
+      }
+      return;
+    }
+    for (int row = 1; row < rowCount; row++) { if (changes[row] == 0 && RowComparator.compare(key, column, row - 1, column, row) != 0) {
         changes[row] = 1;
       }
     }

@@ -1,5 +1,8 @@
 package io.wharf.exec.join;
 
+import java.util.function.Supplier;
+import io.wharf.vector.BatchSource;
+import io.wharf.exec.morsel.MorselSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
@@ -61,8 +64,20 @@ class HashJoinTest extends OperatorTestBase {
     assertThat(fixture.getSpillFileCount()).isGreaterThan(2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INNER", "LEFT", "SEMI", "ANTI"})
+  void readsNoBuildRowsIfTheProbeSideIsEmpty(JoinKind kind) {
+    Supplier<BatchSource.Reader> failingReaders =
+        () -> {
+          throw new AssertionError("an input was read");
+        };
+    PlanNode left = fixture.createInput(List.of(Type.INTEGER), new MorselSource(0, failingReaders));
+    PlanNode right = fixture.createInput(List.of(Type.INTEGER), new MorselSource(1, failingReaders));
+    assertThat(fixture.execute(joinOnFirstColumn(left, right).withKind(kind).withOutputs(left.outputs()))).isEmpty();
+  }
+
   @Test
-  void joinsOneKeyThatExceedsMemoryInSlices() {
+ void joinsOneKeyThatExceedsMemoryInSlices() {
     List<List<Value>> rows = Collections.nCopies(20_000, List.of(Value.of(1)));
     PlanNode left = fixture.createInput(List.of(Type.INTEGER), rows.subList(0, 2), random);
     PlanNode right = fixture.createInput(List.of(Type.INTEGER), rows, random);

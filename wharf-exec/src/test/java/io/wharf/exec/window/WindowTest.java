@@ -1,5 +1,8 @@
 package io.wharf.exec.window;
 
+import java.util.function.IntToDoubleFunction;
+import java.util.OptionalDouble;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.aggregate.ReferenceAggregates;
@@ -157,8 +160,75 @@ class WindowTest extends OperatorTestBase {
         fixture.execute(window, 32 << 20), fixture.execute(window, 1L << 30));
   }
 
+  /** One partition by a constant is the oracle. The rows around 90,000 are peers, and need a wide margin. */
   @Test
-  void aggregatesUnorderedPartitionThatExceedsMemory() {
+  void evaluatesLargeUnpartitionedWindowInParallel() {
+    List<List<Value>> rows =
+        IntStream.range(0, 150_000)
+            .map(index -> index / 15_000 == 6 ? 90_000 : index)
+            .mapToObj(key -> List.<Value>of(Value.of(7), Value.of(key)))
+            .toList();
+    PlanNode input = fixture.createInput(List.of(Type.INTEGER, Type.INTEGER), rows, random);
+    List<Variable> constant = input.outputs().subList(0, 1);
+    List<Variable> key = input.outputs().subList(1, 2);
+    WindowCall.Frame frame = WindowCall.Frame.DEFAULT;
+    List<WindowCall> calls =
+        List.of(
+            createBuiltin(WindowFunction.RANK, List.of(), frame),
+            createBuiltin(WindowFunction.NTILE, constant, frame),
+            createBuiltin(WindowFunction.LAG, key, frame),
+            new WindowCall.Aggregated(ReferenceAggregates.createCall(fixture, AggregateFunction.SUM, key, false, null, List.of()), frame));
+    List<SortKey> ordering = List.of(new SortKey(key.getFirst(), false, false));
+    PlanFixture.assertSameRows(
+        fixture.execute(new PlanNode.Window(input, List.of(), ordering, List.of(), calls, 0)),
+        fixture.execute(new PlanNode.Window(input, constant, ordering, List.of(), calls, 0)));
+  }
+
+  @Test
+  void sumsSlidingFloatsWithoutCancellation() {
+    IntToDoubleFunction values = index -> index == 10 ? 1e30 : index;
+    List<List<Value>> rows =
+        IntStream.range(0, 100)
+            .mapToObj(index -> List.of(Value.of(index / 40), Value.of(index), Value.of(3), index / 5 == 4 ? Value.NULL : new Value.DoubleValue(values.applyAsDouble(index))))
+            .toList();
+    PlanNode input = fixture.createInput(List.of(Type.INTEGER, Type.INTEGER, Type.BIGINT, Type.DOUBLE), rows, random);
+    List<Variable> columns = input.outputs();
+    WindowCall call =
+        new WindowCall.Aggregated(
+            ReferenceAggregates.createCall(fixture, AggregateFunction.AVG, columns.subList(3, 4), false, null, List.of()),
+            new WindowCall.Frame(Unit.ROWS, new WindowCall.Bound(BoundKind.PRECEDING, columns.get(2)), new WindowCall.Bound(BoundKind.CURRENT_ROW, null), WindowCall.Exclusion.NO_OTHERS));
+    List<SortKey> ordering = List.of(new SortKey(columns.get(1), false, false));
+    assertThat(fixture.execute(new PlanNode.Window(input, columns.subList(0, 1), ordering, List.of(), List.of(call), 0)))
+        .hasSize(100)
+        .allSatisfy(row -> {
+              int last = (int) readLong(row, 1);
+              OptionalDouble expected = IntStream.rangeClosed(Math.max(last / 40 * 40, last - 3), last).filter(index -> index / 5 != 4).mapToDouble(values).average();
+              assertThat(row.getLast()).isEqualTo(expected.isEmpty() ? Value.NULL : new Value.DoubleValue(expected.getAsDouble()));
+            });
+  }
+
+  /** The second case has one partition with most rows, which hashing cannot divide. */
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "1000, 190000"})
+  void numbersRowsOfBucketsThatSpill(int partitionCount, int frequentRowCount) {
+    List<List<Value>> rows = new ArrayList<>();
+    List<List<Value>> expected = new ArrayList<>();
+    int[] rowCounts = new int[partitionCount];
+    for (int index = 0; index < 200_000; index++) {
+      int partition = index < frequentRowCount ? 0 : index % partitionCount;
+      rows.add(List.of(Value.of(partition), Value.of(index)));
+      expected.add(List.of(Value.of(partition), Value.of(index), Value.of(++rowCounts[partition])));
+    }
+    PlanNode input = fixture.createInput(List.of(Type.INTEGER, Type.INTEGER), rows, random);
+    List<SortKey> ordering = List.of(new SortKey(input.outputs().getLast(), false, false));
+    WindowCall call = createBuiltin(WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
+    PlanFixture.assertSameRows(
+        fixture.execute(new PlanNode.Window(input, input.outputs().subList(0, 1), ordering, List.of(), List.of(call), 0), 2 << 20), expected);
+    assertThat(fixture.getSpillFileCount()).isGreaterThan(1);
+  }
+
+  @Test
+ void aggregatesUnorderedPartitionThatExceedsMemory() {
     int rowCount = 150_000;
     PlanNode input =
         fixture.createInput(

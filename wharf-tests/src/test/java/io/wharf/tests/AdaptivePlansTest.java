@@ -62,22 +62,27 @@ final class AdaptivePlansTest {
 
   @Test
   void filtersScanByHavingResultUnlessItHasManyRows() throws SQLException {
-    String template = "SELECT count(*) FROM orders WHERE id IN (SELECT id / 4 FROM orders GROUP BY 1 HAVING sum(id) + count(*) < %d)";
+    String template =
+        "SELECT count(*) FROM orders WHERE id IN (SELECT id / 4 FROM orders GROUP BY 1 HAVING sum(id) + count(*) < %d)";
     try (Connection connection = cluster.connect(0);
         Statement statement = connection.createStatement()) {
-      statement.execute("CREATE TABLE orders AS SELECT n::bigint AS id FROM generate_series(0, 3999999) g(n)");
+      statement.execute(
+          "CREATE TABLE orders AS SELECT n::bigint AS id FROM generate_series(0, 3999999) g(n)");
       // A write describes its read set, with or without the keys.
       statement.execute("CREATE TABLE totals (total bigint)");
       statement.execute("INSERT INTO totals " + template.formatted(160));
       statement.execute("INSERT INTO totals " + template.formatted(100_000_000));
     }
-    assertThat(queryNumbers("SELECT min(total), max(total) FROM totals")).containsExactly(10L, 1_000_000L);
-    assertThat(runQuery("EXPLAIN ANALYZE " + template.formatted(160))).contains("in key set 0  (rows: 10,");
-    assertThat(runQuery("EXPLAIN ANALYZE " + template.formatted(100_000_000))).contains("in key set 0  (rows: 4000000,");
+    assertThat(queryNumbers("SELECT min(total), max(total) FROM totals"))
+        .containsExactly(10L, 1_000_000L);
+    assertThat(runQuery("EXPLAIN ANALYZE " + template.formatted(160)))
+        .contains("in key set 0  (rows: 10,");
+    assertThat(runQuery("EXPLAIN ANALYZE " + template.formatted(100_000_000)))
+        .contains("in key set 0  (rows: 4000000,");
   }
 
   @Test
- void mergesManySketchesOnWorkers() throws SQLException {
+  void mergesManySketchesOnWorkers() throws SQLException {
     String query =
         "SELECT count(*), sum(n) FROM (SELECT approx_count_distinct(token) AS n FROM visits WHERE id <= 40000 GROUP BY id) g";
     assertThat(runQuery("EXPLAIN " + query)).contains("hash by id");

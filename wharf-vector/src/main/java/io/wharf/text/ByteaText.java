@@ -1,6 +1,7 @@
 package io.wharf.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.TypeKind;
@@ -10,7 +11,7 @@ import java.util.Locale;
 /** The hex and escape encodings of bytea. */
 public final class ByteaText {
   /** A table, because the branches of {@link HexFormat} are mispredicted on hashes. */
- private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(UTF_8);
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(UTF_8);
 
   private ByteaText() {}
 
@@ -24,7 +25,7 @@ public final class ByteaText {
     output.setLength(length);
   }
 
-/** Decodes pairs of hexadecimal digits, which whitespace may separate. */
+  /** Decodes pairs of hexadecimal digits, which whitespace may separate. */
   public static void decodeHex(byte[] data, int start, int end, TextBuffer output) {
     int index = start;
     while (index < end) {

@@ -1,13 +1,13 @@
 package io.wharf.text;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.memory.HeapGuard;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /** Operations on UTF-8 byte ranges. All but {@link #validate} assume valid input. */
@@ -15,7 +15,8 @@ public final class Utf8 {
   /** A String of 2 bytes for each character, and the copies that functions on it make. */
   private static final int STRING_BYTES_PER_BYTE = 8;
 
-  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long HIGH_BITS = 0x8080808080808080L;
 
   private Utf8() {}
@@ -89,7 +90,8 @@ public final class Utf8 {
       return end;
     }
     int index = start;
-    while (index - start + Long.BYTES <= characterCount && ((long) LONG_VIEW.get(data, index) & HIGH_BITS) == 0) {
+    while (index - start + Long.BYTES <= characterCount
+        && ((long) LONG_VIEW.get(data, index) & HIGH_BITS) == 0) {
       index += Long.BYTES;
     }
     for (int i = index - start; i < characterCount && index < end; i++) {

@@ -81,7 +81,8 @@ public final class ByteRanges {
   }
 
   /** Compares a short value as one or three words, which may overlap. */
-  private static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+  private static boolean areEqual(
+      byte[] left, int leftStart, byte[] right, int rightStart, int length) {
     if (length >= Long.BYTES && length <= SHORT_LENGTH) {
       int last = length - Long.BYTES;
       return ((readWord(left, leftStart) ^ readWord(right, rightStart))
@@ -89,17 +90,22 @@ public final class ByteRanges {
               | (readWord(left, leftStart + last) ^ readWord(right, rightStart + last)))
           == 0;
     }
-    if (length < Long.BYTES && leftStart <= left.length - Long.BYTES && rightStart <= right.length - Long.BYTES) {
-      return ((readWord(left, leftStart) ^ readWord(right, rightStart)) & ((1L << (Byte.SIZE * length)) - 1)) == 0;
+    if (length < Long.BYTES
+        && leftStart <= left.length - Long.BYTES
+        && rightStart <= right.length - Long.BYTES) {
+      return ((readWord(left, leftStart) ^ readWord(right, rightStart))
+              & ((1L << (Byte.SIZE * length)) - 1))
+          == 0;
     }
-    return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+    return Arrays.equals(
+        left, leftStart, leftStart + length, right, rightStart, rightStart + length);
   }
 
   private static long readWord(byte[] data, int index) {
     return (long) LONG_VIEW.get(data, index);
   }
 
-/**
+  /**
    * Copies a row to {@code target[offset]}, and returns its end there. Later bytes may be
    * overwritten.
    */

@@ -1,6 +1,5 @@
 package io.wharf.vector;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -9,6 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * 64-bit hashes that agree on every node. Values that SQL holds equal hash equally, whatever their
@@ -79,7 +79,8 @@ public final class Hashing {
           hashes[row] = combine(hashes[row], nulls, row, values[row]);
         }
       }
-      case DictionaryColumn encoded when encoded.dictionary().getSize() <= rowCount / 2 -> combineCodes(encoded, rowCount, hashes);
+      case DictionaryColumn encoded when encoded.dictionary().getSize() <= rowCount / 2 ->
+          combineCodes(encoded, rowCount, hashes);
       case BytesColumn bytes -> combineBytes(bytes, rowCount, hashes);
       case Int128Column(long[] highs, long[] lows, var _) when type.kind() != TypeKind.INTERVAL -> {
         for (int row = 0; row < rowCount; row++) {
@@ -87,8 +88,10 @@ public final class Hashing {
         }
       }
       case Int128Column _, DoubleColumn _ -> {
- for (int row = 0; row < rowCount; row++) {
- hashes[row] = combine(hashes[row], nulls, row, column.isNull(row) ? 0 : reduceValue(type, column, row));
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] =
+              combine(
+                  hashes[row], nulls, row, column.isNull(row) ? 0 : reduceValue(type, column, row));
         }
       }
     }
@@ -125,7 +128,7 @@ public final class Hashing {
     }
   }
 
-/** Reduces a non-null value to 64 bits. Key indexes store the result, so it never changes. */
+  /** Reduces a non-null value to 64 bits. Key indexes store the result, so it never changes. */
   public static long reduceValue(Type type, ColumnVector column, int row) {
     if (column instanceof BytesColumn bytes) {
       return hashBytes(bytes.data(), bytes.getStart(row), bytes.getEnd(row));

@@ -1,7 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.vector.Batch;
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetBuilder;
@@ -9,10 +7,12 @@ import io.wharf.exec.scan.KeySetStore;
 import io.wharf.memory.MemoryPool;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One task's part of a key set. If the set may be stored, many keys go to the store as sorted runs,
@@ -28,7 +28,7 @@ final class KeySetOutput implements AutoCloseable {
   private final RunTask task;
   private final KeySetStore store;
   private final KeySetBuilder builder;
- private final AtomicLong rowCount = new AtomicLong();
+  private final AtomicLong rowCount = new AtomicLong();
   private final Queue<byte[]> runs = new ConcurrentLinkedQueue<>();
 
   KeySetOutput(
@@ -56,17 +56,20 @@ final class KeySetOutput implements AutoCloseable {
   }
 
   private boolean isAbandoned() {
-    return source.isSpeculative() && rowCount.get() > Fragment.DynamicFilterSource.MAX_SPECULATIVE_ROW_COUNT / task.taskCount();
+    return source.isSpeculative()
+        && rowCount.get()
+            > Fragment.DynamicFilterSource.MAX_SPECULATIVE_ROW_COUNT / task.taskCount();
   }
 
   /**
-   * Returns serialized sets whose union is the task's keys, or none for a speculative set with too many. Called after the sinks have finished.
+   * Returns serialized sets whose union is the task's keys, or none for a speculative set with too
+   * many. Called after the sinks have finished.
    */
   List<byte[]> finish() {
     if (isAbandoned()) {
- return List.of();
- }
- KeySet remainder = builder.build();
+      return List.of();
+    }
+    KeySet remainder = builder.build();
     if (!source.isStorable()
         || remainder.getSize() <= Math.max(MIN_INLINE_KEYS, STAGE_INLINE_KEYS / task.taskCount())) {
       runs.add(remainder.serialize());

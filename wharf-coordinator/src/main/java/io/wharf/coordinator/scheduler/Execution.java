@@ -1,6 +1,5 @@
 package io.wharf.coordinator.scheduler;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.copy.RejectedRow;
@@ -13,6 +12,7 @@ import io.wharf.sql.plan.Fragment;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -109,8 +109,10 @@ public final class Execution implements AutoCloseable {
         cancellation);
   }
 
-  /** Returns the key set that the scans of this execution were given as {@code filterId}, if any. */
- public Optional<MergedKeySet> findKeySet(int filterId) {
+  /**
+   * Returns the key set that the scans of this execution were given as {@code filterId}, if any.
+   */
+  public Optional<MergedKeySet> findKeySet(int filterId) {
     return stages.stream()
         .filter(stage -> stage.findDynamicFilterSource(filterId).isPresent())
         .findFirst()

@@ -218,15 +218,22 @@ final class Stage {
         : Optional.empty();
   }
 
-  /** Returns a key set of this stage, whose tasks have all had an accepted attempt, or nothing if one has abandoned it. */
+  /**
+   * Returns a key set of this stage, whose tasks have all had an accepted attempt, or nothing if
+   * one has abandoned it.
+   */
   Optional<MergedKeySet> findKeySet(int filterId, KeySetMerger merger) {
     return keySets.computeIfAbsent(
         filterId,
-        _ -> tasks.stream().anyMatch(task -> requireNonNull(task.keySets.get(filterId)).isEmpty()) ? Optional.empty() : Optional.of(
-            merger.merge(
-                findDynamicFilterSource(filterId).orElseThrow(),
-                tasks.stream()
-                    .flatMap(task -> requireNonNull(task.keySets.get(filterId)).stream()).toList())));
+        _ ->
+            tasks.stream().anyMatch(task -> requireNonNull(task.keySets.get(filterId)).isEmpty())
+                ? Optional.empty()
+                : Optional.of(
+                    merger.merge(
+                        findDynamicFilterSource(filterId).orElseThrow(),
+                        tasks.stream()
+                            .flatMap(task -> requireNonNull(task.keySets.get(filterId)).stream())
+                            .toList())));
   }
 
   void forgetKeySets() {

@@ -182,7 +182,10 @@ final class TaskFactory {
     return files;
   }
 
-  /** Returns null for an abandoned key set, and for that of a read predicate, which only the tasks decode. */
+  /**
+   * Returns null for an abandoned key set, and for that of a read predicate, which only the tasks
+   * decode.
+   */
   private @Nullable MergedKeySet findKeySet(Stage stage, PlanNode.DynamicFilter filter) {
     Stage producer = stage.keySetProducers.get(filter.filterId());
     return producer != null

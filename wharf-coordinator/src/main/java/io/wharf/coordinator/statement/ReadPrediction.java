@@ -48,7 +48,9 @@ final class ReadPrediction {
         if (fragment.destination() instanceof Fragment.ToExchanges destination
             && dependsOnlyOnFiles(fragment.root())) {
           for (Fragment.DynamicFilterSource source : destination.dynamicFilterSources()) {
-            execution.findKeySet(source.filterId()).ifPresent(keySet -> repeatableKeySets.put(Source.of(fragment, source), keySet));
+            execution
+                .findKeySet(source.filterId())
+                .ifPresent(keySet -> repeatableKeySets.put(Source.of(fragment, source), keySet));
           }
         }
       }

@@ -70,7 +70,11 @@ public final class ReadPredicates implements PredicateEvaluator {
       @Nullable Execution execution) {
     PlanNode.Scan scan = read.scan();
     List<PlanNode.DynamicFilter> dynamicFilters =
-        execution == null ? List.of() : scan.dynamicFilters().stream().filter(filter -> execution.findKeySet(filter.filterId()).isPresent()).toList();
+        execution == null
+            ? List.of()
+            : scan.dynamicFilters().stream()
+                .filter(filter -> execution.findKeySet(filter.filterId()).isPresent())
+                .toList();
     Map<Integer, KeySet> keySets = new HashMap<>();
     Map<Integer, byte[]> inlineKeySets = new HashMap<>();
     Map<Integer, String> objectNames = new HashMap<>();

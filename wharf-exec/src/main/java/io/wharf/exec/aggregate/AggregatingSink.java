@@ -42,7 +42,8 @@ abstract class AggregatingSink implements BatchSink {
 
   @Override
   public final void finish() {
-    while (hasOnlyGroups() && aggregator.getGroupCount() <= MAX_MERGED_GROUP_COUNT
+    while (hasOnlyGroups()
+        && aggregator.getGroupCount() <= MAX_MERGED_GROUP_COUNT
         && aggregator.getRetainedBytes() <= MAX_MERGED_BYTES
         && lease.tryResize(aggregator.getRetainedBytes())) {
       if (mergeSlot.compareAndSet(null, this)) {

@@ -1,6 +1,5 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.sql.plan.AggregateCall;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.Producer;
@@ -8,6 +7,7 @@ import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.Partitioning;
 import io.wharf.exec.spill.SpilledPartitions;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.Batch;
@@ -253,7 +253,7 @@ public final class CompleteAggregation implements Producer {
   private final class CollectingSink extends AggregatingSink {
     private long aggregatedRowCount;
 
-    /** Null until input is deferred.  */
+    /** Null until input is deferred. */
     private @Nullable PartitionedInput deferred;
 
     CollectingSink(AtomicReference<@Nullable AggregatingSink> mergeSlot) {
@@ -288,10 +288,11 @@ public final class CompleteAggregation implements Producer {
 
     private boolean hasManyGroups() {
       int groupCount = aggregator.getGroupCount();
-      if (node.step() == PlanNode.Step.SINGLE && node.calls().stream().anyMatch(AggregateCall::keepsValues)) {
+      if (node.step() == PlanNode.Step.SINGLE
+          && node.calls().stream().anyMatch(AggregateCall::keepsValues)) {
         return groupCount > MAX_DRIVER_LARGE_GROUP_COUNT && aggregatedRowCount >= Batch.MAX_ROWS;
       }
-if (aggregatedRowCount >= MIN_REDUCTION * groupCount) {
+      if (aggregatedRowCount >= MIN_REDUCTION * groupCount) {
         return groupCount > MAX_DRIVER_GROUP_COUNT;
       }
       // The PARTIAL step has already reduced what it could.

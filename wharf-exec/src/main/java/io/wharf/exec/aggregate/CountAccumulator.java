@@ -67,11 +67,12 @@ final class CountAccumulator implements InvertibleAccumulator {
 
   @Override
   public void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
-output.appendSelected(new LongColumn(counts, null, Long.MIN_VALUE, Long.MAX_VALUE), groups, start, end - start);
+    output.appendSelected(
+        new LongColumn(counts, null, Long.MIN_VALUE, Long.MAX_VALUE), groups, start, end - start);
   }
 
-@Override
- public boolean tryClear() {
+  @Override
+  public boolean tryClear() {
     Arrays.fill(counts, 0);
     return true;
   }

@@ -1,6 +1,5 @@
 package io.wharf.exec.aggregate;
 
-import java.util.Arrays;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
@@ -8,6 +7,7 @@ import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
+import java.util.Arrays;
 
 /** {@code sum} and {@code avg} of floating-point values, added in double precision. */
 final class DoubleSumAccumulator implements Accumulator {
@@ -77,7 +77,7 @@ final class DoubleSumAccumulator implements Accumulator {
   }
 
   @Override
- public long getRetainedBytes() {
+  public long getRetainedBytes() {
     return 16L * sums.length;
   }
 

@@ -50,7 +50,7 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
 
   private void addNarrowValues(GroupIds groups, LongColumn column) {
     int rowCount = groups.getRowCount();
-long[] values = column.values();
+    long[] values = column.values();
     if (groups.isConstant() && hasNarrowSum(column, rowCount)) {
       add(groups.getConstantGroup(), sum(values, rowCount), rowCount);
     } else if (groups.hasFewSlots() && hasNarrowSum(column, rowCount)) {
@@ -63,7 +63,9 @@ long[] values = column.values();
       }
     } else {
       int[] ids = groups.getIds();
-      for (int row = addUntilOverflow(words, ids, values, 0, rowCount); row < rowCount; row = addUntilOverflow(words, ids, values, row + 1, rowCount)) {
+      for (int row = addUntilOverflow(words, ids, values, 0, rowCount);
+          row < rowCount;
+          row = addUntilOverflow(words, ids, values, row + 1, rowCount)) {
         add(ids[row], values[row], 1);
       }
     }
@@ -146,14 +148,16 @@ long[] values = column.values();
 
   @Override
   public void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
-    if (average || resultType.kind() != TypeKind.DECIMAL || !tryAppendNarrowSums(groups, start, end, output)) {
+    if (average
+        || resultType.kind() != TypeKind.DECIMAL
+        || !tryAppendNarrowSums(groups, start, end, output)) {
       InvertibleAccumulator.super.appendResults(groups, start, end, output);
     }
   }
 
   /**
-   * Appends the sums as decimals, or nothing and returns false if one is NULL or exceeds 64 bits. Such sums
-   * are within the precision of every result type.
+   * Appends the sums as decimals, or nothing and returns false if one is NULL or exceeds 64 bits.
+   * Such sums are within the precision of every result type.
    */
   private boolean tryAppendNarrowSums(int[] groups, int start, int end, ColumnBuilder output) {
     long[] lows = new long[end - start];
@@ -171,7 +175,7 @@ long[] values = column.values();
     return true;
   }
 
-@Override
+  @Override
   public boolean tryClear() {
     Arrays.fill(words, 0);
     return true;

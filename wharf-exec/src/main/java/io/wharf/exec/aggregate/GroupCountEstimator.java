@@ -1,6 +1,7 @@
 package io.wharf.exec.aggregate;
 
 import java.util.Arrays;
+
 /**
  * Estimates the distinct keys of a whole input from those that its first rows have once and twice
  * (the bias-corrected Chao1 estimator). Not thread-safe.

@@ -99,7 +99,7 @@ public final class GroupedAggregator {
     return table.getLastGroups();
   }
 
-/** Returns how many rows of the last batch went to the first {@code groupCount} groups. */
+  /** Returns how many rows of the last batch went to the first {@code groupCount} groups. */
   int countLastRowsInFirstGroups(int groupCount) {
     GroupIds groups = table.getLastGroups();
     int[] ids = groups.getIds();
@@ -225,7 +225,7 @@ public final class GroupedAggregator {
         Accumulator accumulator, int[] groups, int offset, int count, ColumnBuilder column) {
       if (results) {
         accumulator.appendResults(groups, offset, offset + count, column);
-        } else {
+      } else {
         accumulator.appendStates(groups, offset, offset + count, column);
       }
     }

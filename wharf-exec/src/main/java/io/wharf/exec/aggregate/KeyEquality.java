@@ -1,17 +1,17 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.vector.Int128Column;
-import org.jspecify.annotations.Nullable;
-import io.wharf.vector.DoubleColumn;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import io.wharf.vector.Ordering;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compares keys as GROUP BY does: NULL equals NULL, NaN equals NaN and the zeros are equal. */
 public final class KeyEquality {
@@ -58,30 +58,37 @@ public final class KeyEquality {
     return true;
   }
 
-  private static boolean haveEqualBits(ColumnVector column, int rowCount, ColumnVector other, int[] otherRows) {
+  private static boolean haveEqualBits(
+      ColumnVector column, int rowCount, ColumnVector other, int[] otherRows) {
     boolean[] nulls = column.nulls();
     return haveEqualNulls(nulls, rowCount, other.nulls(), otherRows)
         && switch (column) {
-          case LongColumn longs -> haveEqualWords(longs.values(), nulls, rowCount, ((LongColumn) other).values(), otherRows);
+          case LongColumn longs ->
+              haveEqualWords(
+                  longs.values(), nulls, rowCount, ((LongColumn) other).values(), otherRows);
           case Int128Column wide ->
               haveEqualWords(wide.low(), nulls, rowCount, ((Int128Column) other).low(), otherRows)
-                  && haveEqualWords(wide.high(), nulls, rowCount, ((Int128Column) other).high(), otherRows);
+                  && haveEqualWords(
+                      wide.high(), nulls, rowCount, ((Int128Column) other).high(), otherRows);
           case BytesColumn bytes -> haveEqualBytes(bytes, rowCount, (BytesColumn) other, otherRows);
           case DoubleColumn _ -> false;
         };
   }
 
-  private static boolean haveEqualNulls(boolean @Nullable [] nulls, int rowCount, boolean @Nullable [] otherNulls, int[] otherRows) {
+  private static boolean haveEqualNulls(
+      boolean @Nullable [] nulls, int rowCount, boolean @Nullable [] otherNulls, int[] otherRows) {
     boolean differs = false;
     if (nulls != null || otherNulls != null) {
       for (int row = 0; row < rowCount; row++) {
-        differs |= (nulls != null && nulls[row]) ^ (otherNulls != null && otherNulls[otherRows[row]]);
+        differs |=
+            (nulls != null && nulls[row]) ^ (otherNulls != null && otherNulls[otherRows[row]]);
       }
     }
     return !differs;
   }
 
-  private static boolean haveEqualWords(long[] words, boolean @Nullable [] nulls, int rowCount, long[] otherWords, int[] otherRows) {
+  private static boolean haveEqualWords(
+      long[] words, boolean @Nullable [] nulls, int rowCount, long[] otherWords, int[] otherRows) {
     long difference = 0;
     for (int row = 0; row < rowCount; row++) {
       difference |= nulls != null && nulls[row] ? 0 : words[row] ^ otherWords[otherRows[row]];
@@ -89,9 +96,12 @@ public final class KeyEquality {
     return difference == 0;
   }
 
-  private static boolean haveEqualBytes(BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
+  private static boolean haveEqualBytes(
+      BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
     boolean[] nulls = column.nulls();
-    if (nulls == null && other.data().length > MAX_CACHED_BYTES && !haveEqualFirstBytes(column, rowCount, other, otherRows)) {
+    if (nulls == null
+        && other.data().length > MAX_CACHED_BYTES
+        && !haveEqualFirstBytes(column, rowCount, other, otherRows)) {
       return false;
     }
     ByteRanges left = new ByteRanges(column);
@@ -105,7 +115,8 @@ public final class KeyEquality {
   }
 
   /** This short loop lets the cache misses on {@code other} overlap. */
-  private static boolean haveEqualFirstBytes(BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
+  private static boolean haveEqualFirstBytes(
+      BytesColumn column, int rowCount, BytesColumn other, int[] otherRows) {
     ByteRanges left = new ByteRanges(column);
     ByteRanges right = new ByteRanges(other);
     byte[] leftData = column.data();
@@ -122,7 +133,7 @@ public final class KeyEquality {
     return difference == 0;
   }
 
-private static boolean areEqual(
+  private static boolean areEqual(
       TypeKind kind, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     boolean leftNull = left.isNull(leftRow);
     boolean rightNull = right.isNull(rightRow);

@@ -95,7 +95,7 @@ final class LongFoldAccumulator implements Accumulator {
 
   @Override
   public void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
-long[] values = new long[end - start];
+    long[] values = new long[end - start];
     boolean[] nulls = new boolean[values.length];
     boolean hasNulls = false;
     for (int i = 0; i < values.length; i++) {
@@ -103,10 +103,13 @@ long[] values = new long[end - start];
       nulls[i] = values[i] == operation.identity && !present[groups[start + i]];
       hasNulls |= nulls[i];
     }
-    output.appendRange(new LongColumn(values, hasNulls ? nulls : null, Long.MIN_VALUE, Long.MAX_VALUE), 0, values.length);
+    output.appendRange(
+        new LongColumn(values, hasNulls ? nulls : null, Long.MIN_VALUE, Long.MAX_VALUE),
+        0,
+        values.length);
   }
 
-@Override
+  @Override
   public boolean tryClear() {
     Arrays.fill(results, operation.identity);
     Arrays.fill(present, false);
@@ -114,7 +117,7 @@ long[] values = new long[end - start];
   }
 
   @Override
- public long getRetainedBytes() {
+  public long getRetainedBytes() {
     return 9L * results.length;
   }
 

@@ -85,7 +85,7 @@ public final class PartialAggregation implements Producer {
     private int revisitCount;
     private boolean needsInput = true;
     private int sampleCount;
- private GroupCountEstimator estimator = new GroupCountEstimator();
+    private GroupCountEstimator estimator = new GroupCountEstimator();
 
     /** Null until a bypass starts, or if rows cannot be states, so that each batch is grouped. */
     private @Nullable RowStates rowStates;
@@ -128,7 +128,10 @@ public final class PartialAggregation implements Producer {
       return needsInput;
     }
 
-    /** The first sample is one batch. The second fills the CPU cache, which skewed keys mislead less. */
+    /**
+     * The first sample is one batch. The second fills the CPU cache, which skewed keys mislead
+     * less.
+     */
     private void sampleGroups(int groupCount) {
       if (groupCount < bufferedRowCount / 2 || !canPassRows()) {
         sampleCount = SAMPLE_COUNT;
@@ -142,12 +145,15 @@ public final class PartialAggregation implements Producer {
       sampleCount++;
       long estimate = estimator.estimateGroupCount();
       if (estimate >= (isFirst ? MIN_INITIAL_BYPASS_ROW_COUNT : 2L * CACHED_GROUP_COUNT)) {
-        startBypass(isFirst ? Math.min(estimate, MAX_INITIAL_BYPASS_ROW_COUNT) : Math.min(UNCACHED_GROUP_COST_IN_ROWS * estimate, MAX_GROUP_COUNT));
+        startBypass(
+            isFirst
+                ? Math.min(estimate, MAX_INITIAL_BYPASS_ROW_COUNT)
+                : Math.min(UNCACHED_GROUP_COST_IN_ROWS * estimate, MAX_GROUP_COUNT));
         flushGroups();
       }
     }
 
-private boolean canPassRows() {
+    private boolean canPassRows() {
       return !mergesStates && RowStates.isSupported(node);
     }
 
@@ -191,7 +197,10 @@ private boolean canPassRows() {
       revisitCount = 0;
       emitGroups();
       // A recycled aggregator keeps its size, so it needs room to spare.
-      aggregator = lease.tryResize(2 * aggregator.getRetainedBytes()) ? aggregator.recycle() : new GroupedAggregator(node);
+      aggregator =
+          lease.tryResize(2 * aggregator.getRetainedBytes())
+              ? aggregator.recycle()
+              : new GroupedAggregator(node);
       estimator = new GroupCountEstimator();
       bufferedRowCount = 0;
       lease.release();

@@ -1,7 +1,7 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.exec.spill.PartitionedRun;
 import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.spill.PartitionedRun;
 import io.wharf.exec.spill.Partitioning;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
@@ -21,8 +21,7 @@ import java.util.function.Consumer;
 final class PartitionedInput {
   static final int PARTITION_COUNT = 256;
 
-  
-private final List<Type> types;
+  private final List<Type> types;
   private final List<Type> keyTypes;
   private final int[] keyIndexes;
   private final List<PartitionedRun> runs = new ArrayList<>();
@@ -31,8 +30,7 @@ private final List<Type> types;
   private long runBytes;
   private long rowCount;
 
-  
-PartitionedInput(PlanNode.Aggregate node) {
+  PartitionedInput(PlanNode.Aggregate node) {
     types = Expressions.getTypes(node.input().outputs());
     keyTypes = Expressions.getTypes(node.keys());
     keyIndexes = Batches.findIndexes(node.keys(), node.input().outputs());
@@ -50,9 +48,9 @@ PartitionedInput(PlanNode.Aggregate node) {
   void append(Batch batch) {
     rowCount += batch.rowCount();
     if (PartitionedRun.isFull(pending)) {
- finishRun();
-}
-pending.append(batch);
+      finishRun();
+    }
+    pending.append(batch);
   }
 
   void finishRun() {
@@ -61,8 +59,8 @@ pending.append(batch);
     Hashing.hashRows(keyTypes, rows.selectColumns(keyIndexes), hashes);
     Partitioning partitioning = Partitioning.compute(hashes, rows.rowCount(), 0, PARTITION_COUNT);
     runs.add(PartitionedRun.create(types, rows, partitioning));
- runBytes += runs.getLast().retainedBytes();
-pending.reset();
+    runBytes += runs.getLast().retainedBytes();
+    pending.reset();
   }
 
   /**

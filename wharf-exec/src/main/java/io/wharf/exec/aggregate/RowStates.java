@@ -1,6 +1,5 @@
 package io.wharf.exec.aggregate;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.sql.function.AggregateFunction;
@@ -14,6 +13,7 @@ import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts input rows to the output of a PARTIAL step in which each row is a group of its own. It
@@ -34,7 +34,7 @@ final class RowStates {
     Arrays.setAll(
         argumentIndexes, i -> Batches.findIndexes(node.calls().get(i).arguments(), columns));
     buffers = new long[argumentIndexes.length][0];
- nullBuffers = new boolean[argumentIndexes.length][0];
+    nullBuffers = new boolean[argumentIndexes.length][0];
   }
 
   static boolean isSupported(PlanNode.Aggregate node) {
@@ -60,11 +60,11 @@ final class RowStates {
     AggregateCall call = node.calls().get(callIndex);
     int[] indexes = argumentIndexes[callIndex];
     int rowCount = rows.rowCount();
- boolean[] nulls = findIgnoredRows(callIndex, rows);
+    boolean[] nulls = findIgnoredRows(callIndex, rows);
     if (call.function() == AggregateFunction.COUNT) {
       long[] counts = reserveBuffer(callIndex, rowCount);
       Arrays.fill(counts, 0, rowCount, 1);
-      
+
       for (int row = 0; nulls != null && row < rowCount; row++) {
         counts[row] = nulls[row] ? 0 : 1;
       }

@@ -52,7 +52,7 @@ final class SketchAccumulator implements Accumulator {
     }
   }
 
-@Override
+  @Override
   public void addStates(GroupIds groups, ColumnVector states) {
     int[] ids = groups.getIds();
     for (int row = 0; row < groups.getRowCount(); row++) {

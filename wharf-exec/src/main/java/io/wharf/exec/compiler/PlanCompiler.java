@@ -60,7 +60,7 @@ final class PlanCompiler {
     return switch (node) {
       case PlanNode.Scan scan -> sinks -> runtime.run(runtime.openScan(scan), sinks);
       case PlanNode.ExchangeInput input -> sinks -> runtime.run(runtime.openExchange(input), sinks);
-case PlanNode.ExternalInput _ ->
+      case PlanNode.ExternalInput _ ->
           sinks -> runtime.run(runtime.getContext().openSource(node), sinks);
       case PlanNode.Values values ->
           sinks -> runtime.runInOrder(new ValuesSource(values, evaluationContext), sinks);
@@ -136,10 +136,12 @@ case PlanNode.ExternalInput _ ->
   private Producer compileSort(PlanNode.Sort sort, long rowOffset, long rowLimit) {
     Producer input = compileInput(sort.input(), ThresholdPushdown.findSelector(sort, rowLimit));
     List<Variable> columns = sort.outputs();
-    return new ExternalSorter(runtime, Expressions.getTypes(columns), SortColumn.resolve(sort.keys(), columns)).sortAll(input, rowOffset, rowLimit);
+    return new ExternalSorter(
+            runtime, Expressions.getTypes(columns), SortColumn.resolve(sort.keys(), columns))
+        .sortAll(input, rowOffset, rowLimit);
   }
 
-private Producer compileLimit(PlanNode.Limit limit) {
+  private Producer compileLimit(PlanNode.Limit limit) {
     long offset =
         evaluateRowCount(
             limit.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);

@@ -76,12 +76,15 @@ final class DecimalEvaluators {
     Call quotient = (Call) call.arguments().getFirst();
     Evaluator input = batch -> batch.getColumn(0);
     Divisor reciprocal = new Divisor(width);
- Evaluator ofLongs =
-        new LongFunctionEvaluator(input, (values, count) -> {
- for (int row = 0; row < count; row++) {
- values[row] = reciprocal.divideFloor(values[row]);
- }
- }, call.type());
+    Evaluator ofLongs =
+        new LongFunctionEvaluator(
+            input,
+            (values, count) -> {
+              for (int row = 0; row < count; row++) {
+                values[row] = reciprocal.divideFloor(values[row]);
+              }
+            },
+            call.type());
     Evaluator ofWideValues =
         requireNonNull(
             findRounding(
@@ -169,7 +172,7 @@ final class DecimalEvaluators {
     }
     long[] values = dividends.values();
     Int128 quotient = new Int128();
- Divisor reciprocal = new Divisor(divisor);
+    Divisor reciprocal = new Divisor(divisor);
     for (int row = 0; row < rowCount; row++) {
       long fraction = reciprocal.divideRounded(values[row] * remainder);
       quotient
@@ -185,10 +188,11 @@ final class DecimalEvaluators {
   }
 
   /**
-   * Rounds half away from zero, or returns false unless every result has under 15 digits. A floating-point
-   * quotient of that size is off by at most one, which its exact remainder corrects.
+   * Rounds half away from zero, or returns false unless every result has under 15 digits. A
+   * floating-point quotient of that size is off by at most one, which its exact remainder corrects.
    */
-  private static boolean tryRoundSmallValues(Int128Column column, int droppedCount, Type type, int rowCount, long[] results) {
+  private static boolean tryRoundSmallValues(
+      Int128Column column, int droppedCount, Type type, int rowCount, long[] results) {
     if (droppedCount > Type.MAX_LONG_DECIMAL_PRECISION) {
       return false;
     }
@@ -203,7 +207,7 @@ final class DecimalEvaluators {
         return false;
       }
       // A tie belongs to the greater quotient unless the value is negative.
-      long excess = 2 * (lows[row] - (long) estimate * divisor) + (highs[row] >> 63);
+      long excess = 2 * (lows[row] - divisor * (long) estimate) + (highs[row] >> 63);
       results[row] = (long) estimate + 1 + ((excess - divisor) >> 63) + ((excess + divisor) >> 63);
     }
     return true;
@@ -235,8 +239,10 @@ final class DecimalEvaluators {
       boolean[] nulls = column.nulls();
       long[] highs = buffers.getHighs(rowCount);
       long[] lows = buffers.getLongs(rowCount);
-      if (mode == RoundingMode.HALF_UP && tryRoundSmallValues(column, droppedCount, type, rowCount, lows)) {
-        return ExactVectors.widenColumn(LongColumn.ofUnbounded(lows, nulls), type, rowCount, buffers);
+      if (mode == RoundingMode.HALF_UP
+          && tryRoundSmallValues(column, droppedCount, type, rowCount, lows)) {
+        return ExactVectors.widenColumn(
+            LongColumn.ofUnbounded(lows, nulls), type, rowCount, buffers);
       }
       Int128 value = new Int128();
       for (int row = 0; row < rowCount; row++) {

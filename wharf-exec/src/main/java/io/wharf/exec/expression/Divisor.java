@@ -1,7 +1,10 @@
 package io.wharf.exec.expression;
 
 import java.math.BigInteger;
-/** Divides by one positive number with a multiplication (Granlund and Montgomery, 1994). Immutable. */
+
+/**
+ * Divides by one positive number with a multiplication (Granlund and Montgomery, 1994). Immutable.
+ */
 final class Divisor {
   private final long divisor;
   private final long multiplier;
@@ -10,7 +13,12 @@ final class Divisor {
   Divisor(long divisor) {
     this.divisor = divisor;
     shift = Long.SIZE - Long.numberOfLeadingZeros(divisor - 1);
-    multiplier = BigInteger.ONE.shiftLeft(Long.SIZE - 1 + shift).divide(BigInteger.valueOf(divisor)).longValue() + 1;
+    multiplier =
+        BigInteger.ONE
+                .shiftLeft(Long.SIZE - 1 + shift)
+                .divide(BigInteger.valueOf(divisor))
+                .longValue()
+            + 1;
   }
 
   /** Returns the quotient, rounded toward negative infinity. */
@@ -25,7 +33,10 @@ final class Divisor {
     return quotient + ((dividend & (quotient * divisor - dividend)) >>> 63);
   }
 
-  /** Returns the quotient, with halves rounded away from zero. {@code dividend} is not the least long. */
+  /**
+   * Returns the quotient, with halves rounded away from zero. {@code dividend} is not the least
+   * long.
+   */
   long divideRounded(long dividend) {
     long magnitude = Math.abs(dividend);
     long quotient = divideFloor(magnitude);

@@ -1,11 +1,9 @@
 package io.wharf.exec.expression;
 
-import io.wharf.sql.function.ScalarFunction;
-import io.wharf.vector.DoubleColumn;
-import java.util.concurrent.ThreadLocalRandom;
 import io.wharf.error.WharfException;
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.EvaluationContext;
@@ -31,11 +29,12 @@ import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Builds evaluators. Compilation allocates no row buffers and generates no code. */
 public final class ExpressionCompiler {

@@ -8,7 +8,6 @@ import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ final class LongFunctionEvaluator implements Evaluator {
 
   private final Evaluator operand;
   private final Kernel kernel;
-private final Type resultType;
+  private final Type resultType;
   private final ResultBuffers buffers = new ResultBuffers();
 
   /** {@code function} returns only values of {@code resultType}. */
@@ -44,15 +43,17 @@ private final Type resultType;
         && call.arguments().getLast() instanceof Constant(var _, Value.LongValue(long divisor))
         && divisor > 0) {
       Divisor reciprocal = new Divisor(divisor);
- return isQuotient ? (values, count) -> {
- for (int row = 0; row < count; row++) {
- values[row] = reciprocal.divideTruncated(values[row]);
- }
- } : (values, count) -> {
- for (int row = 0; row < count; row++) {
- values[row] -= reciprocal.divideTruncated(values[row]) * divisor;
- }
- };
+      return isQuotient
+          ? (values, count) -> {
+            for (int row = 0; row < count; row++) {
+              values[row] = reciprocal.divideTruncated(values[row]);
+            }
+          }
+          : (values, count) -> {
+            for (int row = 0; row < count; row++) {
+              values[row] -= reciprocal.divideTruncated(values[row]) * divisor;
+            }
+          };
     }
     return null;
   }
@@ -67,10 +68,17 @@ private final Type resultType;
     if (nulls == null || tryReplaceNullValues(values, nulls, rowCount)) {
       kernel.apply(values, rowCount);
     }
-    return ExactVectors.widenColumn(ExactVectors.measureBounds(LongColumn.ofUnbounded(values, nulls), rowCount), resultType, rowCount, buffers);
+    return ExactVectors.widenColumn(
+        ExactVectors.measureBounds(LongColumn.ofUnbounded(values, nulls), rowCount),
+        resultType,
+        rowCount,
+        buffers);
   }
 
-  /** Gives NULL rows the value of another row, so that they raise no error, or returns false if all are NULL. */
+  /**
+   * Gives NULL rows the value of another row, so that they raise no error, or returns false if all
+   * are NULL.
+   */
   private static boolean tryReplaceNullValues(long[] values, boolean[] nulls, int rowCount) {
     int firstValueRow = 0;
     while (firstValueRow < rowCount && nulls[firstValueRow]) {

@@ -1,9 +1,9 @@
 package io.wharf.exec.expression;
 
-import java.time.ZoneOffset;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_HOUR;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_MINUTE;
 
+import io.wharf.exec.expression.LongFunctionEvaluator.Kernel;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression;
@@ -21,9 +21,9 @@ import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.type.ZoneConverter;
 import io.wharf.vector.Batch;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
-import io.wharf.exec.expression.LongFunctionEvaluator.Kernel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,22 +67,24 @@ final class TimestampEvaluators {
             && column.type().equals(Type.DATE))) {
       return null;
     }
-    ZoneConverter zone = new ZoneConverter(kind == TypeKind.TIMESTAMP ? ZoneOffset.UTC : context.timeZone());
-boolean truncates = call.function() == ScalarFunction.DATE_TRUNC;
+    ZoneConverter zone =
+        new ZoneConverter(kind == TypeKind.TIMESTAMP ? ZoneOffset.UTC : context.timeZone());
+    boolean truncates = call.function() == ScalarFunction.DATE_TRUNC;
     if (unit.compareTo(TimeUnitName.DAY) >= 0
         && unit.compareTo(truncates ? TimeUnitName.MILLENNIUM : TimeUnitName.ISO_YEAR) <= 0) {
       return compileForDates(
           call,
           new LongFunctionEvaluator(
-              operand, (values, count) -> {
- for (int row = 0; row < count; row++) {
- values[row] = DateTimes.getDate(zone.toLocal(values[row]));
- }
- }, Type.DATE),
+              operand,
+              (values, count) -> {
+                for (int row = 0; row < count; row++) {
+                  values[row] = DateTimes.getDate(zone.toLocal(values[row]));
+                }
+              },
+              Type.DATE),
           context);
     }
-    Kernel function =
-        truncates ? findTruncation(unit, zone) : findField(unit, zone, call.type());
+    Kernel function = truncates ? findTruncation(unit, zone) : findField(unit, zone, call.type());
     return function == null ? null : new LongFunctionEvaluator(operand, function, call.type());
   }
 
@@ -105,21 +107,20 @@ boolean truncates = call.function() == ScalarFunction.DATE_TRUNC;
     return batch -> function.evaluate(new Batch(batch.rowCount(), dates.evaluate(batch)));
   }
 
-  private static @Nullable Kernel findTruncation(
-      TimeUnitName unit, ZoneConverter zone) {
+  private static @Nullable Kernel findTruncation(TimeUnitName unit, ZoneConverter zone) {
     return switch (unit) {
       case HOUR ->
           (values, count) -> {
- for (int row = 0; row < count; row++) {
- values[row] -= Math.floorMod(zone.toLocal(values[row]), MICROSECONDS_PER_HOUR);
- }
- };
+            for (int row = 0; row < count; row++) {
+              values[row] -= Math.floorMod(zone.toLocal(values[row]), MICROSECONDS_PER_HOUR);
+            }
+          };
       case MINUTE ->
           (values, count) -> {
- for (int row = 0; row < count; row++) {
- values[row] -= Math.floorMod(zone.toLocal(values[row]), MICROSECONDS_PER_MINUTE);
- }
- };
+            for (int row = 0; row < count; row++) {
+              values[row] -= Math.floorMod(zone.toLocal(values[row]), MICROSECONDS_PER_MINUTE);
+            }
+          };
       default -> null;
     };
   }
@@ -132,17 +133,19 @@ boolean truncates = call.function() == ScalarFunction.DATE_TRUNC;
     }
     return switch (unit) {
       case EPOCH -> (_, _) -> {};
-      case HOUR -> (values, count) -> {
- for (int row = 0; row < count; row++) {
- values[row] = DateTimes.getTime(zone.toLocal(values[row])) / MICROSECONDS_PER_HOUR;
- }
- };
+      case HOUR ->
+          (values, count) -> {
+            for (int row = 0; row < count; row++) {
+              values[row] = DateTimes.getTime(zone.toLocal(values[row])) / MICROSECONDS_PER_HOUR;
+            }
+          };
       case MINUTE ->
           (values, count) -> {
- for (int row = 0; row < count; row++) {
- values[row] = DateTimes.getTime(zone.toLocal(values[row])) / MICROSECONDS_PER_MINUTE % 60;
- }
- };
+            for (int row = 0; row < count; row++) {
+              values[row] =
+                  DateTimes.getTime(zone.toLocal(values[row])) / MICROSECONDS_PER_MINUTE % 60;
+            }
+          };
       default -> null;
     };
   }
@@ -184,12 +187,12 @@ boolean truncates = call.function() == ScalarFunction.DATE_TRUNC;
         Arrays.fill(dates, Long.MIN_VALUE);
       }
       for (int row = 0; row < count; row++) {
- values[row] = addInterval(values[row]);
- }
- }
+        values[row] = addInterval(values[row]);
+      }
+    }
 
- private long addInterval(long timestamp) {
- long date = DateTimes.getDate(timestamp);
+    private long addInterval(long timestamp) {
+      long date = DateTimes.getDate(timestamp);
       long midnight = date * DateTimes.MICROSECONDS_PER_DAY;
       int slot = (int) date & (CACHED_DATE_COUNT - 1);
       if (dates[slot] != date) {

@@ -1,14 +1,14 @@
 package io.wharf.exec.expression;
 
+import io.wharf.exec.function.LikePattern;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Constant;
-import io.wharf.sql.function.ScalarFunction;
-import io.wharf.vector.BytesColumn;
-import org.jspecify.annotations.Nullable;
-import io.wharf.exec.function.LikePattern;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.LongColumn;
+import org.jspecify.annotations.Nullable;
 
 /** NOT and IS NULL. */
 final class UnaryEvaluators {
@@ -45,7 +45,7 @@ final class UnaryEvaluators {
     };
   }
 
-/** Returns null unless {@code call} is LIKE or ILIKE with a constant pattern that is valid. */
+  /** Returns null unless {@code call} is LIKE or ILIKE with a constant pattern that is valid. */
   static @Nullable Evaluator findLike(Call call, Evaluator[] arguments) {
     boolean ignoresCase = call.function() == ScalarFunction.ILIKE;
     if (!(ignoresCase || call.function() == ScalarFunction.LIKE)
@@ -53,7 +53,8 @@ final class UnaryEvaluators {
         || pattern.toString().endsWith("\\")) {
       return null;
     }
-    LikePattern.ColumnMatcher matcher = LikePattern.createColumnMatcher(pattern.toString(), ignoresCase);
+    LikePattern.ColumnMatcher matcher =
+        LikePattern.createColumnMatcher(pattern.toString(), ignoresCase);
     ResultBuffers buffers = new ResultBuffers();
     return batch -> {
       BytesColumn column = (BytesColumn) arguments[0].evaluate(batch);

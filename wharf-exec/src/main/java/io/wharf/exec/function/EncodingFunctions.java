@@ -10,7 +10,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.Locale;
 
 /** Digests, and conversions between bytes and text. */
@@ -32,7 +31,7 @@ final class EncodingFunctions {
       byte[] hash = digest.digest();
       if (call.getResultType().isString()) {
         ByteaText.encodeHex(hash, 0, hash.length, call.startBuffer());
- call.returnBuffer();
+        call.returnBuffer();
       } else {
         call.returnBytes(hash);
       }

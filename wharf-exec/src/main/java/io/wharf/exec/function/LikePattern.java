@@ -1,20 +1,20 @@
 package io.wharf.exec.function;
 
-import io.wharf.vector.BytesColumn;
-import org.jspecify.annotations.Nullable;
-import io.wharf.vector.ByteRanges;
-import io.wharf.exec.pipeline.TaskRuntime;
-import java.util.Comparator;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.text.TextBuffer;
 import io.wharf.text.Utf8;
+import io.wharf.vector.ByteRanges;
+import io.wharf.vector.BytesColumn;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A LIKE pattern, split at each {@code %}. Taking the leftmost occurrence of each segment never
@@ -83,7 +83,8 @@ public final class LikePattern {
 
   /** Returns a matcher that is not thread-safe, or throws 22025. */
   public static ColumnMatcher createColumnMatcher(String text, boolean ignoresCase) {
-    LikePattern pattern = new LikePattern(ignoresCase ? StringFunctions.mapCase(text, false) : text);
+    LikePattern pattern =
+        new LikePattern(ignoresCase ? StringFunctions.mapCase(text, false) : text);
     // A case-sensitive prefix or suffix is tested faster in its place.
     SubstringFilter filter =
         Arrays.stream(pattern.segments)
@@ -105,7 +106,8 @@ public final class LikePattern {
   }
 
   /** {@code lowerCase} is null unless case is ignored. */
-  private void matchCandidates(BytesColumn column, int rowCount, @Nullable TextBuffer lowerCase, long[] mask) {
+  private void matchCandidates(
+      BytesColumn column, int rowCount, @Nullable TextBuffer lowerCase, long[] mask) {
     ByteRanges ranges = new ByteRanges(column);
     byte[] data = column.data();
     for (int row = 0; row < rowCount; row++) {

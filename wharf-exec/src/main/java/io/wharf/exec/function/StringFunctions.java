@@ -79,8 +79,8 @@ final class StringFunctions {
     }
     if ((signs & HIGH_BITS) != 0) {
       text.reset();
- text.append(mapCase(Utf8.decode(source, start, end), upper));
- }
+      text.append(mapCase(Utf8.decode(source, start, end), upper));
+    }
   }
 
   static String mapCase(String text, boolean upper) {

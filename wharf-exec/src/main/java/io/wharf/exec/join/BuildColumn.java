@@ -1,18 +1,17 @@
 package io.wharf.exec.join;
 
-import io.wharf.vector.DoubleColumn;
-import io.wharf.vector.Int128Column;
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
-import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Gatherer;
+import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,8 +52,8 @@ sealed interface BuildColumn {
     return switch (type.getPhysicalType()) {
       case LONG -> Longs.create(vectors);
       case BYTES -> new Strings(type, vectors);
- case DOUBLE -> new Doubles(vectors);
- case INT128 -> new Int128s(vectors);
+      case DOUBLE -> new Doubles(vectors);
+      case INT128 -> new Int128s(vectors);
     };
   }
 
@@ -75,7 +74,9 @@ sealed interface BuildColumn {
       PagedNulls nulls = new PagedNulls(vectors);
       return (ids, count) -> {
         for (int i = 0; i < count; i++) {
-          result[i] = ((DoubleColumn) vectors[ids[i] >>> BuildPages.ROW_BITS]).values()[ids[i] & BuildPages.ROW_MASK];
+          result[i] =
+              ((DoubleColumn) vectors[ids[i] >>> BuildPages.ROW_BITS])
+                  .values()[ids[i] & BuildPages.ROW_MASK];
         }
         return new DoubleColumn(result, nulls.gather(ids, count));
       };
@@ -108,7 +109,7 @@ sealed interface BuildColumn {
     }
   }
 
-/** Strings that one reader encodes once they have been read often enough to repay it. */
+  /** Strings that one reader encodes once they have been read often enough to repay it. */
   final class LazilyEncoded implements BuildColumn {
     private static final long READS_PER_ROW = 4;
 
@@ -175,7 +176,7 @@ sealed interface BuildColumn {
     public Reader openReader() {
       return new Reader() {
         private long[] result = {};
- private final PagedNulls nulls = new PagedNulls(vectors);
+        private final PagedNulls nulls = new PagedNulls(vectors);
 
         @Override
         public ColumnVector gather(int[] ids, int count) {
@@ -184,7 +185,7 @@ sealed interface BuildColumn {
             result[i] = values[ids[i] >>> BuildPages.ROW_BITS][ids[i] & BuildPages.ROW_MASK];
           }
           return new LongColumn(result, nulls.gather(ids, count), minimum, maximum);
-}
+        }
       };
     }
   }

@@ -1,14 +1,14 @@
 package io.wharf.exec.join;
 
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.morsel.MorselSource;
+import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.Partitioning;
 import io.wharf.exec.spill.SpilledPartitions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
@@ -71,7 +71,9 @@ public final class HashJoin implements Producer {
             });
   }
 
-  /** Returns true only if {@code plan} has no rows, because the source that it probes has no morsel. */
+  /**
+   * Returns true only if {@code plan} has no rows, because the source that it probes has no morsel.
+   */
   private boolean isKnownEmpty(PlanNode plan) {
     if (plan instanceof PlanNode.Scan scan) {
       return runtime.openScan(scan).getMorselCount() == 0;
@@ -82,7 +84,8 @@ public final class HashJoin implements Producer {
     boolean needsFirstInput =
         plan instanceof PlanNode.Join join
             ? !join.kind().tracksBuildMatches() || join.kind() == PlanNode.JoinKind.RIGHT_SEMI
-            : RowOperators.isRowOperator(plan) || (plan instanceof PlanNode.Aggregate aggregate && !aggregate.keys().isEmpty());
+            : RowOperators.isRowOperator(plan)
+                || (plan instanceof PlanNode.Aggregate aggregate && !aggregate.keys().isEmpty());
     return needsFirstInput && isKnownEmpty(PlanNodes.getChildren(plan).getFirst());
   }
 

@@ -1,9 +1,10 @@
 package io.wharf.exec.join;
 
-import java.util.Arrays;
-import io.wharf.vector.ColumnVector;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.vector.ColumnVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /** Reads the NULL flags of one column of {@link BuildPages} by row id. Not thread-safe. */
 final class PagedNulls {
   private final ColumnVector[] pages;

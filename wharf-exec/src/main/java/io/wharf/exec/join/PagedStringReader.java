@@ -1,16 +1,17 @@
 package io.wharf.exec.join;
 
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.memory.HeapGuard;
 import io.wharf.vector.Batch;
-import java.util.Arrays;
+import io.wharf.vector.ByteRanges;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.FlatBytesColumn;
-import io.wharf.exec.pipeline.Buffers;
-import io.wharf.vector.BytesColumn;
-import io.wharf.vector.ByteRanges;
-import io.wharf.memory.HeapGuard;
+import java.util.Arrays;
+
 /**
- * Copies strings out of {@link BuildPages}. It locates them, touches them and copies them in separate
- * loops, so that the cache misses of each overlap.
+ * Copies strings out of {@link BuildPages}. It locates them, touches them and copies them in
+ * separate loops, so that the cache misses of each overlap.
  */
 final class PagedStringReader implements BuildColumn.Reader {
   private final ByteRanges[] pages;
@@ -43,21 +44,26 @@ final class PagedStringReader implements BuildColumn.Reader {
     long length = 0;
     for (int i = 0; i < count; i++) {
       ByteRanges page = pages[ids[i] >>> BuildPages.ROW_BITS];
-      length += page.getEnd(ids[i] & BuildPages.ROW_MASK) - page.getStart(ids[i] & BuildPages.ROW_MASK);
+      length +=
+          page.getEnd(ids[i] & BuildPages.ROW_MASK) - page.getStart(ids[i] & BuildPages.ROW_MASK);
     }
     return length;
   }
 
   private static void loadFirstBytes(ByteRanges[] pages, int[] ids, int count, int[] firstBytes) {
     for (int i = 0; i < count; i++) {
-      firstBytes[i] = pages[ids[i] >>> BuildPages.ROW_BITS].prefetchRow(ids[i] & BuildPages.ROW_MASK);
+      firstBytes[i] =
+          pages[ids[i] >>> BuildPages.ROW_BITS].prefetchRow(ids[i] & BuildPages.ROW_MASK);
     }
   }
 
-  private static void copyRows(ByteRanges[] pages, int[] ids, int count, byte[] data, int[] starts, int[] ends) {
+  private static void copyRows(
+      ByteRanges[] pages, int[] ids, int count, byte[] data, int[] starts, int[] ends) {
     for (int i = 0, position = 0; i < count; i++) {
       starts[i] = position;
-      position = pages[ids[i] >>> BuildPages.ROW_BITS].copyRow(ids[i] & BuildPages.ROW_MASK, data, position);
+      position =
+          pages[ids[i] >>> BuildPages.ROW_BITS].copyRow(
+              ids[i] & BuildPages.ROW_MASK, data, position);
       ends[i] = position;
     }
   }

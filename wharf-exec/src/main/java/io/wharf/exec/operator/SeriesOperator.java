@@ -105,7 +105,9 @@ public final class SeriesOperator implements Producer {
 
     @Override
     public boolean accept(Batch batch) {
-      for (int row = appendCounters(batch, 0); row < batch.rowCount(); row = appendCounters(batch, row + 1)) {
+      for (int row = appendCounters(batch, 0);
+          row < batch.rowCount();
+          row = appendCounters(batch, row + 1)) {
         if (!expandRow(batch, row)) {
           return false;
         }
@@ -114,8 +116,8 @@ public final class SeriesOperator implements Producer {
     }
 
     /**
-     * Appends series of step 1, such as arrays' subscripts, from {@code startRow} on while they do not fill the
-     * batch. Returns the first row that remains.
+     * Appends series of step 1, such as arrays' subscripts, from {@code startRow} on while they do
+     * not fill the batch. Returns the first row that remains.
      */
     private int appendCounters(Batch batch, int startRow) {
       if (node.partitioned()
@@ -147,11 +149,14 @@ public final class SeriesOperator implements Producer {
           rows[offset++] = row;
         } while (first++ != stopValues[row]);
       }
-      values.appendRange(LongColumn.ofUnbounded(counters, null), values.getRowCount(), offset - values.getRowCount());
+      values.appendRange(
+          LongColumn.ofUnbounded(counters, null),
+          values.getRowCount(),
+          offset - values.getRowCount());
       return row;
     }
 
-private boolean expandRow(Batch batch, int row) {
+    private boolean expandRow(Batch batch, int row) {
       Value first = batch.getColumn(argumentColumns[0]).getValue(row);
       Value stop = batch.getColumn(argumentColumns[1]).getValue(row);
       Value step = batch.getColumn(argumentColumns[2]).getValue(row);

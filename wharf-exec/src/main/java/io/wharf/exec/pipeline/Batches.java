@@ -44,14 +44,19 @@ public final class Batches {
     return new Batch(batch.rowCount(), columns);
   }
 
-  /** Returns {@code column} with {@code nulls}, which flags at least the rows that are NULL in it. */
+  /**
+   * Returns {@code column} with {@code nulls}, which flags at least the rows that are NULL in it.
+   */
   public static ColumnVector replaceNulls(ColumnVector column, boolean @Nullable [] nulls) {
     return switch (column) {
-      case LongColumn longs -> new LongColumn(longs.values(), nulls, longs.minimum(), longs.maximum());
+      case LongColumn longs ->
+          new LongColumn(longs.values(), nulls, longs.minimum(), longs.maximum());
       case DoubleColumn doubles -> new DoubleColumn(doubles.values(), nulls);
       case Int128Column wide -> new Int128Column(wide.high(), wide.low(), nulls);
-      case DictionaryColumn encoded -> new DictionaryColumn(encoded.dictionary(), encoded.codes(), nulls);
-      case FlatBytesColumn flat -> new FlatBytesColumn(flat.data(), flat.starts(), flat.ends(), nulls);
+      case DictionaryColumn encoded ->
+          new DictionaryColumn(encoded.dictionary(), encoded.codes(), nulls);
+      case FlatBytesColumn flat ->
+          new FlatBytesColumn(flat.data(), flat.starts(), flat.ends(), nulls);
     };
   }
 
@@ -121,7 +126,10 @@ public final class Batches {
 
   private static ColumnVector copyColumn(ColumnVector column, int rowCount) {
     boolean[] sourceNulls = column.nulls();
-    boolean[] nulls = sourceNulls == null || !containsTrue(sourceNulls, rowCount) ? null : Arrays.copyOf(sourceNulls, rowCount);
+    boolean[] nulls =
+        sourceNulls == null || !containsTrue(sourceNulls, rowCount)
+            ? null
+            : Arrays.copyOf(sourceNulls, rowCount);
     return switch (column) {
       case LongColumn longs ->
           computeBounds(
@@ -163,7 +171,7 @@ public final class Batches {
     return new FlatBytesColumn(data, starts, ends, nulls);
   }
 
-private static boolean containsTrue(boolean[] flags, int count) {
+  private static boolean containsTrue(boolean[] flags, int count) {
     for (int index = 0; index < count; index++) {
       if (flags[index]) {
         return true;

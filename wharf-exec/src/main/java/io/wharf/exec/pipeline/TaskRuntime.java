@@ -35,7 +35,7 @@ public final class TaskRuntime {
   private final UnaryOperator<BatchSource> sourceDecorator;
 
   private final Map<Integer, BatchSource> scansById;
-private final Map<Integer, BatchSource> exchangesById;
+  private final Map<Integer, BatchSource> exchangesById;
 
   public TaskRuntime(MorselScheduler scheduler, CpuAccount account, TaskContext context) {
     this.scheduler = scheduler;
@@ -43,7 +43,7 @@ private final Map<Integer, BatchSource> exchangesById;
     this.context = context;
     this.releaseActions = new ConcurrentLinkedQueue<>();
     this.scansById = new ConcurrentHashMap<>();
-this.exchangesById = new ConcurrentHashMap<>();
+    this.exchangesById = new ConcurrentHashMap<>();
     this.sourceDecorator = UnaryOperator.identity();
   }
 
@@ -54,7 +54,7 @@ this.exchangesById = new ConcurrentHashMap<>();
     this.context = runtime.context;
     this.releaseActions = runtime.releaseActions;
     this.scansById = runtime.scansById;
-this.exchangesById = runtime.exchangesById;
+    this.exchangesById = runtime.exchangesById;
     this.sourceDecorator = sourceDecorator;
   }
 

@@ -1,14 +1,14 @@
 package io.wharf.exec.scan;
 
-import io.wharf.memory.HeapGuard;
 import io.wharf.exec.pipeline.Batches;
-import io.wharf.type.Value;
+import io.wharf.memory.HeapGuard;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Variable;
 import io.wharf.statistics.Domain;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.ColumnVector;
@@ -86,7 +86,7 @@ public final class KeySetBuilder implements AutoCloseable {
   private static Domain.Range computeBounds(Type type, ColumnVector column, int[] rows, int count) {
     if (column instanceof LongColumn longs && count == rows[count - 1] + 1) {
       LongColumn bounded = Batches.computeBounds(longs, count);
-        return Domain.Range.between(Value.of(bounded.minimum()), Value.of(bounded.maximum()));
+      return Domain.Range.between(Value.of(bounded.minimum()), Value.of(bounded.maximum()));
     }
     int leastRow = rows[0];
     int greatestRow = rows[0];

@@ -1,11 +1,6 @@
 package io.wharf.exec.scan;
 
-import jdk.incubator.vector.LongVector;
-import io.wharf.exec.pipeline.Buffers;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.IntVector;
+import io.wharf.exec.pipeline.Selections;
 import java.util.Arrays;
 
 /** Tests membership in a fixed set of longs, a batch at a time. Immutable and thread-safe. */
@@ -38,24 +33,18 @@ sealed interface LongLookup {
     return span >= 0 && span < maxSpan;
   }
 
-  /** One bit for each value of the keys' range, then a zero word that other values are mapped to. */
+  /**
+   * One bit for each value of the keys' range, then a zero word that other values are mapped to.
+   */
   final class Bitmap implements LongLookup {
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-
-/** Gathering and compressing vectors is faster than scalar code only with AVX-512. */
-    private static final boolean USES_VECTORS = INTS.length() == 16;
-
-    private static final int[] LANE_INDEXES = Buffers.createRange(0, INTS.length());
 
     private final long minimum;
-    
+
     private final int[] words;
 
     private Bitmap(long[] keys, long span) {
       minimum = keys.length == 0 ? 0 : keys[0];
-      
+
       int[] bits = new int[(int) (span >>> 5) + 2];
       for (long key : keys) {
         int offset = (int) (key - minimum);
@@ -66,43 +55,25 @@ sealed interface LongLookup {
 
     @Override
     public int selectContained(long[] values, int count, int[] selectedRows) {
-      computeAddresses(values, count, minimum, words.length - 1L, selectedRows);
-      int row = USES_VECTORS ? INTS.loopBound(count) : 0;
-      int selectedCount = row == 0 ? 0 : selectVectors(words, values, (int) minimum, row, selectedRows);
+      // Separate loops, because the first and the last use vector instructions.
+      computeOffsets(values, count, minimum, (words.length - 1L) * Integer.SIZE, selectedRows);
       int[] bits = words;
-      for (; row < count; row++) {
-        int word = bits[selectedRows[row]];
-        selectedRows[selectedCount] = row;
-        selectedCount += (word >>> (int) (values[row] - minimum)) & 1;
-      }
-      return selectedCount;
-    }
-
-    /** Stores the index of each value's word. The JIT compiler vectorizes this loop. */
-    private static void computeAddresses(long[] values, int count, long minimum, long absentWord, int[] addresses) {
       for (int row = 0; row < count; row++) {
-        addresses[row] = (int) Math.min((values[row] - minimum) >>> 5, absentWord);
+        selectedRows[row] = (bits[selectedRows[row] >>> 5] >>> selectedRows[row]) & 1;
       }
+      return Selections.selectEqual(selectedRows, count, 1, selectedRows);
     }
 
-    /** Replaces the word indexes in {@code rows} by the selected rows, which never overtake them. */
-    private static int selectVectors(int[] words, long[] values, int minimum, int count, int[] rows) {
-      int selectedCount = 0;
-      for (int row = 0; row < count; row += INTS.length()) {
-        IntVector low = LongVector.fromArray(LONGS, values, row).reinterpretAsInts();
-        IntVector high = LongVector.fromArray(LONGS, values, row + LONGS.length()).reinterpretAsInts();
-        IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
-        IntVector offsets = lanes.add(lanes).selectFrom(low, high).sub(minimum);
-        VectorMask<Integer> isMember =
-            IntVector.fromArray(INTS, words, 0, rows, row).lanewise(VectorOperators.LSHR, offsets).and(1).eq(1);
-        lanes.add(row).compress(isMember).intoArray(rows, selectedCount);
-        selectedCount += isMember.trueCount();
+    private static void computeOffsets(
+        long[] values, int count, long minimum, long maxOffset, int[] offsets) {
+      for (int row = 0; row < count; row++) {
+        offsets[row] =
+            (int) Math.min((values[row] - minimum) ^ Long.MIN_VALUE, maxOffset ^ Long.MIN_VALUE);
       }
-      return selectedCount;
     }
   }
 
-/**
+  /**
    * Three bits in one word for each key. It also selects a few values that are not keys. Random
    * loads have a loop of their own, without branches, so that their cache misses overlap.
    */

@@ -84,7 +84,9 @@ final class ResidentKeys implements SortedKeys {
     int count = 0;
     while (leftIndex < left.length && rightIndex < right.length) {
       // The keys of a clustered column alternate in long runs, which are copied whole.
-      int length = Math.min(MERGE_BLOCK_LENGTH, Math.min(left.length - leftIndex, right.length - rightIndex));
+      int length =
+          Math.min(
+              MERGE_BLOCK_LENGTH, Math.min(left.length - leftIndex, right.length - rightIndex));
       if (left[leftIndex + length - 1] < right[rightIndex]) {
         System.arraycopy(left, leftIndex, merged, count, length);
         leftIndex += length;

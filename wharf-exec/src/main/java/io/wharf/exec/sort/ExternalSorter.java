@@ -1,49 +1,43 @@
 package io.wharf.exec.sort;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.Arrays;
-import io.wharf.exec.spill.PartitionedRun;
-import io.wharf.vector.BatchSource;
-import io.wharf.exec.pipeline.LazySink;
-import io.wharf.exec.spill.SpilledPartitions;
 import io.wharf.exec.morsel.MorselSource;
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.LazySink;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.spill.PartitionedRun;
 import io.wharf.exec.spill.Partitioning;
-import io.wharf.exec.spill.SpillFile;
+import io.wharf.exec.spill.SpilledPartitions;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.Hashing;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A parallel distribution sort of any number of rows. Rows are collected unsorted, and divided into
- * partitions that fit the CPU cache: by key range, or by the hash of the bucket columns. Each partition is then sorted once.
+ * partitions that fit the CPU cache: by key range, or by the hash of the bucket columns. Each
+ * partition is then sorted once.
  *
- * <p>Rows that exceed memory are first divided into a few partitions on disk, each of which is sorted
- * in the same way.
+ * <p>Rows that exceed memory are first divided into a few partitions on disk, each of which is
+ * sorted in the same way.
  */
 public final class ExternalSorter {
   private static final int ROWS_PER_PARTITION = 1 << 14;
   private static final int BYTES_PER_PARTITION = 2 << 20;
   private static final int MAX_PARTITION_COUNT = 512;
 
-  /** A spilled partition should fill at most one in this many bytes of the memory that was granted. */
+  /**
+   * A spilled partition should fill at most one in this many bytes of the memory that was granted.
+   */
   private static final int SPILLED_PARTITION_MEMORY_RATIO = 4;
 
   private final TaskRuntime runtime;
@@ -53,7 +47,9 @@ public final class ExternalSorter {
   /** What the consumer requires of the order. */
   private sealed interface Order {}
 
-  /** One sink receives the rows [rowOffset, rowLimit) in order, after the others that precede them. */
+  /**
+   * One sink receives the rows [rowOffset, rowLimit) in order, after the others that precede them.
+   */
   private record TotalOrder(long rowOffset, long rowLimit) implements Order {}
 
   /** Each sink receives whole buckets. {@code level} counts the divisions by hash so far. */
@@ -69,7 +65,8 @@ public final class ExternalSorter {
   /**
    * Returns the rows of {@code input} in order, for one sink.
    *
-   * @param rowOffset the number of leading rows that the consumer skips, and that may be in any order
+   * @param rowOffset the number of leading rows that the consumer skips, and that may be in any
+   *     order
    * @param rowLimit the number of leading rows that the consumer needs; more may be emitted
    */
   public Producer sortAll(Producer input, long rowOffset, long rowLimit) {
@@ -77,20 +74,27 @@ public final class ExternalSorter {
       BatchSink sink = new LazySink(sinks);
       // A pipeline finishes its sink, but this one must outlive many pipelines.
       BatchSink unfinishedSink = batch -> sink.accept(batch);
-      return sort(input, new TotalOrder(rowOffset, rowLimit), () -> unfinishedSink).thenRun(sink::finish);
+      return sort(input, new TotalOrder(rowOffset, rowLimit), () -> unfinishedSink)
+          .thenRun(sink::finish);
     };
   }
 
   /**
    * Returns the rows of {@code input} in buckets, each of which is ordered and goes whole to one
-   * sink. Rows that are equal in {@code bucketColumns}, with which the keys start, are in one bucket.
+   * sink. Rows that are equal in {@code bucketColumns}, with which the keys start, are in one
+   * bucket.
    */
   public Producer sortBuckets(Producer input, List<SortColumn> bucketColumns) {
     return sinks -> sort(input, new BucketOrder(bucketColumns, 0), sinks);
   }
 
   private CompletableFuture<Void> sort(Producer input, Order order, Supplier<BatchSink> sinks) {
-    RunCollector collector = new RunCollector(runtime, types, keys, order instanceof TotalOrder total ? total.rowLimit() : Long.MAX_VALUE);
+    RunCollector collector =
+        new RunCollector(
+            runtime,
+            types,
+            keys,
+            order instanceof TotalOrder total ? total.rowLimit() : Long.MAX_VALUE);
     return input
         .produce(collector::createSink)
         .thenCompose(_ -> new Pass(collector, order, sinks).run())
@@ -118,11 +122,14 @@ public final class ExternalSorter {
     }
 
     CompletableFuture<Void> run() {
-      long partitionCount = Math.max(rowCount / ROWS_PER_PARTITION, byteCount / BYTES_PER_PARTITION);
+      long partitionCount =
+          Math.max(rowCount / ROWS_PER_PARTITION, byteCount / BYTES_PER_PARTITION);
       if (partitionCount <= 1 || rowCount <= 1) {
         return sortOnePartition();
       }
-      return collector.getSpilledBytes() > 0 ? sortOnDisk() : sortInMemory((int) Math.min(partitionCount, MAX_PARTITION_COUNT));
+      return collector.getSpilledBytes() > 0
+          ? sortOnDisk()
+          : sortInMemory((int) Math.min(partitionCount, MAX_PARTITION_COUNT));
     }
 
     private CompletableFuture<Void> sortOnePartition() {
@@ -130,7 +137,8 @@ public final class ExternalSorter {
           (_, sink) -> {
             BatchBuilder rows = new BatchBuilder(types);
             Arrays.stream(runs).forEach(run -> rows.append(run.rows().get()));
-            return PartitionSorter.emitRows(rows.getView(), RowSorter.sort(rows.getView(), keys), sink);
+            return PartitionSorter.emitRows(
+                rows.getView(), RowSorter.sort(rows.getView(), keys), sink);
           };
       return runtime.run(new MorselSource(1, () -> reader), sinks);
     }
@@ -138,20 +146,30 @@ public final class ExternalSorter {
     private CompletableFuture<Void> sortInMemory(int partitionCount) {
       PartitionedRun[] partitioned = new PartitionedRun[runs.length];
       return createPartitioner(partitionCount)
-          .thenCompose(partitioner -> runtime.runForEach(runs.length, index -> {
-                Batch rows = runs[index].rows().get();
-                PartitionedRun run = PartitionedRun.create(types, rows, partitioner.partitionRun(rows, index));
-                partitioned[index] = run;
-                runs[index] = new UnsortedRun(run::rows, rows.rowCount(), run.retainedBytes());
-              }))
-          .thenCompose(_ -> {
+          .thenCompose(
+              partitioner ->
+                  runtime.runForEach(
+                      runs.length,
+                      index -> {
+                        Batch rows = runs[index].rows().get();
+                        PartitionedRun run =
+                            PartitionedRun.create(
+                                types, rows, partitioner.partitionRun(rows, index));
+                        partitioned[index] = run;
+                        runs[index] =
+                            new UnsortedRun(run::rows, rows.rowCount(), run.retainedBytes());
+                      }))
+          .thenCompose(
+              _ -> {
                 PartitionSorter sorter = new PartitionSorter(runtime, partitioned, types, keys);
-                if (!collector.tryReserve(sorter.estimateScratchBytes(order instanceof TotalOrder))) {
+                if (!collector.tryReserve(
+                    sorter.estimateScratchBytes(order instanceof TotalOrder))) {
                   Arrays.fill(partitioned, null);
                   return sortOnDisk();
                 }
                 return switch (order) {
-                  case TotalOrder(long rowOffset, long rowLimit) -> sorter.emitInOrder(rowOffset, rowLimit, sinks.get());
+                  case TotalOrder(long rowOffset, long rowLimit) ->
+                      sorter.emitInOrder(rowOffset, rowLimit, sinks.get());
                   case BucketOrder _ -> sorter.emitPartitions(sinks);
                 };
               });
@@ -159,17 +177,28 @@ public final class ExternalSorter {
 
     private CompletableFuture<Void> sortOnDisk() {
       long grantedBytes = Math.max(1, byteCount - collector.getSpilledBytes());
-      int partitionCount = Math.clamp(SPILLED_PARTITION_MEMORY_RATIO * byteCount / grantedBytes, 2, Partitioning.PARTITION_COUNT);
+      int partitionCount =
+          Math.clamp(
+              SPILLED_PARTITION_MEMORY_RATIO * byteCount / grantedBytes,
+              2,
+              Partitioning.PARTITION_COUNT);
       SpilledPartitions partitions = new SpilledPartitions(runtime.createSpillFile());
       AtomicLongArray rowCounts = new AtomicLongArray(partitionCount);
       return createPartitioner(partitionCount)
-          .thenCompose(partitioner -> runtime.runForEach(runs.length, index -> spillRun(index, partitioner, partitions, rowCounts)))
+          .thenCompose(
+              partitioner ->
+                  runtime.runForEach(
+                      runs.length, index -> spillRun(index, partitioner, partitions, rowCounts)))
           .thenRun(collector::close)
           .thenCompose(_ -> sortPartitions(partitions, rowCounts).produce(sinks))
           .thenRun(partitions::close);
     }
 
-    private void spillRun(int runIndex, RunPartitioner partitioner, SpilledPartitions partitions, AtomicLongArray rowCounts) {
+    private void spillRun(
+        int runIndex,
+        RunPartitioner partitioner,
+        SpilledPartitions partitions,
+        AtomicLongArray rowCounts) {
       Batch rows = runs[runIndex].rows().get();
       runs[runIndex] = RELEASED_RUN;
       Partitioning partitioning = partitioner.partitionRun(rows, runIndex);
@@ -179,7 +208,10 @@ public final class ExternalSorter {
         int end = partitioning.getEnd(partition);
         for (int start = partitioning.getStart(partition); start < end; start += Batch.MAX_ROWS) {
           int count = Math.min(Batch.MAX_ROWS, end - start);
-          partitions.write(partition, codec, Gatherer.gatherBatch(gatherers, rows, partitioning.rows(), start, count));
+          partitions.write(
+              partition,
+              codec,
+              Gatherer.gatherBatch(gatherers, rows, partitioning.rows(), start, count));
           rowCounts.addAndGet(partition, count);
         }
       }
@@ -190,7 +222,9 @@ public final class ExternalSorter {
       long firstRow = 0;
       for (int partition = 0; partition < rowCounts.length(); partition++) {
         BatchSource source = partitions.openPartition(partition);
-        sorted.add(sortPartition(outputs -> runtime.run(source, outputs), firstRow, rowCounts.get(partition)));
+        sorted.add(
+            sortPartition(
+                outputs -> runtime.run(source, outputs), firstRow, rowCounts.get(partition)));
         firstRow += rowCounts.get(partition);
       }
       return Producer.concatenate(sorted);
@@ -199,10 +233,16 @@ public final class ExternalSorter {
     private Producer sortPartition(Producer rows, long firstRow, long partitionRowCount) {
       return switch (order) {
         case TotalOrder(long rowOffset, long rowLimit) ->
-            outputs -> firstRow >= rowLimit ? TaskRuntime.complete() : sort(rows, new TotalOrder(rowOffset - firstRow, rowLimit - firstRow), outputs);
+            outputs ->
+                firstRow >= rowLimit
+                    ? TaskRuntime.complete()
+                    : sort(
+                        rows, new TotalOrder(rowOffset - firstRow, rowLimit - firstRow), outputs);
         // Hashing cannot divide the rows of one frequent value, but a total order can.
-        case BucketOrder _ when partitionRowCount > rowCount * 9 / 10 -> sortAll(rows, 0, Long.MAX_VALUE);
-        case BucketOrder(var columns, int level) -> outputs -> sort(rows, new BucketOrder(columns, level + 1), outputs);
+        case BucketOrder _ when partitionRowCount > rowCount * 9 / 10 ->
+            sortAll(rows, 0, Long.MAX_VALUE);
+        case BucketOrder(var columns, int level) ->
+            outputs -> sort(rows, new BucketOrder(columns, level + 1), outputs);
       };
     }
 

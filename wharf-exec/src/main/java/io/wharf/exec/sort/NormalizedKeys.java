@@ -1,11 +1,11 @@
 package io.wharf.exec.sort;
 
-import io.wharf.vector.FlatBytesColumn;
 import io.wharf.type.Intervals;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import io.wharf.vector.Ordering;
@@ -48,8 +48,19 @@ final class NormalizedKeys {
     return low ^ Long.MIN_VALUE;
   }
 
-  /** Stores the word of {@code rows[i]}, XOR {@code inversion}, in {@code words[i]}, for i in [start, end). */
-  static void encodeWords(TypeKind kind, ColumnVector column, int wordIndex, long inversion, int[] rows, int start, int end, long[] words) {
+  /**
+   * Stores the word of {@code rows[i]}, XOR {@code inversion}, in {@code words[i]}, for i in
+   * [start, end).
+   */
+  static void encodeWords(
+      TypeKind kind,
+      ColumnVector column,
+      int wordIndex,
+      long inversion,
+      int[] rows,
+      int start,
+      int end,
+      long[] words) {
     if (column instanceof LongColumn longs) {
       long[] values = longs.values();
       for (int i = start; i < end; i++) {
@@ -62,7 +73,9 @@ final class NormalizedKeys {
       }
     } else if (column instanceof FlatBytesColumn(byte[] data, int[] starts, int[] ends, var _)) {
       for (int i = start; i < end; i++) {
-        words[i] = encodeBytes(data, starts[rows[i]] + BYTES_PER_WORD * wordIndex, ends[rows[i]]) ^ inversion;
+        words[i] =
+            encodeBytes(data, starts[rows[i]] + BYTES_PER_WORD * wordIndex, ends[rows[i]])
+                ^ inversion;
       }
     } else {
       for (int i = start; i < end; i++) {

@@ -1,21 +1,22 @@
 package io.wharf.exec.sort;
 
-import io.wharf.type.Type;
-import io.wharf.exec.spill.PartitionedRun;
-import io.wharf.vector.Gatherer;
-import java.util.stream.Stream;
-import io.wharf.exec.pipeline.Buffers;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import io.wharf.vector.Batch;
-import io.wharf.exec.pipeline.Batches;
-import java.util.Arrays;
 import io.wharf.exec.morsel.MorselSource;
-import io.wharf.vector.BatchSource;
-import java.util.function.Supplier;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.PartitionedRun;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
-import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.vector.BatchSource;
+import io.wharf.vector.Gatherer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
 /** Sorts the partitions of runs that are in memory, in parallel. */
 final class PartitionSorter {
   private static final int PARTITIONS_PER_DRIVER_AND_ROUND = 2;
@@ -27,7 +28,8 @@ final class PartitionSorter {
   private final long[] rowCounts;
   private volatile boolean needsInput = true;
 
-  PartitionSorter(TaskRuntime runtime, PartitionedRun[] runs, List<Type> types, List<SortColumn> keys) {
+  PartitionSorter(
+      TaskRuntime runtime, PartitionedRun[] runs, List<Type> types, List<SortColumn> keys) {
     this.runtime = runtime;
     this.runs = runs;
     this.types = types;
@@ -44,9 +46,13 @@ final class PartitionSorter {
   long estimateScratchBytes(boolean emitsInOrder) {
     long[] sortedCounts = Arrays.stream(rowCounts).sorted().toArray();
     int concurrentCount = emitsInOrder ? getRoundLength() : runtime.getMaxDriverCount();
-    long concurrentRowCount = Arrays.stream(sortedCounts).skip(Math.max(0, sortedCounts.length - concurrentCount)).sum();
-    long bytesPerRow = Arrays.stream(runs).mapToLong(PartitionedRun::retainedBytes).sum() / Arrays.stream(rowCounts).sum();
-    return concurrentRowCount * ((emitsInOrder ? 2 : 1) * bytesPerRow + RowSorter.SCRATCH_BYTES_PER_ROW);
+    long concurrentRowCount =
+        Arrays.stream(sortedCounts).skip(Math.max(0, sortedCounts.length - concurrentCount)).sum();
+    long bytesPerRow =
+        Arrays.stream(runs).mapToLong(PartitionedRun::retainedBytes).sum()
+            / Arrays.stream(rowCounts).sum();
+    return concurrentRowCount
+        * ((emitsInOrder ? 2 : 1) * bytesPerRow + RowSorter.SCRATCH_BYTES_PER_ROW);
   }
 
   /** Passes each partition, sorted, to any one of {@code sinks}. */
@@ -75,8 +81,9 @@ final class PartitionSorter {
   }
 
   /**
-   * Passes the partitions to {@code sink} in order. A round sorts a few at once, and then emits them
-   * and finishes the sink. Only the rows [rowOffset, rowLimit) need to be emitted in their final order.
+   * Passes the partitions to {@code sink} in order. A round sorts a few at once, and then emits
+   * them and finishes the sink. Only the rows [rowOffset, rowLimit) need to be emitted in their
+   * final order.
    */
   CompletableFuture<Void> emitInOrder(long rowOffset, long rowLimit, BatchSink sink) {
     int unsortedCount = 0;
@@ -90,8 +97,11 @@ final class PartitionSorter {
     for (int partition = 0; partition < emittedCount; partition += workspaces.size()) {
       int first = partition;
       int firstSorted = unsortedCount;
-      List<Workspace> round = workspaces.subList(0, Math.min(workspaces.size(), emittedCount - first));
-      completion = completion.thenCompose(_ -> needsInput ? runRound(round, first, firstSorted, sink) : TaskRuntime.complete());
+      List<Workspace> round =
+          workspaces.subList(0, Math.min(workspaces.size(), emittedCount - first));
+      completion =
+          completion.thenCompose(
+              _ -> needsInput ? runRound(round, first, firstSorted, sink) : TaskRuntime.complete());
     }
     return completion;
   }
@@ -100,7 +110,8 @@ final class PartitionSorter {
     return PARTITIONS_PER_DRIVER_AND_ROUND * runtime.getMaxDriverCount();
   }
 
-  private CompletableFuture<Void> runRound(List<Workspace> workspaces, int firstPartition, int firstSortedPartition, BatchSink sink) {
+  private CompletableFuture<Void> runRound(
+      List<Workspace> workspaces, int firstPartition, int firstSortedPartition, BatchSink sink) {
     Batch[][] pages = new Batch[workspaces.size()][];
     BatchSource.Reader reader =
         (index, output) -> {
@@ -110,11 +121,15 @@ final class PartitionSorter {
           return needsInput;
         };
     return runtime
-        .runForEach(pages.length, index -> {
-           int partition = firstPartition + index;
-           pages[index] = workspaces.get(index).createPages(partition, partition >= firstSortedPartition);
-        })
-        .thenCompose(_ -> runtime.runInOrder(new MorselSource(pages.length, () -> reader), () -> sink));
+        .runForEach(
+            pages.length,
+            index -> {
+              int partition = firstPartition + index;
+              pages[index] =
+                  workspaces.get(index).createPages(partition, partition >= firstSortedPartition);
+            })
+        .thenCompose(
+            _ -> runtime.runInOrder(new MorselSource(pages.length, () -> reader), () -> sink));
   }
 
   /** Arrays that are reused for one partition after another, so that they stay in the CPU cache. */
@@ -137,7 +152,8 @@ final class PartitionSorter {
       Batch[] pages = new Batch[Math.ceilDiv(rows.rowCount(), Batch.MAX_ROWS)];
       for (int page = 0; page < pages.length; page++) {
         int start = page * Batch.MAX_ROWS;
-        pages[page] = Batches.gather(rows, order, start, Math.min(Batch.MAX_ROWS, rows.rowCount() - start));
+        pages[page] =
+            Batches.gather(rows, order, start, Math.min(Batch.MAX_ROWS, rows.rowCount() - start));
       }
       return pages;
     }

@@ -1,16 +1,17 @@
 package io.wharf.exec.sort;
 
-import io.wharf.type.Type;
-import io.wharf.vector.Hashing;
-import java.util.List;
-import io.wharf.vector.Batch;
-import java.util.concurrent.CompletableFuture;
 import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.wharf.exec.spill.Partitioning;
-import io.wharf.vector.BatchBuilder;
-import io.wharf.exec.pipeline.TaskRuntime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Divides unsorted runs into key ranges of similar sizes, by splitters from a sample. Immutable.
  *
@@ -34,12 +35,14 @@ final class RangePartitioner implements RunPartitioner {
   /** Padded with the greatest value to a power of two. */
   private final long[] splitterPrefixes;
 
-  private RangePartitioner(Batch sample, long[] positions, List<SortColumn> keys, int maxRangeCount) {
+  private RangePartitioner(
+      Batch sample, long[] positions, List<SortColumn> keys, int maxRangeCount) {
     rangeCount = Math.min(maxRangeCount, positions.length);
     keyIndexes = keys.stream().mapToInt(SortColumn::index).toArray();
     List<SortColumn> sampleKeys = new ArrayList<>();
     for (SortColumn key : keys) {
-      sampleKeys.add(new SortColumn(sampleKeys.size(), key.type(), key.descending(), key.nullsFirst()));
+      sampleKeys.add(
+          new SortColumn(sampleKeys.size(), key.type(), key.descending(), key.nullsFirst()));
     }
     comparator = new RowComparator(sampleKeys);
     int[] order = RowSorter.sort(sample, sampleKeys);
@@ -53,19 +56,26 @@ final class RangePartitioner implements RunPartitioner {
   }
 
   /**
-   * Samples {@code runs}, which have at least two rows, in parallel. The result has from two to {@code
-   * maxRangeCount} ranges, none of which is empty.
+   * Samples {@code runs}, which have at least two rows, in parallel. The result has from two to
+   * {@code maxRangeCount} ranges, none of which is empty.
    */
-  static CompletableFuture<RangePartitioner> create(TaskRuntime runtime, UnsortedRun[] runs, List<SortColumn> keys, int maxRangeCount) {
+  static CompletableFuture<RangePartitioner> create(
+      TaskRuntime runtime, UnsortedRun[] runs, List<SortColumn> keys, int maxRangeCount) {
     long rowCount = Arrays.stream(runs).mapToLong(UnsortedRun::rowCount).sum();
     long byteCount = Arrays.stream(runs).mapToLong(UnsortedRun::byteCount).sum();
-    long stride = Math.clamp(Math.max(rowCount / maxRangeCount / SAMPLES_PER_RANGE, byteCount / MAX_SAMPLE_BYTES), 1, rowCount / 2);
+    long stride =
+        Math.clamp(
+            Math.max(rowCount / maxRangeCount / SAMPLES_PER_RANGE, byteCount / MAX_SAMPLE_BYTES),
+            1,
+            rowCount / 2);
     long[] positions = new long[(int) (rowCount / stride)];
     int[] rows = new int[positions.length];
     int[] offsets = new int[runs.length + 1];
     long firstIndex = 0;
     for (int run = 0, i = 0; run < runs.length; firstIndex += runs[run++].rowCount()) {
-      for (; i < rows.length && getSampleIndex(i, stride) - firstIndex < runs[run].rowCount(); i++) {
+      for (;
+          i < rows.length && getSampleIndex(i, stride) - firstIndex < runs[run].rowCount();
+          i++) {
         rows[i] = (int) (getSampleIndex(i, stride) - firstIndex);
         positions[i] = toPosition(run, rows[i]);
       }
@@ -75,13 +85,20 @@ final class RangePartitioner implements RunPartitioner {
     int[] keyIndexes = keys.stream().mapToInt(SortColumn::index).toArray();
     BatchBuilder[] samples = new BatchBuilder[runs.length];
     return runtime
-        .runForEach(runs.length, run -> {
+        .runForEach(
+            runs.length,
+            run -> {
               samples[run] = new BatchBuilder(keyTypes);
               if (offsets[run] < offsets[run + 1]) {
-                samples[run].appendSelected(runs[run].rows().get().selectColumns(keyIndexes), rows, offsets[run], offsets[run + 1] - offsets[run]);
+                samples[run].appendSelected(
+                    runs[run].rows().get().selectColumns(keyIndexes),
+                    rows,
+                    offsets[run],
+                    offsets[run + 1] - offsets[run]);
               }
             })
-        .thenApply(_ -> {
+        .thenApply(
+            _ -> {
               BatchBuilder sample = new BatchBuilder(keyTypes);
               Arrays.stream(samples).forEach(part -> sample.append(part.getView()));
               return new RangePartitioner(sample.getView(), positions, keys, maxRangeCount);
@@ -111,7 +128,7 @@ final class RangePartitioner implements RunPartitioner {
     return Partitioning.groupRows(ranges, rangeCount);
   }
 
-/** Takes one step of each row's binary search, without a branch. */
+  /** Takes one step of each row's binary search, without a branch. */
   private static void advanceRanges(long[] bounds, int step, long[] prefixes, int[] ranges) {
     for (int row = 0; row < ranges.length; row++) {
       long bound = bounds[ranges[row] + step - 1];

@@ -1,9 +1,9 @@
 package io.wharf.exec.sort;
 
-import io.wharf.vector.DoubleColumn;
 import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import io.wharf.vector.Ordering;
@@ -93,7 +93,7 @@ public final class RowComparator {
     }
   }
 
-/** Returns a number such that a row with a smaller one precedes a row with a greater one. */
+  /** Returns a number such that a row with a smaller one precedes a row with a greater one. */
   public long computePrefix(Batch batch, int row) {
     if (keys.length == 0) {
       return 0;

@@ -1,10 +1,9 @@
 package io.wharf.exec.sort;
 
-import io.wharf.vector.DoubleColumn;
-import io.wharf.vector.LongColumn;
-import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.LongColumn;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -84,9 +83,11 @@ public final class RowSorter {
       }
     }
     long inversion = key.descending() ? -1 : 0;
-    NormalizedKeys.encodeWords(key.type().kind(), column, range.wordIndex(), inversion, rows, start, end, words);
+    NormalizedKeys.encodeWords(
+        key.type().kind(), column, range.wordIndex(), inversion, rows, start, end, words);
     sortWords(start, end);
-    if (range.keyIndex() == keys.size() - 1 && (column instanceof LongColumn || column instanceof DoubleColumn)) {
+    if (range.keyIndex() == keys.size() - 1
+        && (column instanceof LongColumn || column instanceof DoubleColumn)) {
       return;
     }
     while (start < end) {
@@ -100,7 +101,10 @@ public final class RowSorter {
     }
   }
 
-  /** Returns the end of the words from {@code start} on that have an equal {@code (word - minimum) >>> shift}. */
+  /**
+   * Returns the end of the words from {@code start} on that have an equal {@code (word - minimum)
+   * >>> shift}.
+   */
   private static int findTieEnd(long[] words, int start, int end, long minimum, int shift) {
     long digits = (words[start] - minimum) >>> shift;
     int tieEnd = start + 1;
@@ -110,7 +114,7 @@ public final class RowSorter {
     return tieEnd;
   }
 
-/** Moves the NULL rows to one end, and returns the index at which the second part starts. */
+  /** Moves the NULL rows to one end, and returns the index at which the second part starts. */
   private int partitionNulls(boolean[] nulls, boolean nullsFirst, int start, int end) {
     int boundary = start;
     int secondCount = 0;
@@ -150,7 +154,8 @@ public final class RowSorter {
     int lowBits = bitCount - shift - highBits;
     distribute(values, rows, start, end, minimum, shift, lowBits, scratchWords, scratchRows);
     if (hasTwoDigits) {
-      distribute(scratchWords, scratchRows, start, end, minimum, shift + lowBits, highBits, values, rows);
+      distribute(
+          scratchWords, scratchRows, start, end, minimum, shift + lowBits, highBits, values, rows);
     } else {
       System.arraycopy(scratchWords, start, values, start, count);
       System.arraycopy(scratchRows, start, rows, start, count);
@@ -164,8 +169,20 @@ public final class RowSorter {
     }
   }
 
-  /** Copies [start, end) to the targets, stably sorted by {@code bitCount} bits of {@code word - minimum}. */
-  private void distribute(long[] sourceWords, int[] sourceRows, int start, int end, long minimum, int shift, int bitCount, long[] targetWords, int[] targetRows) {
+  /**
+   * Copies [start, end) to the targets, stably sorted by {@code bitCount} bits of {@code word -
+   * minimum}.
+   */
+  private void distribute(
+      long[] sourceWords,
+      int[] sourceRows,
+      int start,
+      int end,
+      long minimum,
+      int shift,
+      int bitCount,
+      long[] targetWords,
+      int[] targetRows) {
     int[] offsets = digitOffsets;
     int mask = (1 << bitCount) - 1;
     Arrays.fill(offsets, 0, mask + 1, 0);

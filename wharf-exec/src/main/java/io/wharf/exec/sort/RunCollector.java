@@ -1,25 +1,27 @@
 package io.wharf.exec.sort;
 
-import io.wharf.type.Type;
-import io.wharf.exec.spill.PartitionedRun;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.wharf.exec.pipeline.Buffers;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Batches;
-import io.wharf.vector.BatchCodec;
-import java.util.ArrayList;
-import java.util.Queue;
-import io.wharf.exec.spill.SpillFile;
-import io.wharf.vector.BatchBuilder;
-import io.wharf.vector.BatchSink;
-import org.jspecify.annotations.Nullable;
+import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.spill.PartitionedRun;
+import io.wharf.exec.spill.SpillFile;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchCodec;
+import io.wharf.vector.BatchSink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Collects a sort's input as runs, and spills those that exceed its memory. With a row limit, each
- * driver keeps only that many rows, and drops input that cannot precede the last of them. Thread-safe.
+ * driver keeps only that many rows, and drops input that cannot precede the last of them.
+ * Thread-safe.
  */
 final class RunCollector {
   private static final int MIN_ROWS_BETWEEN_TRUNCATIONS = 128;
@@ -28,8 +30,8 @@ final class RunCollector {
   private static final int SAMPLE_RATIO = 8;
 
   /**
-   * A large limit is applied once the drivers hold one in this many bytes of the task's
-   * memory. Until then, partitioning the surplus rows costs less than sorting them.
+   * A large limit is applied once the drivers hold one in this many bytes of the task's memory.
+   * Until then, partitioning the surplus rows costs less than sorting them.
    */
   private static final int TRUNCATION_MEMORY_RATIO = 16;
 
@@ -47,7 +49,10 @@ final class RunCollector {
     this.types = types;
     this.keys = keys;
     this.rowLimit = rowLimit;
-    minTruncatedBytes = runtime.getContext().getMemoryPool().getLimitBytes() / TRUNCATION_MEMORY_RATIO / runtime.getMaxDriverCount();
+    minTruncatedBytes =
+        runtime.getContext().getMemoryPool().getLimitBytes()
+            / TRUNCATION_MEMORY_RATIO
+            / runtime.getMaxDriverCount();
     comparator = new RowComparator(keys);
     budget = runtime.createMemoryBudget("sort");
     file = runtime.createSpillFile();
@@ -135,7 +140,10 @@ final class RunCollector {
     private boolean tryReserveTruncation() {
       long rowCount = residentRowCount + buffer.getRowCount();
       return rowCount - rowLimit >= Math.max(rowLimit, MIN_ROWS_BETWEEN_TRUNCATIONS)
-          && (residentRuns.isEmpty() || ((rowLimit <= Batch.MAX_ROWS || residentBytes >= minTruncatedBytes) && lease.tryResize(2 * residentBytes + RowSorter.SCRATCH_BYTES_PER_ROW * rowCount)));
+          && (residentRuns.isEmpty()
+              || ((rowLimit <= Batch.MAX_ROWS || residentBytes >= minTruncatedBytes)
+                  && lease.tryResize(
+                      2 * residentBytes + RowSorter.SCRATCH_BYTES_PER_ROW * rowCount)));
     }
 
     private void truncateRows() {

@@ -1,9 +1,10 @@
 package io.wharf.exec.spill;
 
 import io.wharf.type.Type;
-import java.util.List;
-import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import java.util.List;
+
 /**
  * An immutable copy of rows, ordered by partition: those of partition p are [offsets[p], offsets[p
  * + 1]). A run is small enough to be partitioned within the CPU cache.
@@ -22,7 +23,8 @@ public record PartitionedRun(Batch rows, int[] offsets, long retainedBytes) {
   public static PartitionedRun create(List<Type> types, Batch rows, Partitioning partitioning) {
     BatchBuilder ordered = new BatchBuilder(types);
     ordered.appendSelected(rows, partitioning.rows(), 0, rows.rowCount());
-    return new PartitionedRun(ordered.getView(), partitioning.offsets(), ordered.getRetainedBytes());
+    return new PartitionedRun(
+        ordered.getView(), partitioning.offsets(), ordered.getRetainedBytes());
   }
 
   public int countRows(int partition) {

@@ -46,7 +46,7 @@ public record Partitioning(int[] rows, int[] offsets) {
     return new Partitioning(rows, offsets);
   }
 
-public int getStart(int partition) {
+  public int getStart(int partition) {
     return offsets[partition];
   }
 

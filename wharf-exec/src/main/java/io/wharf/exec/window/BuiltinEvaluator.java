@@ -1,17 +1,17 @@
 package io.wharf.exec.window;
 
-import java.util.Objects;
-import io.wharf.exec.pipeline.Buffers;
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.vector.Gatherer;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.pipeline.Buffers;
 import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Gatherer;
 import io.wharf.vector.LongColumn;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -34,7 +34,8 @@ final class BuiltinEvaluator {
 
   static ColumnVector evaluate(WindowChunk chunk, WindowCall.Builtin call) {
     BuiltinEvaluator evaluator = new BuiltinEvaluator(chunk, call);
-    if (call.arguments().size() == 1 && (call.function() == WindowFunction.LAG || call.function() == WindowFunction.LEAD)) {
+    if (call.arguments().size() == 1
+        && (call.function() == WindowFunction.LAG || call.function() == WindowFunction.LEAD)) {
       return evaluator.gatherAdjacentRows(call.function() == WindowFunction.LAG);
     }
     IntStream.range(0, chunk.rows.rowCount()).forEach(evaluator.createAppender(call));
@@ -43,7 +44,8 @@ final class BuiltinEvaluator {
 
   private ColumnVector gatherAdjacentRows(boolean isLag) {
     int rowCount = chunk.rows.rowCount();
-    int[] rows = isLag ? Buffers.createRange(-1, rowCount - 1) : Buffers.createRange(1, rowCount + 1);
+    int[] rows =
+        isLag ? Buffers.createRange(-1, rowCount - 1) : Buffers.createRange(1, rowCount + 1);
     rows[isLag ? 0 : rowCount - 1] = 0;
     ColumnVector values = new Gatherer().gather(arguments.getFirst(), rows, 0, rowCount);
     boolean[] nulls = Objects.requireNonNullElseGet(values.nulls(), () -> new boolean[rowCount]);

@@ -1,20 +1,23 @@
 package io.wharf.exec.window;
 
-import io.wharf.vector.Gatherer;
-import java.util.stream.Stream;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.exec.pipeline.Buffers;
-import java.util.List;
-import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.vector.Batch;
 import io.wharf.exec.pipeline.Batches;
-import java.util.Arrays;
-import io.wharf.vector.ColumnVector;
-import io.wharf.sql.plan.WindowCall;
-import io.wharf.vector.BatchSplitter;
-import io.wharf.vector.BatchSink;
+import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.TaskRuntime;
-/** Evaluates a window's calls on one chunk after another, and holds their memory. Not thread-safe. */
+import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSplitter;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Gatherer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Evaluates a window's calls on one chunk after another, and holds their memory. Not thread-safe.
+ */
 final class ChunkEmitter {
   /** Covers the rows of the current chunk. */
   final MemoryBudget.Lease rowLease;
@@ -32,7 +35,9 @@ final class ChunkEmitter {
     gatherers = Gatherer.createArray(node.outputs().size());
   }
 
-  /** Passes on rows [start, end) with their results. Returns false if {@code sink} needs no more. */
+  /**
+   * Passes on rows [start, end) with their results. Returns false if {@code sink} needs no more.
+   */
   boolean emitChunk(WindowChunk chunk, int start, int end, BatchSink sink) {
     ColumnVector[] results = new ColumnVector[node.calls().size()];
     Arrays.setAll(results, i -> evaluateCall(chunk, node.calls().get(i), resultLeases.get(i)));
@@ -40,7 +45,10 @@ final class ChunkEmitter {
     for (int first = start; first < end; first += Batch.MAX_ROWS) {
       runtime.checkpoint();
       int[] range = Buffers.createRange(first, Math.min(end, first + Batch.MAX_ROWS));
-      Batch page = first == 0 ? new Batch(range.length, output.columns()) : Gatherer.gatherBatch(gatherers, output, range, 0, range.length);
+      Batch page =
+          first == 0
+              ? new Batch(range.length, output.columns())
+              : Gatherer.gatherBatch(gatherers, output, range, 0, range.length);
       if (!BatchSplitter.emitSlices(page, sink)) {
         return false;
       }

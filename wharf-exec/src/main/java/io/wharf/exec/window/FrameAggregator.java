@@ -1,6 +1,5 @@
 package io.wharf.exec.window;
 
-import io.wharf.vector.DoubleColumn;
 import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.aggregate.CallInput;
@@ -14,6 +13,7 @@ import io.wharf.sql.plan.WindowCall;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Gatherer;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,11 +72,15 @@ final class FrameAggregator {
     if (PrefixSums.tryEvaluate(chunk, call, frames, outerStates.entries, output)) {
       return output.getView();
     }
-    DoubleColumn floatSums = outerStates.entries.rowCount() == 0 ? SlidingFloatSums.tryEvaluate(chunk, call, frames) : null;
+    DoubleColumn floatSums =
+        outerStates.entries.rowCount() == 0
+            ? SlidingFloatSums.tryEvaluate(chunk, call, frames)
+            : null;
     if (floatSums != null) {
       return floatSums;
     }
-    Level rows = new Level(chunk.rows.selectColumns(Batches.findIndexes(inputColumns, chunk.columns)), true);
+    Level rows =
+        new Level(chunk.rows.selectColumns(Batches.findIndexes(inputColumns, chunk.columns)), true);
     if (frames.getRangeCount() == 1 && haveGrowingFrames()) {
       evaluateRunning(rows);
     } else {

@@ -1,24 +1,16 @@
 package io.wharf.exec.window;
 
-import java.util.function.Consumer;
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
-import io.wharf.vector.BatchSplitter;
-import io.wharf.vector.ColumnVector;
-import io.wharf.vector.Gatherer;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +37,6 @@ final class PartitionSink implements BatchSink {
   private final BatchSink downstream;
   private final List<Type> types;
   private final RowComparator partitionComparator;
-  
 
   /** The rows of the current partition, or only its first if it is spilled. */
   private BatchBuilder buffer;
@@ -54,17 +45,21 @@ final class PartitionSink implements BatchSink {
   private boolean isParallel;
 
   PartitionSink(
-      TaskRuntime runtime, PlanNode.Window node, MemoryBudget budget, @Nullable Consumer<SpilledPartition> largePartitions, BatchSink downstream) {
+      TaskRuntime runtime,
+      PlanNode.Window node,
+      MemoryBudget budget,
+      @Nullable Consumer<SpilledPartition> largePartitions,
+      BatchSink downstream) {
     this.runtime = runtime;
     this.node = node;
     this.budget = budget;
     this.largePartitions = largePartitions;
     emitter = new ChunkEmitter(runtime, node, budget);
     lease = emitter.rowLease;
-this.downstream = downstream;
+    this.downstream = downstream;
     types = Expressions.getTypes(node.input().outputs());
     partitionComparator = new RowComparator(WindowChunk.resolvePartitioning(node));
-    
+
     buffer = new BatchBuilder(types);
   }
 
@@ -102,7 +97,8 @@ this.downstream = downstream;
     long bytes = WindowChunk.estimateBytes(buffer, node);
     if (buffer.getRowCount() < MIN_SPILLED_ROW_COUNT) {
       lease.resize(bytes);
-    } else if ((largePartitions != null && buffer.getRowCount() >= MIN_PARALLEL_ROW_COUNT) || !lease.tryResize(bytes)) {
+    } else if ((largePartitions != null && buffer.getRowCount() >= MIN_PARALLEL_ROW_COUNT)
+        || !lease.tryResize(bytes)) {
       spillBuffer();
     }
     return true;
@@ -137,7 +133,10 @@ this.downstream = downstream;
       return true;
     }
     SpilledPartition partition = spilled;
-    boolean needsInput = partition == null ? emitter.emitChunk(new WindowChunk(rows, node), 0, rows.rowCount(), downstream) : emitBlocks(partition);
+    boolean needsInput =
+        partition == null
+            ? emitter.emitChunk(new WindowChunk(rows, node), 0, rows.rowCount(), downstream)
+            : emitBlocks(partition);
     spilled = null;
     if (buffer.getRetainedBytes() > MAX_REUSED_BYTES) {
       buffer = new BatchBuilder(types);
@@ -154,7 +153,9 @@ this.downstream = downstream;
       return true;
     }
     MemoryBudget.Lease stateLease = budget.createLease();
-    int next = new SlidingEvaluator(node, partition, stateLease).evaluate(0, partition.getBlockCount(), Integer.MAX_VALUE, emitter, downstream);
+    int next =
+        new SlidingEvaluator(node, partition, stateLease)
+            .evaluate(0, partition.getBlockCount(), Integer.MAX_VALUE, emitter, downstream);
     stateLease.release();
     partition.close();
     return next != SlidingEvaluator.STOPPED;

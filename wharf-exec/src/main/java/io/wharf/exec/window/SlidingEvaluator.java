@@ -1,6 +1,5 @@
 package io.wharf.exec.window;
 
-import io.wharf.vector.BatchSink;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.sql.plan.AggregateCall;
@@ -9,6 +8,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchSink;
 import io.wharf.vector.ColumnBuilder;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,16 +30,17 @@ final class SlidingEvaluator {
 
   private final PlanNode.Window node;
   private final SpilledPartition partition;
-  
+
   private final Batch firstBlock;
   private final Map<AggregateCall, ColumnBuilder> prefixStates = new HashMap<>();
   private final Map<AggregateCall, ColumnBuilder> suffixStates = new HashMap<>();
 
   /** {@code stateLease} covers the states of the blocks. */
-SlidingEvaluator(PlanNode.Window node, SpilledPartition partition, MemoryBudget.Lease stateLease) {
+  SlidingEvaluator(
+      PlanNode.Window node, SpilledPartition partition, MemoryBudget.Lease stateLease) {
     this.node = node;
     this.partition = partition;
-    
+
     firstBlock = partition.readBlock(0);
     for (WindowCall call : node.calls()) {
       if (call instanceof WindowCall.Aggregated(var aggregate, var frame)
@@ -52,29 +53,36 @@ SlidingEvaluator(PlanNode.Window node, SpilledPartition partition, MemoryBudget.
         }
       }
     }
-  stateLease.resize(
+    stateLease.resize(
         Stream.of(prefixStates, suffixStates)
             .flatMap(states -> states.values().stream())
             .mapToLong(ColumnBuilder::getRetainedBytes)
             .sum());
   }
 
-  /** Returns whether ranges of blocks can be evaluated independently, and usually with a narrow margin. */
+  /**
+   * Returns whether ranges of blocks can be evaluated independently, and usually with a narrow
+   * margin.
+   */
   static boolean isDivisible(PlanNode.Window node) {
-    return node.calls().stream().allMatch(call -> switch (call) {
-          case WindowCall.Aggregated aggregated -> FrameAggregator.mergesStates(aggregated.call());
-          case WindowCall.Builtin builtin ->
-              switch (builtin.function()) {
-                case ROW_NUMBER, NTILE, RANK, PERCENT_RANK, CUME_DIST, LAG, LEAD -> true;
-                case DENSE_RANK, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> false;
-              };
-        });
+    return node.calls().stream()
+        .allMatch(
+            call ->
+                switch (call) {
+                  case WindowCall.Aggregated aggregated ->
+                      FrameAggregator.mergesStates(aggregated.call());
+                  case WindowCall.Builtin builtin ->
+                      switch (builtin.function()) {
+                        case ROW_NUMBER, NTILE, RANK, PERCENT_RANK, CUME_DIST, LAG, LEAD -> true;
+                        case DENSE_RANK, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> false;
+                      };
+                });
   }
 
   /**
-   * Evaluates blocks from {@code startBlock} until {@code endBlock}, or until one needs a margin of more than {@code
-   * maxMargin} blocks. Unless the window {@link #isDivisible}, {@code startBlock} is 0. Threads may call it concurrently.
-   * Throws 53200 if a margin exceeds the memory.
+   * Evaluates blocks from {@code startBlock} until {@code endBlock}, or until one needs a margin of
+   * more than {@code maxMargin} blocks. Unless the window {@link #isDivisible}, {@code startBlock}
+   * is 0. Threads may call it concurrently. Throws 53200 if a margin exceeds the memory.
    *
    * @return the first block that was not evaluated, or {@link #STOPPED}
    */
@@ -85,7 +93,7 @@ SlidingEvaluator(PlanNode.Window node, SpilledPartition partition, MemoryBudget.
     int target = startBlock;
     while (target < endBlock && margin <= maxMargin) {
       int targetEnd = Math.min(endBlock, target + Math.max(MIN_TARGET_BLOCK_COUNT, 2 * margin));
-int first = Math.max(0, target - margin);
+      int first = Math.max(0, target - margin);
       int last = Math.min(blockCount, targetEnd + margin);
       WindowChunk chunk = new WindowChunk(readBlocks(first, last, emitter.rowLease), node);
       int start = (target - first) * Batch.MAX_ROWS;
@@ -110,13 +118,13 @@ int first = Math.max(0, target - margin);
               firstBlock,
               call -> collectStates(call, first, blockCount - last)));
       if (!emitter.emitChunk(chunk, start, end, sink)) {
- return STOPPED;
+        return STOPPED;
       }
       lastPeerIndex = precedingPeerCount + peerOfRow[end - 1];
       target = targetEnd;
- }
- emitter.releaseMemory();
- return target;
+    }
+    emitter.releaseMemory();
+    return target;
   }
 
   /** Without an ordering, all rows are peers of the current row. */
@@ -129,7 +137,7 @@ int first = Math.max(0, target - margin);
   }
 
   private Batch readBlocks(int first, int last, MemoryBudget.Lease lease) {
-BatchBuilder rows = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
+    BatchBuilder rows = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
     for (int index = first; index < last; index++) {
       rows.append(partition.readBlock(index));
       lease.resize(WindowChunk.estimateBytes(rows, node));

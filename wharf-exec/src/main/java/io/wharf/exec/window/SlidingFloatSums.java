@@ -1,20 +1,23 @@
 package io.wharf.exec.window;
 
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.Type;
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.vector.DoubleColumn;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.type.Type;
+import io.wharf.vector.DoubleColumn;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Evaluates {@code sum} and {@code avg} of double precision values over frames that never move backward,
- * in constant time for each. A frame is a suffix of the rows before a pivot and a prefix of those
- * after it. Nothing is subtracted, so a large value cannot cancel the digits of frames that exclude it.
+ * Evaluates {@code sum} and {@code avg} of double precision values over frames that never move
+ * backward, in constant time for each. A frame is a suffix of the rows before a pivot and a prefix
+ * of those after it. Nothing is subtracted, so a large value cannot cancel the digits of frames
+ * that exclude it.
  */
 final class SlidingFloatSums {
   private SlidingFloatSums() {}
 
   /** Returns null if the call or its frames are not supported, or if a sum is not finite. */
-  static @Nullable DoubleColumn tryEvaluate(WindowChunk chunk, AggregateCall call, WindowChunk.Frames frames) {
+  static @Nullable DoubleColumn tryEvaluate(
+      WindowChunk chunk, AggregateCall call, WindowChunk.Frames frames) {
     boolean isAverage = call.function() == AggregateFunction.AVG;
     if (!(isAverage || call.function() == AggregateFunction.SUM)
         || !call.output().type().equals(Type.DOUBLE)

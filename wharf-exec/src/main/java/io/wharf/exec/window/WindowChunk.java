@@ -1,7 +1,5 @@
 package io.wharf.exec.window;
 
-import io.wharf.vector.BytesColumn;
-import io.wharf.vector.ByteRanges;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -14,6 +12,8 @@ import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.ByteRanges;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
 import java.util.Arrays;
@@ -215,7 +215,8 @@ final class WindowChunk {
       }
       return;
     }
-    for (int row = 1; row < rowCount; row++) { if (changes[row] == 0 && RowComparator.compare(key, column, row - 1, column, row) != 0) {
+    for (int row = 1; row < rowCount; row++) {
+      if (changes[row] == 0 && RowComparator.compare(key, column, row - 1, column, row) != 0) {
         changes[row] = 1;
       }
     }

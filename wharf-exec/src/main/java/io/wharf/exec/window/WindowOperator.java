@@ -1,11 +1,9 @@
 package io.wharf.exec.window;
 
 import io.wharf.exec.morsel.MorselSource;
-import io.wharf.vector.BatchSource;
-import io.wharf.exec.pipeline.LazySink;
-import java.util.concurrent.atomic.AtomicReference;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.LazySink;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.pipeline.TaskRuntime;
@@ -21,12 +19,14 @@ import io.wharf.sql.plan.WindowCall;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,16 +70,26 @@ public final class WindowOperator implements Producer {
             numbersRows
                 ? new RowNumberSink(
                     partitioning.isEmpty() ? rowCount : new AtomicLong(), sinks.get())
-                : new PartitionSink(runtime, node, budget, isDivisible ? largePartition::set : null, new LazySink(sinks));
+                : new PartitionSink(
+                    runtime,
+                    node,
+                    budget,
+                    isDivisible ? largePartition::set : null,
+                    new LazySink(sinks));
     if (numbersRows && keys.isEmpty()) {
       return input.produce(windowSinks);
     }
     ExternalSorter sorter = new ExternalSorter(runtime, Expressions.getTypes(columns), keys);
-    return (partitioning.isEmpty() ? sorter.sortAll(input, 0, Long.MAX_VALUE) : sorter.sortBuckets(input, partitioning))
+    return (partitioning.isEmpty()
+            ? sorter.sortAll(input, 0, Long.MAX_VALUE)
+            : sorter.sortBuckets(input, partitioning))
         .produce(windowSinks)
-        .thenCompose(_ -> {
+        .thenCompose(
+            _ -> {
               SpilledPartition partition = largePartition.get();
-              return partition == null ? TaskRuntime.complete() : evaluateInParallel(partition, budget, sinks);
+              return partition == null
+                  ? TaskRuntime.complete()
+                  : evaluateInParallel(partition, budget, sinks);
             });
   }
 
@@ -87,7 +97,8 @@ public final class WindowOperator implements Producer {
    * Evaluates ranges of blocks on all drivers. One driver then takes those that need a wide margin,
    * so that only one copy of it is in memory.
    */
-  private CompletableFuture<Void> evaluateInParallel(SpilledPartition partition, MemoryBudget budget, Supplier<BatchSink> sinks) {
+  private CompletableFuture<Void> evaluateInParallel(
+      SpilledPartition partition, MemoryBudget budget, Supplier<BatchSink> sinks) {
     SlidingEvaluator evaluator = new SlidingEvaluator(node, partition, budget.createLease());
     int blockCount = partition.getBlockCount();
     boolean[] isPending = new boolean[blockCount];
@@ -111,7 +122,9 @@ public final class WindowOperator implements Producer {
             while (end < blockCount && isPending[end]) {
               end++;
             }
-            if (start < end && evaluator.evaluate(start, end, Integer.MAX_VALUE, emitter, sink) == SlidingEvaluator.STOPPED) {
+            if (start < end
+                && evaluator.evaluate(start, end, Integer.MAX_VALUE, emitter, sink)
+                    == SlidingEvaluator.STOPPED) {
               return false;
             }
           }
@@ -119,16 +132,21 @@ public final class WindowOperator implements Producer {
         };
     return Producer.concatenate(
             List.of(
-                outputs -> runtime.run(new MorselSource(Math.ceilDiv(blockCount, BLOCKS_PER_MORSEL), narrowReaders), outputs),
+                outputs ->
+                    runtime.run(
+                        new MorselSource(
+                            Math.ceilDiv(blockCount, BLOCKS_PER_MORSEL), narrowReaders),
+                        outputs),
                 outputs -> runtime.run(new MorselSource(1, () -> wideReader), outputs)))
         .produce(sinks)
-        .thenRun(() -> {
-           partition.close();
-           budget.close();
-        });
+        .thenRun(
+            () -> {
+              partition.close();
+              budget.close();
+            });
   }
 
-private static boolean isRowNumber(WindowCall call) {
+  private static boolean isRowNumber(WindowCall call) {
     return call instanceof WindowCall.Builtin builtin
         && builtin.function() == WindowFunction.ROW_NUMBER;
   }

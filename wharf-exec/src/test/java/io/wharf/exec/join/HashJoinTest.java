@@ -1,11 +1,9 @@
 package io.wharf.exec.join;
 
-import java.util.function.Supplier;
-import io.wharf.vector.BatchSource;
-import io.wharf.exec.morsel.MorselSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
+import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.OperatorTestBase;
 import io.wharf.exec.pipeline.PlanFixture;
 import io.wharf.exec.pipeline.RandomRows;
@@ -19,6 +17,7 @@ import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSource;
 import io.wharf.vector.Hashing;
 import io.wharf.vector.Ordering;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,12 +72,16 @@ class HashJoinTest extends OperatorTestBase {
           throw new AssertionError("an input was read");
         };
     PlanNode left = fixture.createInput(List.of(Type.INTEGER), new MorselSource(0, failingReaders));
-    PlanNode right = fixture.createInput(List.of(Type.INTEGER), new MorselSource(1, failingReaders));
-    assertThat(fixture.execute(joinOnFirstColumn(left, right).withKind(kind).withOutputs(left.outputs()))).isEmpty();
+    PlanNode right =
+        fixture.createInput(List.of(Type.INTEGER), new MorselSource(1, failingReaders));
+    assertThat(
+            fixture.execute(
+                joinOnFirstColumn(left, right).withKind(kind).withOutputs(left.outputs())))
+        .isEmpty();
   }
 
   @Test
- void joinsOneKeyThatExceedsMemoryInSlices() {
+  void joinsOneKeyThatExceedsMemoryInSlices() {
     List<List<Value>> rows = Collections.nCopies(20_000, List.of(Value.of(1)));
     PlanNode left = fixture.createInput(List.of(Type.INTEGER), rows.subList(0, 2), random);
     PlanNode right = fixture.createInput(List.of(Type.INTEGER), rows, random);

@@ -1,8 +1,5 @@
 package io.wharf.exec.window;
 
-import java.util.function.IntToDoubleFunction;
-import java.util.OptionalDouble;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.aggregate.ReferenceAggregates;
@@ -26,8 +23,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -160,7 +159,10 @@ class WindowTest extends OperatorTestBase {
         fixture.execute(window, 32 << 20), fixture.execute(window, 1L << 30));
   }
 
-  /** One partition by a constant is the oracle. The rows around 90,000 are peers, and need a wide margin. */
+  /**
+   * One partition by a constant is the oracle. The rows around 90,000 are peers, and need a wide
+   * margin.
+   */
   @Test
   void evaluatesLargeUnpartitionedWindowInParallel() {
     List<List<Value>> rows =
@@ -177,7 +179,10 @@ class WindowTest extends OperatorTestBase {
             createBuiltin(WindowFunction.RANK, List.of(), frame),
             createBuiltin(WindowFunction.NTILE, constant, frame),
             createBuiltin(WindowFunction.LAG, key, frame),
-            new WindowCall.Aggregated(ReferenceAggregates.createCall(fixture, AggregateFunction.SUM, key, false, null, List.of()), frame));
+            new WindowCall.Aggregated(
+                ReferenceAggregates.createCall(
+                    fixture, AggregateFunction.SUM, key, false, null, List.of()),
+                frame));
     List<SortKey> ordering = List.of(new SortKey(key.getFirst(), false, false));
     PlanFixture.assertSameRows(
         fixture.execute(new PlanNode.Window(input, List.of(), ordering, List.of(), calls, 0)),
@@ -189,21 +194,48 @@ class WindowTest extends OperatorTestBase {
     IntToDoubleFunction values = index -> index == 10 ? 1e30 : index;
     List<List<Value>> rows =
         IntStream.range(0, 100)
-            .mapToObj(index -> List.of(Value.of(index / 40), Value.of(index), Value.of(3), index / 5 == 4 ? Value.NULL : new Value.DoubleValue(values.applyAsDouble(index))))
+            .mapToObj(
+                index ->
+                    List.of(
+                        Value.of(index / 40),
+                        Value.of(index),
+                        Value.of(3),
+                        index / 5 == 4
+                            ? Value.NULL
+                            : new Value.DoubleValue(values.applyAsDouble(index))))
             .toList();
-    PlanNode input = fixture.createInput(List.of(Type.INTEGER, Type.INTEGER, Type.BIGINT, Type.DOUBLE), rows, random);
+    PlanNode input =
+        fixture.createInput(
+            List.of(Type.INTEGER, Type.INTEGER, Type.BIGINT, Type.DOUBLE), rows, random);
     List<Variable> columns = input.outputs();
     WindowCall call =
         new WindowCall.Aggregated(
-            ReferenceAggregates.createCall(fixture, AggregateFunction.AVG, columns.subList(3, 4), false, null, List.of()),
-            new WindowCall.Frame(Unit.ROWS, new WindowCall.Bound(BoundKind.PRECEDING, columns.get(2)), new WindowCall.Bound(BoundKind.CURRENT_ROW, null), WindowCall.Exclusion.NO_OTHERS));
+            ReferenceAggregates.createCall(
+                fixture, AggregateFunction.AVG, columns.subList(3, 4), false, null, List.of()),
+            new WindowCall.Frame(
+                Unit.ROWS,
+                new WindowCall.Bound(BoundKind.PRECEDING, columns.get(2)),
+                new WindowCall.Bound(BoundKind.CURRENT_ROW, null),
+                WindowCall.Exclusion.NO_OTHERS));
     List<SortKey> ordering = List.of(new SortKey(columns.get(1), false, false));
-    assertThat(fixture.execute(new PlanNode.Window(input, columns.subList(0, 1), ordering, List.of(), List.of(call), 0)))
+    assertThat(
+            fixture.execute(
+                new PlanNode.Window(
+                    input, columns.subList(0, 1), ordering, List.of(), List.of(call), 0)))
         .hasSize(100)
-        .allSatisfy(row -> {
+        .allSatisfy(
+            row -> {
               int last = (int) readLong(row, 1);
-              OptionalDouble expected = IntStream.rangeClosed(Math.max(last / 40 * 40, last - 3), last).filter(index -> index / 5 != 4).mapToDouble(values).average();
-              assertThat(row.getLast()).isEqualTo(expected.isEmpty() ? Value.NULL : new Value.DoubleValue(expected.getAsDouble()));
+              OptionalDouble expected =
+                  IntStream.rangeClosed(Math.max(last / 40 * 40, last - 3), last)
+                      .filter(index -> index / 5 != 4)
+                      .mapToDouble(values)
+                      .average();
+              assertThat(row.getLast())
+                  .isEqualTo(
+                      expected.isEmpty()
+                          ? Value.NULL
+                          : new Value.DoubleValue(expected.getAsDouble()));
             });
   }
 
@@ -223,12 +255,16 @@ class WindowTest extends OperatorTestBase {
     List<SortKey> ordering = List.of(new SortKey(input.outputs().getLast(), false, false));
     WindowCall call = createBuiltin(WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
     PlanFixture.assertSameRows(
-        fixture.execute(new PlanNode.Window(input, input.outputs().subList(0, 1), ordering, List.of(), List.of(call), 0), 2 << 20), expected);
+        fixture.execute(
+            new PlanNode.Window(
+                input, input.outputs().subList(0, 1), ordering, List.of(), List.of(call), 0),
+            2 << 20),
+        expected);
     assertThat(fixture.getSpillFileCount()).isGreaterThan(1);
   }
 
   @Test
- void aggregatesUnorderedPartitionThatExceedsMemory() {
+  void aggregatesUnorderedPartitionThatExceedsMemory() {
     int rowCount = 150_000;
     PlanNode input =
         fixture.createInput(

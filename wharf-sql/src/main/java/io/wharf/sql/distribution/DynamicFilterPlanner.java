@@ -90,7 +90,7 @@ final class DynamicFilterPlanner {
       Candidate candidate = isTarget(composite.scan()) ? composite : narrowKeys(join, composite);
       boolean isExpected = isTarget(candidate.scan()) || isProfitable(join, candidate);
       if (isExpected || mayBeProfitable(join, candidate)) {
-long tableId =
+        long tableId =
             isTarget(candidate.scan()) ? candidate.scan().tableId() : DynamicFilterSource.NO_TABLE;
         DynamicFilterSource source =
             sources.computeIfAbsent(
@@ -134,14 +134,16 @@ long tableId =
     double scannedRowCount = estimator.estimateScannedRowCount(candidate.scan());
     return keyCount <= MAX_KEY_COUNT
         && scannedRowCount >= Math.max(MIN_SCANNED_ROW_COUNT, keyCount * MIN_SCANNED_ROWS_PER_KEY)
-        && estimateMatchedFraction(join, candidate)
-            <= MAX_MATCHED_FRACTION;
+        && estimateMatchedFraction(join, candidate) <= MAX_MATCHED_FRACTION;
   }
 
   /** The rows that HAVING keeps cannot be estimated, and often are very few. */
   private boolean mayBeProfitable(Join join, Candidate candidate) {
-    return estimator.estimateScannedRowCount(candidate.scan()) >= DynamicFilterSource.MAX_SPECULATIVE_ROW_COUNT * MIN_SCANNED_ROWS_PER_KEY
-        && PlanNodes.containsMatch(join.right(), node -> node instanceof Filter filter && filter.input() instanceof Aggregate);
+    return estimator.estimateScannedRowCount(candidate.scan())
+            >= DynamicFilterSource.MAX_SPECULATIVE_ROW_COUNT * MIN_SCANNED_ROWS_PER_KEY
+        && PlanNodes.containsMatch(
+            join.right(),
+            node -> node instanceof Filter filter && filter.input() instanceof Aggregate);
   }
 
   /**
@@ -156,7 +158,9 @@ long tableId =
     double maxFraction = MAX_NARROWED_FRACTION_RATIO * estimateMatchedFraction(join, candidate);
     for (JoinKey key : candidate.keys()) {
       Candidate narrowed = new Candidate(candidate.scan(), List.of(key));
-      if (key.left().type().isInteger() && isProfitable(join, narrowed) && estimateMatchedFraction(join, narrowed) < maxFraction) {
+      if (key.left().type().isInteger()
+          && isProfitable(join, narrowed)
+          && estimateMatchedFraction(join, narrowed) < maxFraction) {
         best = narrowed;
         maxFraction = estimateMatchedFraction(join, narrowed);
       }

@@ -44,7 +44,8 @@ final class EraseGuardPlanner {
     }
     PlanNode.Scan scan = guard.tombstones();
     changes.addDynamicFilterSource(
-        new Fragment.DynamicFilterSource(FILTER_ID, List.of(guard.keyHash()), scan.tableId(), /* isSpeculative= */ false));
+        new Fragment.DynamicFilterSource(
+            FILTER_ID, List.of(guard.keyHash()), scan.tableId(), /* isSpeculative= */ false));
     matches =
         graph.addProducer(
             Branch.ofUnpartitioned(

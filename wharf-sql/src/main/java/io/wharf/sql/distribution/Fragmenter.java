@@ -1,9 +1,9 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.sql.optimizer.CardinalityEstimator;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.optimizer.ProjectionMerger;
@@ -153,7 +153,9 @@ final class Fragmenter {
 
   private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
     List<Variable> keys = aggregate.keys();
-    if (isGroupedBy(inputs, keys) || hasIrreducibleStates(aggregate) || !aggregate.calls().stream()
+    if (isGroupedBy(inputs, keys)
+        || hasIrreducibleStates(aggregate)
+        || !aggregate.calls().stream()
             .allMatch(
                 call -> call.function().isDecomposable(call.argumentTypes(), call.distinct()))) {
       return groupRows(inputs, keys).append(aggregate);
@@ -177,8 +179,8 @@ final class Fragmenter {
   }
 
   /**
-   * Returns whether partial states would hold nearly every input value, while the groups are enough to
-   * spread the rows over all threads.
+   * Returns whether partial states would hold nearly every input value, while the groups are enough
+   * to spread the rows over all threads.
    */
   private boolean hasIrreducibleStates(Aggregate aggregate) {
     if (aggregate.calls().stream().noneMatch(AggregateCall::keepsValues)) {
@@ -189,13 +191,16 @@ final class Fragmenter {
     double rowsPerGroup = estimator.estimateRowCount(aggregate.input()) / groupCount;
     return groupCount >= MIN_SHUFFLED_GROUPS_PER_WORKER * workerCount
         && aggregate.keys().stream().allMatch(estimator::hasDistinctCount)
-        
-// One row for each group is also the estimate for keys without statistics.
-&& rowsPerGroup > 1
+
+        // One row for each group is also the estimate for keys without statistics.
+        && rowsPerGroup > 1
         && aggregate.calls().stream()
-            .anyMatch(call -> call.keepsValues()
+            .anyMatch(
+                call ->
+                    call.keepsValues()
                         && rowsPerGroup <= estimator.multiplyDistinctCounts(call.arguments())
-                        && (call.distinct() || rowsPerGroup <= MAX_SPARSE_SKETCH_VALUE_COUNT * workerCount));
+                        && (call.distinct()
+                            || rowsPerGroup <= MAX_SPARSE_SKETCH_VALUE_COUNT * workerCount));
   }
 
   private Branch aggregateInTwoSteps(Aggregate aggregate, List<Branch> inputs, boolean gathers) {

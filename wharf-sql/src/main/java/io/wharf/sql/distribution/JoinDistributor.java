@@ -1,8 +1,7 @@
 package io.wharf.sql.distribution;
 
-import static io.wharf.sql.optimizer.Plans.MAX_REPLICATED_ROW_COUNT;
-
 import static io.wharf.sql.collection.Lists.mapAll;
+import static io.wharf.sql.optimizer.Plans.MAX_REPLICATED_ROW_COUNT;
 
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.Plans;
@@ -26,7 +25,7 @@ import java.util.Set;
 
 /** Chooses how the rows of a join's build side reach the tasks that probe them. */
 final class JoinDistributor {
-  
+
   private static final double MAX_PACKED_ROW_COUNT = 1 << 27;
   private static final double MIN_PROBE_ROWS_PER_PACKED_ROW = 32;
 

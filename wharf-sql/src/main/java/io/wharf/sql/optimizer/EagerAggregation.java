@@ -1,34 +1,35 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.sql.plan.Variable;
-import io.wharf.sql.plan.PlanNodes;
-import io.wharf.type.Value;
-import java.util.List;
-import io.wharf.type.Type;
-import io.wharf.sql.plan.Expressions;
-import java.util.Map;
-import io.wharf.sql.plan.PlanNode.JoinKind;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
-import java.util.ArrayList;
-import java.util.Set;
 import static io.wharf.sql.collection.Lists.mapAll;
-import io.wharf.sql.plan.PlanNode;
-import java.util.HashSet;
-import io.wharf.sql.plan.PlanNode.Project;
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.function.AggregateFunction;
-import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Assignment;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-import io.wharf.sql.plan.PlanNode.Aggregate;
 import static io.wharf.sql.plan.Expressions.collectVariables;
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.sql.plan.Expression.Coalesce;
 import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.JoinKind;
+import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates one input of a join before the join (Yan and Larson's eager aggregation). That input
@@ -40,7 +41,7 @@ import io.wharf.sql.plan.PlanNode.Step;
 final class EagerAggregation {
   private static final double MIN_ROW_COUNT = 100_000;
   private static final double MIN_ROWS_PER_GROUP = 8;
- private static final double MAX_PARTIAL_GROUP_COUNT = 2_000_000;
+  private static final double MAX_PARTIAL_GROUP_COUNT = 2_000_000;
 
   /** A join that keeps less of the input is better served by a dynamic filter. */
   private static final double MIN_JOINED_FRACTION = 0.5;
@@ -61,7 +62,8 @@ final class EagerAggregation {
   /** Whether the join emits rows in which all of {@code inputColumns} are NULL. */
   private final boolean isNullExtended;
 
-  private EagerAggregation(OptimizerContext context, Aggregate aggregate, Project project, boolean isLeft) {
+  private EagerAggregation(
+      OptimizerContext context, Aggregate aggregate, Project project, boolean isLeft) {
     this.context = context;
     this.aggregate = aggregate;
     this.isLeft = isLeft;
@@ -69,13 +71,15 @@ final class EagerAggregation {
     definitions = Plans.indexByVariable(project.assignments());
     input = isLeft ? join.left() : join.right();
     inputColumns = new HashSet<>(input.outputs());
-    isNullExtended = join.kind() == JoinKind.FULL || join.kind() == (isLeft ? JoinKind.RIGHT : JoinKind.LEFT);
+    isNullExtended =
+        join.kind() == JoinKind.FULL || join.kind() == (isLeft ? JoinKind.RIGHT : JoinKind.LEFT);
   }
 
   /** Runs after joins are ordered, and before they have keys. */
   static PlanNode rewrite(PlanNode original, OptimizerContext context) {
     context.checkCancellation();
-    PlanNode node = original instanceof Aggregate aggregate ? rewriteAggregate(aggregate, context) : original;
+    PlanNode node =
+        original instanceof Aggregate aggregate ? rewriteAggregate(aggregate, context) : original;
     return PlanNodes.mapChildren(node, child -> rewrite(child, context));
   }
 
@@ -87,15 +91,27 @@ final class EagerAggregation {
     if (!(source instanceof Join)) {
       return aggregate;
     }
-    Project used = new Project(aggregate.input(), Plans.passThrough(List.copyOf(PlanVariables.collectUsed(aggregate))));
+    Project used =
+        new Project(
+            aggregate.input(),
+            Plans.passThrough(List.copyOf(PlanVariables.collectUsed(aggregate))));
     while (used.input() instanceof Project inner) {
       if (!isRenaming(used) && !isRenaming(inner)) {
         return aggregate;
       }
       Map<Variable, Expression> innerDefinitions = Plans.indexByVariable(inner.assignments());
-      used = new Project(inner.input(), mapAll(used.assignments(), column -> new Assignment(column.variable(), ExpressionAnalysis.substitute(column.expression(), innerDefinitions))));
+      used =
+          new Project(
+              inner.input(),
+              mapAll(
+                  used.assignments(),
+                  column ->
+                      new Assignment(
+                          column.variable(),
+                          ExpressionAnalysis.substitute(column.expression(), innerDefinitions))));
     }
-    if (Plans.hasExpression(used, ExpressionAnalysis::isVolatile) || Plans.hasExpression(source, ExpressionAnalysis::isVolatile)) {
+    if (Plans.hasExpression(used, ExpressionAnalysis::isVolatile)
+        || Plans.hasExpression(source, ExpressionAnalysis::isVolatile)) {
       return aggregate;
     }
     for (boolean isLeft : new boolean[] {true, false}) {
@@ -108,7 +124,8 @@ final class EagerAggregation {
   }
 
   private static boolean isRenaming(Project project) {
-    return project.assignments().stream().allMatch(column -> ExpressionAnalysis.isTrivial(column.expression()));
+    return project.assignments().stream()
+        .allMatch(column -> ExpressionAnalysis.isTrivial(column.expression()));
   }
 
   private boolean isApplicable() {
@@ -142,7 +159,9 @@ final class EagerAggregation {
             .allMatch(
                 expression ->
                     ExpressionAnalysis.usesOnly(expression, inputColumns)
-                        && (isNullExtended ? expression instanceof Variable : !ExpressionAnalysis.mayFail(expression)));
+                        && (isNullExtended
+                            ? expression instanceof Variable
+                            : !ExpressionAnalysis.mayFail(expression)));
   }
 
   /** A probe of a replicated table costs less than grouping a row: see journal/sql-cliffs.md. */
@@ -151,20 +170,21 @@ final class EagerAggregation {
     double rowCount = estimator.estimateRowCount(input);
     double joinedCount = estimator.estimateRowCount(join);
     double groupCount = estimator.multiplyDistinctCounts(listInnerKeys());
- if (rowCount < MIN_ROW_COUNT
+    if (rowCount < MIN_ROW_COUNT
         || joinedCount < MIN_JOINED_FRACTION * rowCount
         || groupCount * MIN_ROWS_PER_GROUP > rowCount) {
       return false;
     }
     // A shuffle shrinks only if each worker's partial step holds, and reduces, its groups.
     boolean shrinksShuffle =
-        estimator.estimateRowCount(isLeft ? join.right() : join.left()) > Plans.MAX_REPLICATED_ROW_COUNT
+        estimator.estimateRowCount(isLeft ? join.right() : join.left())
+                > Plans.MAX_REPLICATED_ROW_COUNT
             && groupCount <= MAX_PARTIAL_GROUP_COUNT
             && groupCount * MIN_ROWS_PER_GROUP * estimator.getWorkerCount() <= rowCount;
     return isNullExtended || joinedCount >= MIN_EXPENSIVE_FANOUT * rowCount || shrinksShuffle;
   }
 
-private List<Variable> listInnerKeys() {
+  private List<Variable> listInnerKeys() {
     Set<Variable> used = new HashSet<>(collectVariables(join.condition()));
     aggregate.keys().forEach(key -> used.addAll(collectVariables(getDefinition(key))));
     return input.outputs().stream().filter(used::contains).distinct().toList();
@@ -173,46 +193,72 @@ private List<Variable> listInnerKeys() {
   private PlanNode createPlan() {
     List<Variable> innerKeys = listInnerKeys();
     List<Assignment> innerInputs = Plans.passThrough(innerKeys);
-    List<Assignment> outerInputs = Plans.assignAll(aggregate.keys(), mapAll(aggregate.keys(), this::getDefinition));
+    List<Assignment> outerInputs =
+        Plans.assignAll(aggregate.keys(), mapAll(aggregate.keys(), this::getDefinition));
     List<Assignment> results = Plans.passThrough(aggregate.keys());
     List<AggregateCall> innerCalls = new ArrayList<>();
     List<AggregateCall> outerCalls = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
       AggregateCall inner = createInnerCall(call, innerInputs);
       boolean isCount = call.function() == AggregateFunction.COUNT;
-      Expression partial = isNullExtended && listCallInputs(call).isEmpty() ? replaceNull(inner.output(), 1) : inner.output();
-      AggregateCall outer = createCall(isCount ? AggregateFunction.SUM : call.function(), List.of(assign(partial, outerInputs)), null);
+      Expression partial =
+          isNullExtended && listCallInputs(call).isEmpty()
+              ? replaceNull(inner.output(), 1)
+              : inner.output();
+      AggregateCall outer =
+          createCall(
+              isCount ? AggregateFunction.SUM : call.function(),
+              List.of(assign(partial, outerInputs)),
+              null);
       Type type = call.output().type();
-      Expression result = outer.output().type().equals(type) ? outer.output() : new Cast(outer.output(), type, false);
+      Expression result =
+          outer.output().type().equals(type)
+              ? outer.output()
+              : new Cast(outer.output(), type, false);
       results.add(new Assignment(call.output(), isCount ? replaceNull(result, 0) : result));
       innerCalls.add(inner);
       outerCalls.add(outer);
     }
-    PlanNode groups = new Aggregate(new Project(input, innerInputs), innerKeys, innerCalls, Step.SINGLE);
-    Join joined = Plans.createJoin(join.kind(), isLeft ? groups : join.left(), isLeft ? join.right() : groups, join.condition(), join.mark());
-    return new Project(new Aggregate(new Project(joined, outerInputs), aggregate.keys(), outerCalls, Step.SINGLE), results);
+    PlanNode groups =
+        new Aggregate(new Project(input, innerInputs), innerKeys, innerCalls, Step.SINGLE);
+    Join joined =
+        Plans.createJoin(
+            join.kind(),
+            isLeft ? groups : join.left(),
+            isLeft ? join.right() : groups,
+            join.condition(),
+            join.mark());
+    return new Project(
+        new Aggregate(new Project(joined, outerInputs), aggregate.keys(), outerCalls, Step.SINGLE),
+        results);
   }
 
   private AggregateCall createInnerCall(AggregateCall call, List<Assignment> inputs) {
     List<Variable> arguments = new ArrayList<>();
     for (Variable argument : call.arguments()) {
       // The sum of a narrower integer is a bigint, which could overflow.
-      boolean needsWidening = call.function() == AggregateFunction.SUM && call.output().type().isInteger();
+      boolean needsWidening =
+          call.function() == AggregateFunction.SUM && call.output().type().isInteger();
       Expression value = getDefinition(argument);
       arguments.add(assign(needsWidening ? new Cast(value, Type.BIGINT, false) : value, inputs));
     }
     Variable filter = call.filter();
-    return createCall(call.function(), arguments, filter == null ? null : assign(getDefinition(filter), inputs));
+    return createCall(
+        call.function(), arguments, filter == null ? null : assign(getDefinition(filter), inputs));
   }
 
-  private AggregateCall createCall(AggregateFunction function, List<Variable> arguments, @Nullable Variable filter) {
+  private AggregateCall createCall(
+      AggregateFunction function, List<Variable> arguments, @Nullable Variable filter) {
     List<Type> types = Expressions.getTypes(arguments);
     Variable output = context.allocate(function.getSqlName(), function.resolve(types).resultType());
     return new AggregateCall(output, function, arguments, types, false, filter, List.of());
   }
 
   private Variable assign(Expression expression, List<Assignment> assignments) {
-    Variable variable = context.allocate(expression instanceof Variable column ? column.name() : "expression", expression.type());
+    Variable variable =
+        context.allocate(
+            expression instanceof Variable column ? column.name() : "expression",
+            expression.type());
     assignments.add(new Assignment(variable, expression));
     return variable;
   }
@@ -226,6 +272,7 @@ private List<Variable> listInnerKeys() {
   }
 
   private static Expression replaceNull(Expression count, long replacement) {
-    return new Coalesce(List.of(count, new Constant(Type.BIGINT, Value.of(replacement))), Type.BIGINT);
+    return new Coalesce(
+        List.of(count, new Constant(Type.BIGINT, Value.of(replacement))), Type.BIGINT);
   }
 }

@@ -93,15 +93,16 @@ final class HashJoinPlanner {
   }
 
   /**
-   * Returns whether {@code table} should be the build side even if {@code other} has fewer rows. Workers then
-   * cache its join table, and neither input is exchanged.
+   * Returns whether {@code table} should be the build side even if {@code other} has fewer rows.
+   * Workers then cache its join table, and neither input is exchanged.
    */
   private boolean avoidsShuffle(PlanNode table, PlanNode other) {
     CardinalityEstimator estimator = context.getEstimator();
     return isReplicable(table)
         && ((Scan) table).filter().equals(Expression.TRUE)
         && !isReplicable(other)
-        && estimator.estimateRowCount(table) * estimator.getWorkerCount() <= MAX_REPLICATED_ROWS_PER_PROBE_ROW * estimator.estimateRowCount(other);
+        && estimator.estimateRowCount(table) * estimator.getWorkerCount()
+            <= MAX_REPLICATED_ROWS_PER_PROBE_ROW * estimator.estimateRowCount(other);
   }
 
   private boolean isReplicable(PlanNode node) {

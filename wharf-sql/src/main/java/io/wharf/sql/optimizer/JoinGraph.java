@@ -139,7 +139,8 @@ final class JoinGraph {
 
   /** The rows of a join are wider, and are exchanged before they are indexed. */
   private static double estimateBuildCost(Tree build) {
-    return build.rowCount() * (BUILD_COST + JOINED_RELATION_COST * (build.relations().cardinality() - 1));
+    return build.rowCount()
+        * (BUILD_COST + JOINED_RELATION_COST * (build.relations().cardinality() - 1));
   }
 
   /**

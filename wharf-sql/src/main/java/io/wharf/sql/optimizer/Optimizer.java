@@ -86,7 +86,7 @@ public final class Optimizer {
     // The target of a modification must be scanned exactly once.
     if (targetScanId.isEmpty()) {
       root = runPass("EagerAggregation", root, plan -> EagerAggregation.rewrite(plan, context));
- root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));
+      root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));
       root =
           runPass(
               "WindowAggregateJoiner", root, plan -> WindowAggregateJoiner.rewrite(plan, context));

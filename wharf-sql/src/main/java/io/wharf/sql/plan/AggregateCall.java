@@ -34,7 +34,7 @@ public record AggregateCall(
         output, function, List.of(state), argumentTypes, distinct, null, ordering);
   }
 
-/** Returns whether a group's state grows with its values, up to at least a few KiB. */
+  /** Returns whether a group's state grows with its values, up to at least a few KiB. */
   public boolean keepsValues() {
     return distinct || !ordering.isEmpty() || function == AggregateFunction.APPROX_COUNT_DISTINCT;
   }

@@ -37,7 +37,8 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
    * @param isSpeculative whether the scans run without the filter if a task exceeds its share of
    *     {@link #MAX_SPECULATIVE_ROW_COUNT} rows. Such a set is never stored.
    */
-  public record DynamicFilterSource(int filterId, List<Variable> keys, long tableId, boolean isSpeculative) {
+  public record DynamicFilterSource(
+      int filterId, List<Variable> keys, long tableId, boolean isSpeculative) {
     public static final int MAX_SPECULATIVE_ROW_COUNT = 500_000;
     public static final long NO_TABLE = -1;
 

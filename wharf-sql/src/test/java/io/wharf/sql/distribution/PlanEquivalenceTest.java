@@ -1,9 +1,9 @@
 package io.wharf.sql.distribution;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.sql.binder.FakeSession;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
@@ -42,7 +42,7 @@ class PlanEquivalenceTest {
             "SELECT * FROM r, s WHERE (r.b > s.a AND 6 / r.b > 2) OR (r.c > s.a AND 6 / r.c > 2)",
             "SELECT CASE WHEN a > 9 THEN (SELECT a FROM s) END, coalesce(a, (SELECT a FROM s WHERE s.b <> r.b)) FROM r",
             "SELECT CASE WHEN b <> 0 THEN (SELECT 6 / b) END FROM r",
-"SELECT s.c, sum(6 / r.b) FROM r JOIN s ON r.b > s.b GROUP BY 1",
+            "SELECT s.c, sum(6 / r.b) FROM r JOIN s ON r.b > s.b GROUP BY 1",
             "SELECT * FROM (SELECT a, count(b) AS n FROM r GROUP BY a) x WHERE n > 0 AND 6 / n > a")) {
       IntStream.range(0, 20).forEach(seed -> checkStatement(sql, seed, new SplittableRandom(seed)));
     }
@@ -77,13 +77,22 @@ class PlanEquivalenceTest {
               "SELECT count(*), sum(r.a), max(r.c) FROM r %s JOIN s ON r.b < s.c",
               "SELECT DISTINCT coalesce(r.b, s.c) FROM r %s JOIN s ON r.b = s.b")) {
         String sql = template.formatted(kind);
-        assertThat(IntStream.range(0, 60).mapToObj(seed -> checkStatement(sql, seed, new SplittableRandom(seed))).toList())
+        assertThat(
+                IntStream.range(0, 60)
+                    .mapToObj(seed -> checkStatement(sql, seed, new SplittableRandom(seed)))
+                    .toList())
             .as(sql)
             .anyMatch(plan -> plan.matches("(?s).*Aggregate.*Join.*Aggregate.*"));
       }
-      for (String call : List.of("count(coalesce(r.c, 1))", "sum(r.a) FILTER (WHERE r.c IS NULL)", "count(*) FILTER (WHERE r.c IS NULL)")) {
-        String sql = "SELECT s.c, %s FROM r %s JOIN s ON r.b = s.b GROUP BY 1".formatted(call, kind);
-        IntStream.range(0, 30).forEach(seed -> checkStatement(sql, seed, new SplittableRandom(seed)));
+      for (String call :
+          List.of(
+              "count(coalesce(r.c, 1))",
+              "sum(r.a) FILTER (WHERE r.c IS NULL)",
+              "count(*) FILTER (WHERE r.c IS NULL)")) {
+        String sql =
+            "SELECT s.c, %s FROM r %s JOIN s ON r.b = s.b GROUP BY 1".formatted(call, kind);
+        IntStream.range(0, 30)
+            .forEach(seed -> checkStatement(sql, seed, new SplittableRandom(seed)));
       }
     }
   }
@@ -94,8 +103,8 @@ class PlanEquivalenceTest {
   }
 
   /** Returns the statement and its plan as text. */
-@CanIgnoreReturnValue
- private String checkStatement(String sql, int seed, SplittableRandom random) {
+  @CanIgnoreReturnValue
+  private String checkStatement(String sql, int seed, SplittableRandom random) {
     List<String> description = new ArrayList<>(List.of("seed " + seed, sql));
     try {
       LogicalStatement statement = session.bindLogical(sql);
@@ -109,7 +118,7 @@ class PlanEquivalenceTest {
       description.addAll(PlanPrinter.print(plan));
       DistributedPlanValidator.validate(plan);
       checkExecution(statement, plan, random);
- return String.join("\n", description);
+      return String.join("\n", description);
     } catch (RuntimeException | AssertionError failure) {
       throw new AssertionError(String.join("\n", description), failure);
     }

@@ -1,0 +1,46 @@
+package io.wharf.exec.pipeline;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Lists the rows of a batch that have a given small value, without a branch for each row. */
+public final class Selections {
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+
+  /** Compressing a vector is one instruction only with AVX-512. */
+  private static final boolean USES_VECTORS = INTS.length() == 16;
+
+  private static final int[] LANE_INDEXES = Buffers.createRange(0, INTS.length());
+
+  private Selections() {}
+
+  /**
+   * Stores in {@code rows} the indexes below {@code count} at which the non-negative {@code values}
+   * equal {@code expected}, and returns their number. {@code rows} has room for {@code count}, and
+   * may be {@code values}.
+   */
+  public static int selectEqual(int[] values, int count, int expected, int[] rows) {
+    int row = USES_VECTORS ? INTS.loopBound(count) : 0;
+    int selectedCount = row == 0 ? 0 : compressRows(values, row, expected, rows);
+    for (; row < count; row++) {
+      int isEqual = ((values[row] ^ expected) - 1) >>> 31;
+      rows[selectedCount] = row;
+      selectedCount += isEqual;
+    }
+    return selectedCount;
+  }
+
+  private static int compressRows(int[] values, int count, int expected, int[] rows) {
+    int selectedCount = 0;
+    for (int row = 0; row < count; row += INTS.length()) {
+      VectorMask<Integer> isEqual = IntVector.fromArray(INTS, values, row).eq(expected);
+      IntVector.fromArray(INTS, LANE_INDEXES, 0)
+          .add(row)
+          .compress(isEqual)
+          .intoArray(rows, selectedCount);
+      selectedCount += isEqual.trueCount();
+    }
+    return selectedCount;
+  }
+}

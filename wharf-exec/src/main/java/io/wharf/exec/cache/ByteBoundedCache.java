@@ -2,12 +2,14 @@ package io.wharf.exec.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ByteBoundedCache {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
+  /** A lender keeps one in this many of its bytes free, so few additions change the loan. */
+  private static final int UNLENT_RATIO = 16;
+
   /** Identifies a value of type {@code V}. */
   public interface Key<V> {
     Class<V> getValueClass();
@@ -34,18 +39,46 @@ public final class ByteBoundedCache {
     }
   }
 
-  private final long maxBytes;
+  private final long ownBytes;
   private final Cache<Key<?>, Object> entries;
   private final Map<Key<?>, CompletableFuture<Object>> runningLoads = new ConcurrentHashMap<>();
 
-  ByteBoundedCache(long maxBytes) {
-    this.maxBytes = maxBytes;
+  /** The cache that may use the space that this one leaves free, or null if there is none. */
+  private final @Nullable ByteBoundedCache borrower;
+
+  private final AtomicLong borrowedBytes = new AtomicLong();
+  private final AtomicLong bytesAddedSinceLoan = new AtomicLong();
+
+  @GuardedBy("this")
+  private long lentBytes;
+
+  ByteBoundedCache(long maxBytes, @Nullable ByteBoundedCache borrower) {
+    this.ownBytes = maxBytes;
+    this.borrower = borrower;
     this.entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
             .<Key<?>, Object>weigher(ByteBoundedCache::computeWeight)
             .build();
+    updateLoan();
+  }
+
+  private void recordAddition(Key<?> key, Object value) {
+    if (borrower != null
+        && bytesAddedSinceLoan.addAndGet(computeWeight(key, value)) > ownBytes / UNLENT_RATIO) {
+      updateLoan();
+    }
+  }
+
+  private synchronized void updateLoan() {
+    if (borrower != null) {
+      bytesAddedSinceLoan.set(0);
+      long freeBytes = Math.max(0, ownBytes - ownBytes / UNLENT_RATIO - getRetainedBytes());
+      borrower.borrowedBytes.addAndGet(freeBytes - lentBytes);
+      borrower.growLimit(freeBytes - lentBytes);
+      lentBytes = freeBytes;
+    }
   }
 
   private static <V> int computeWeight(Key<V> key, Object value) {
@@ -64,14 +97,14 @@ public final class ByteBoundedCache {
   }
 
   public long getMaxBytes() {
-    return maxBytes;
+    return ownBytes + borrowedBytes.get();
   }
 
   /**
    * Evicts {@code bytes} and lowers the limit, to no less than a third of the maximum. Returns the
    * evicted bytes.
    */
-  long shrinkLimit(long bytes) {
+  synchronized long shrinkLimit(long bytes) {
     long retainedBytes = getRetainedBytes();
     setLimit(retainedBytes - bytes);
     return Math.max(0, retainedBytes - getRetainedBytes());
@@ -81,12 +114,16 @@ public final class ByteBoundedCache {
     return entries.policy().eviction().orElseThrow().getMaximum();
   }
 
-  void growLimit(long bytes) {
+  synchronized void growLimit(long bytes) {
     setLimit(getLimitBytes() + bytes);
   }
 
   private void setLimit(long bytes) {
-    entries.policy().eviction().orElseThrow().setMaximum(Math.clamp(bytes, maxBytes / 3, maxBytes));
+    entries
+        .policy()
+        .eviction()
+        .orElseThrow()
+        .setMaximum(Math.clamp(bytes, ownBytes / 3, getMaxBytes()));
   }
 
   long getRetainedBytes() {
@@ -105,6 +142,7 @@ public final class ByteBoundedCache {
 
   public <V> void put(Key<V> key, V value) {
     entries.put(key, value);
+    recordAddition(key, value);
   }
 
   /**
@@ -115,6 +153,7 @@ public final class ByteBoundedCache {
     entries
         .asMap()
         .merge(key, value, (cached, _) -> chooser.apply(key.getValueClass().cast(cached), value));
+    recordAddition(key, value);
   }
 
   public <V> V get(Key<V> key, Supplier<V> loader) {
@@ -137,7 +176,7 @@ public final class ByteBoundedCache {
       V value = find(key);
       if (value == null) {
         value = loader.get();
-        entries.put(key, value);
+        put(key, value);
       }
       ownLoad.complete(value);
       return value;

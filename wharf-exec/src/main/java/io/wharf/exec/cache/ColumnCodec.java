@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnCodec {
   /** Part of a column's key in the disk cache, so that another format is only a miss. */
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final int MAX_HEADER_BYTES = 256;
   private static final int MAX_RETAINED_BYTES = 4 << 20;

@@ -194,12 +194,14 @@ public final class DataCache implements ManagedCache {
   public DataCache(StoreReader store, long maxBytes) {
     this.store = store;
     this.diskColumns = store.createDiskColumns();
-    this.results = new ByteBoundedCache(maxBytes / RESULT_SHARE_RATIO);
-    this.contents = new ByteBoundedCache(maxBytes / CONTENT_SHARE_RATIO);
-    this.packedTables = new ByteBoundedCache(maxBytes / PACKED_TABLE_SHARE_RATIO);
+    long resultBytes = maxBytes / RESULT_SHARE_RATIO;
+    long contentBytes = maxBytes / CONTENT_SHARE_RATIO;
+    long packedTableBytes = maxBytes / PACKED_TABLE_SHARE_RATIO;
     this.cache =
-        new ByteBoundedCache(
-            maxBytes - results.getMaxBytes() - packedTables.getMaxBytes() - contents.getMaxBytes());
+        new ByteBoundedCache(maxBytes - resultBytes - contentBytes - packedTableBytes, null);
+    this.results = new ByteBoundedCache(resultBytes, cache);
+    this.contents = new ByteBoundedCache(contentBytes, cache);
+    this.packedTables = new ByteBoundedCache(packedTableBytes, cache);
     this.bundler = new FileBundler(maxBytes / BUNDLED_FILE_RATIO, cache);
   }
 

@@ -36,6 +36,12 @@ abstract sealed class IntegerArray {
   static final VectorSpecies<Integer> INTS = VectorSpecies.of(int.class, SHAPE);
   private static final VectorSpecies<Long> LONGS = VectorSpecies.of(long.class, SHAPE);
 
+  /** Timestamps are microseconds, but most hold whole seconds or milliseconds. */
+  private static final long[] SCALE_FACTORS = {1_000_000, 1_000};
+
+  /** Takes the place of the width in the stored form of {@link Scaled}. */
+  private static final int SCALED_TAG = 0;
+
   final long base;
 
   private IntegerArray(long base) {
@@ -51,14 +57,24 @@ abstract sealed class IntegerArray {
     if (bitCount <= Short.SIZE) {
       return new OfShorts(values, count, minimum - Short.MIN_VALUE);
     }
-    return bitCount <= Integer.SIZE
-        ? new OfInts(values, count, minimum - Integer.MIN_VALUE)
-        : new OfLongs(values, count);
+    if (bitCount <= Integer.SIZE) {
+      return new OfInts(values, count, minimum - Integer.MIN_VALUE);
+    }
+    for (long factor : SCALE_FACTORS) {
+      if ((maximum / factor - minimum / factor) >>> Integer.SIZE == 0
+          && Arrays.stream(values, 0, count).allMatch(value -> value % factor == 0)) {
+        long[] quotients = new long[count];
+        Arrays.setAll(quotients, row -> values[row] / factor);
+        return new Scaled(factor, pack(quotients, count, minimum / factor, maximum / factor));
+      }
+    }
+    return new OfLongs(values, count);
   }
 
   static IntegerArray readFrom(ByteBuffer input) {
     int width = input.getInt();
     return switch (width) {
+      case SCALED_TAG -> new Scaled(input.getLong(), readFrom(input));
       case Byte.BYTES -> new OfBytes(input);
       case Short.BYTES -> new OfShorts(input);
       case Integer.BYTES -> new OfInts(input);
@@ -100,6 +116,64 @@ abstract sealed class IntegerArray {
       bits |= (long) acceptedCodes[(int) get((word << 6) + i)] << i;
     }
     return bits;
+  }
+
+  /** Multiples of {@code factor}, whose quotients take fewer bytes. */
+  private static final class Scaled extends IntegerArray {
+    private final long factor;
+    private final IntegerArray quotients;
+
+    Scaled(long factor, IntegerArray quotients) {
+      super(0);
+      this.factor = factor;
+      this.quotients = quotients;
+    }
+
+    @Override
+    void writeTo(ByteBuffer output) {
+      quotients.writeTo(output.putInt(SCALED_TAG).putLong(factor));
+    }
+
+    @Override
+    long getRetainedBytes() {
+      return quotients.getRetainedBytes();
+    }
+
+    @Override
+    void matchRange(long low, long high, long[] mask, int startWord, int endWord, long[] matches) {
+      long lowQuotient = Math.ceilDiv(low, factor);
+      long highQuotient = Math.floorDiv(high, factor);
+      if (lowQuotient <= highQuotient) {
+        quotients.matchRange(lowQuotient, highQuotient, mask, startWord, endWord, matches);
+      }
+    }
+
+    @Override
+    long get(int row) {
+      return factor * quotients.get(row);
+    }
+
+    @Override
+    void gather(int[] rows, int count, long[] target) {
+      quotients.gather(rows, count, target);
+      multiplyValues(target, count);
+    }
+
+    @Override
+    void widenRuns(int[] runEdges, int edgeCount, long[] target) {
+      quotients.widenRuns(runEdges, edgeCount, target);
+      int count = 0;
+      for (int edge = 0; edge < edgeCount; edge += 2) {
+        count += runEdges[edge + 1] - runEdges[edge];
+      }
+      multiplyValues(target, count);
+    }
+
+    private void multiplyValues(long[] values, int count) {
+      for (int i = 0; i < count; i++) {
+        values[i] *= factor;
+      }
+    }
   }
 
   private static final class OfBytes extends IntegerArray {

@@ -20,7 +20,7 @@ final class ByteBoundedCacheTest {
     }
   }
 
-  private final ByteBoundedCache cache = new ByteBoundedCache(10_000);
+  private final ByteBoundedCache cache = new ByteBoundedCache(10_000, null);
 
   /** Returns what a second thread gets for a key while {@code firstLoader} is loading it. */
   private CompletableFuture<String> getDuringLoad(Supplier<String> firstLoader) {
@@ -57,6 +57,22 @@ final class ByteBoundedCacheTest {
             });
 
     assertThat(result.join()).isEqualTo("second");
+  }
+
+  @Test
+  void borrowsFreeSpaceUntilItsOwnerNeedsIt() {
+    ByteBoundedCache lender = new ByteBoundedCache(32_000, cache);
+    for (int id = 0; id < 100; id++) {
+      cache.put(new TextKey(id), "x".repeat(800));
+    }
+    assertThat(cache.getRetainedBytes()).isEqualTo(40_000);
+
+    for (int id = 0; id < 100; id++) {
+      lender.put(new TextKey(id), "x".repeat(800));
+      assertThat(cache.getRetainedBytes() + lender.getRetainedBytes()).isLessThanOrEqualTo(42_000);
+    }
+    assertThat(lender.getRetainedBytes()).isEqualTo(32_000);
+    assertThat(cache.getRetainedBytes()).isEqualTo(10_000);
   }
 
   @Test

@@ -33,5 +33,11 @@ The next version forced a collection whenever the heap was 90% full, garbage inc
 tasks were mostly paused. It now also requires that the JVM's last collection left 80%. `upper` of a 180 MB value still killed workers, because Java
 Strings bypassed the guard. And a short scan starved beside 100 heavy joins, probably because `TaskAdmission` admitted only 16 tasks in each lease of 2 s, which is now 200 ms.
 
+Those runs had 2 threads. With 8, the 50 joins killed a worker again, and 22 of them failed. Fewer task permits under pressure, and restarts of tasks that lacked
+memory, did not help (42 failed), nor did a bounded pool of scan buffers (32 failed, and a worker died). A histogram showed 130 pool threads. Each statement started 8
+drivers in the short lane, which then waited in the long lane in the middle of a morsel, with megabytes of buffers each. And a failed task could not release its memory, because the
+paused tasks kept all slots. Now no driver is added while a thread for each 128 MiB of heap waits for a slot, and paused tasks give up theirs. With both changes, on an idle machine, all 50 joins
+completed in 15 s and the guard failed no task.
+
 A hard bound on long tasks (128, beyond which a task kept its admission permit) was built and removed. Thirty heavy sessions beside `mixed` put 142 tasks on one worker, and
 every dashboard query then waited for a permit. The coordinators' admission and the guard bound long tasks instead.

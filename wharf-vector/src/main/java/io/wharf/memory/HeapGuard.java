@@ -118,6 +118,10 @@ public final class HeapGuard {
     }
   }
 
+  public static boolean isCollecting() {
+    return isCollecting;
+  }
+
   /** Returns whether the heap is, or recently was, nearly full. Fewer tasks should then start. */
   public static boolean isUnderPressure() {
     return isCollecting || System.nanoTime() - pressureEndNanos < 0;

@@ -57,6 +57,13 @@ public final class MorselScheduler implements AutoCloseable {
   private static final long STACK_BYTES = 8L << 20;
   private static final int MAX_PREEMPTED_THREADS_PER_SLOT = 4;
 
+  static final long HEAP_BYTES_PER_QUEUED_THREAD = 128 << 20;
+
+  /** The threads that wait for a slot within a job, and so hold its buffers. */
+  private final AtomicInteger queuedThreadCount = new AtomicInteger();
+
+  private final long maxQueuedThreadCount =
+      Math.ceilDiv(Runtime.getRuntime().maxMemory(), HEAP_BYTES_PER_QUEUED_THREAD);
   private final int slotCount;
   private final int contendedSlotCount;
   private final ReentrantLock lock = new ReentrantLock();
@@ -106,6 +113,13 @@ public final class MorselScheduler implements AutoCloseable {
 
   public int getSlotCount() {
     return slotCount;
+  }
+
+  /**
+   * Returns false if further parallel jobs would take too much memory that no pool accounts for.
+   */
+  public boolean hasMemoryForMoreJobs() {
+    return queuedThreadCount.get() < maxQueuedThreadCount && !HeapGuard.isUnderPressure();
   }
 
   /** Returns false if all long statements are blocked, for example by a store outage. */
@@ -466,10 +480,12 @@ public final class MorselScheduler implements AutoCloseable {
      * threads, and the wait of a query for a cache entry that the job is loading.
      */
     void resume(Job suspendedJob, boolean goesFirst) {
+      queuedThreadCount.incrementAndGet();
       enqueue(suspendedJob, this, goesFirst);
       while (job == null) {
         LockSupport.park(this);
       }
+      queuedThreadCount.decrementAndGet();
       suspendedJob.account().suspendedThreadCount.decrementAndGet();
       startSlice();
     }

@@ -132,7 +132,7 @@ final class PipelineRun {
         if (morsel >= morselCount) {
           break;
         }
-        runtime.getContext().checkCanceled();
+        runtime.awaitHeapOrCancellation();
         requestDrivers();
         if (reader == null) {
           reader = source.openReader();

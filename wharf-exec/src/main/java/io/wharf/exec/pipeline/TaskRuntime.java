@@ -104,11 +104,20 @@ public final class TaskRuntime {
 
   /** Throws if the task was canceled, and lets tasks of a higher priority run. */
   public void checkpoint() {
-    if (account.getLevel() > 0) {
-      HeapGuard.awaitCollection(context::checkCanceled);
+    MorselScheduler.yieldIfPreempted();
+    awaitHeapOrCancellation();
+  }
+
+  /** A long task waits without its slot, which a failed task needs to release its memory. */
+  void awaitHeapOrCancellation() {
+    if (HeapGuard.isCollecting() && account.getLevel() > 0) {
+      MorselScheduler.callBlocking(
+          () -> {
+            HeapGuard.awaitCollection(context::checkCanceled);
+            return true;
+          });
     }
     context.checkCanceled();
-    MorselScheduler.yieldIfPreempted();
   }
 
   /**
@@ -142,7 +151,7 @@ public final class TaskRuntime {
   }
 
   boolean isSaturated() {
-    return scheduler.isSaturated(account);
+    return scheduler.isSaturated(account) || !scheduler.hasMemoryForMoreJobs();
   }
 
   public void schedule(Runnable action) {

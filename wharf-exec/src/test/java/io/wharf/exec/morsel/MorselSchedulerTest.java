@@ -162,6 +162,34 @@ public class MorselSchedulerTest {
   }
 
   @Test
+  void threadsThatWaitForSlotsLimitParallelJobs() throws InterruptedException {
+    int jobCount =
+        (int)
+            Math.ceilDiv(
+                Runtime.getRuntime().maxMemory(), MorselScheduler.HEAP_BYTES_PER_QUEUED_THREAD);
+    Executor executor = scheduler.createExecutor(Priority.BACKGROUND);
+    CountDownLatch slotTaken = new CountDownLatch(1);
+    CountDownLatch checked = new CountDownLatch(1);
+    assertThat(scheduler.hasMemoryForMoreJobs()).isTrue();
+    for (int index = 0; index < jobCount; index++) {
+      executor.execute(() -> MorselScheduler.callBlocking(() -> awaitLatch(slotTaken)));
+    }
+    executor.execute(
+        () -> {
+          slotTaken.countDown();
+          awaitLatch(checked);
+        });
+
+    while (scheduler.hasMemoryForMoreJobs()) {
+      Thread.sleep(1);
+    }
+    checked.countDown();
+
+    assertThat(CompletableFuture.supplyAsync(scheduler::hasMemoryForMoreJobs, executor).join())
+        .isTrue();
+  }
+
+  @Test
   void blockedJobResumesBeforeQueuedJobsStart() {
     Executor executor = scheduler.createExecutor(Priority.BACKGROUND);
     CountDownLatch secondStarted = new CountDownLatch(1);

@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** The options that every node takes, and that {@code cluster start} passes on to its nodes. */
 final class NodeOptions {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final long MIN_HEAP_BYTES_PER_THREAD = 128 << 20;
+  private static final long MIN_HEAP_BYTES_PER_THREAD = 256 << 20;
 
   @Mixin PeerOptions peerOptions = new PeerOptions();
   @Mixin S3ServiceOptions s3Options = new S3ServiceOptions();
@@ -17,7 +17,7 @@ final class NodeOptions {
       converter = IntegerConverters.Positive.class,
       paramLabel = "COUNT",
       description =
-          "Compute threads of a node. Default: the available cores, up to one for each 128 MiB of heap.")
+          "Compute threads of a node. Default: the available cores, up to one for each 256 MiB of heap.")
   Optional<Integer> threadCount = Optional.empty();
 
   @Option(

@@ -1,5 +1,7 @@
 package io.wharf.iceberg;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.storage.Ranges;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVectorReference;
@@ -69,7 +71,11 @@ record ManifestEncoder(
     try (writer) {
       for (FileVersion version : files) {
         DataFile file = version.file();
-        entry
+if (file.adoption() != null && file.adoption().hasNonIcebergTypes()) {
+  throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+    "cannot publish table \"%s\", because file \"%s\" has a column type that Iceberg lacks: run OPTIMIZE", schema.table.name(), file.objectName());
+}
+entry
             .withPath(directory.getUri(file.objectName()))
             .withFileSizeInBytes(file.byteSize())
             .withPartition(schema.convertPartition(file))

@@ -20,7 +20,7 @@ class AdoptedFilesTest {
     TestNode node = TestNode.create(2);
     Adoption adoption =
         new Adoption(
-            List.of(0, 1), Map.of(2, Value.of(9)), List.of(1), Adoption.Verification.PASSED);
+            List.of(0, 1), Map.of(2, Value.of(9)), List.of(1), Adoption.Verification.PASSED, true);
     List<DataFile> files =
         List.of(
             new DataFile(

@@ -1,5 +1,14 @@
 package io.wharf.tests;
 
+import java.net.InetSocketAddress;
+import io.wharf.worker.Node;
+import io.wharf.storage.S3Options;
+import io.wharf.worker.WorkerSupervisor;
+import java.util.List;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.worker.NodeConfiguration;
+import io.wharf.protocol.task.FindEndedStatements;
+import java.sql.ResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +60,35 @@ class WarehouseIdentityTest {
           .hasMessageContaining("no longer holds warehouse");
     }
   }
+
+  @Test
+  void workerWithAnotherStoreDoesNotJoin() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 1);
+        Connection connection = cluster.connect(0);
+        ResultSet coordinator = connection.createStatement().executeQuery("SELECT address FROM system.nodes WHERE role = 'coordinator'")) {
+      coordinator.next();
+      Path mistyped = directory.resolve("mistyped");
+      int port = TestCluster.findFreePorts(1);
+      NodeConfiguration configuration = new NodeConfiguration(new NodeAddress("127.0.0.1", port), new InetSocketAddress("127.0.0.1", port),
+          Files.readString(directory.resolve("node.secret")).strip(), null, List.of(NodeAddress.parse(coordinator.getString(1))),
+          mistyped.toUri(), S3Options.DEFAULT, directory.resolve("local"), 1, 1, 16 << 20, 64 << 20, 0);
+      String countWorkers = "SELECT count(*) FROM system.nodes WHERE role = 'worker'";
+
+      try (Node node = Node.open(configuration)) {
+        assertThatThrownBy(node.rpc().call(configuration.coordinators().getFirst(), new FindEndedStatements(List.of()))::join)
+            .hasMessageContaining("warehouse");
+      }
+      try (WorkerSupervisor _ = new WorkerSupervisor(configuration, _ -> {})) {
+        execute(cluster, "CREATE TABLE r AS SELECT id FROM generate_series(1, 2000000) id");
+
+        assertThat(execute(cluster, "SELECT sum(id) FROM r")).isEqualTo(2_000_001_000_000L);
+        assertThat(execute(cluster, countWorkers)).isOne();
+        assertThat(mistyped.resolve("data")).doesNotExist();
+      }
+    }
+  }
+
+  
 
   /** Returns the first value of a query's result, or the row count of another statement. */
   private static long execute(TestCluster cluster, String sql) throws SQLException {

@@ -52,7 +52,7 @@ public final class StatisticsVerifier {
           table.name(),
           file.objectName(),
           failure.getMessage());
-      return file.withVerification(Adoption.Verification.FAILED, file.statistics());
+      return file.withVerification(Adoption.Verification.FAILED, false, file.statistics());
     }
     List<ColumnStatistics> statistics = new ArrayList<>();
     for (Field field : table.fields()) {
@@ -65,6 +65,6 @@ public final class StatisticsVerifier {
                       field.id(), file.getConstant(field.id()), file.rowCount())
                   : footer.computeStatistics(column, field.id())));
     }
-    return file.withVerification(Adoption.Verification.PASSED, statistics);
+    return file.withVerification(Adoption.Verification.PASSED, columns.stream().anyMatch(ParquetColumn::hasNonIcebergType), statistics);
   }
 }

@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
  *     NameMapping#NO_FIELD}
  * @param constants by field id, the non-null value of each partition column that the file lacks
  * @param widenedColumnIndexes the decimal columns of up to 18 digits whose field has more
+ * @param hasNonIcebergTypes whether Iceberg readers may misread a column; false unless PASSED
  */
 public record Adoption(
     List<Integer> fieldIds,
     Map<Integer, Value> constants,
     List<Integer> widenedColumnIndexes,
-    Verification verification) {
+    Verification verification, boolean hasNonIcebergTypes) {
   /** The outcome of comparing the file's statistics with its values. */
   public enum Verification {
     PENDING,

@@ -318,7 +318,7 @@ class ForeignParquetTest {
       if (file.objectName().equals(wrongFile.toString())) {
         file =
             file.withVerification(
-                Adoption.Verification.PASSED,
+                Adoption.Verification.PASSED, false,
                 List.of(ColumnStatistics.ofConstant(1, Value.of(1), file.rowCount())));
       }
       var stored =
@@ -398,11 +398,6 @@ class ForeignParquetTest {
             definition.schemaVersion(),
             List.of(FileCodec.decodeFile(stored.build())),
             Map.of()));
-    RestCatalog catalog = new RestCatalog(commits, cluster.store, "/store/");
-    Supplier<RestCatalog.Reply> loadTable =
-        () ->
-            catalog.handleRequest(
-                "GET", List.of("v1", "namespaces", "public", "tables", "t"), null, "wharf");
 
     assertThat(client.query("SELECT count(id), count(*) FROM t")).isEqualTo("3 4");
     assertThat(client.query("SELECT 1 WHERE 7 NOT IN (SELECT id FROM t)")).isEmpty();
@@ -410,13 +405,13 @@ class ForeignParquetTest {
             client.query(
                 "SELECT part FROM t WHERE part + 10 NOT IN (SELECT id FROM t) AND part > 0"))
         .isEmpty();
-    assertThat(loadTable.get().toString()).contains("statistics that are wrong");
+    assertThat(loadPublishedTable()).contains("statistics that are wrong");
     assertThat(client.execute("DELETE FROM t WHERE id IS NULL")).isOne();
     client.execute("ERASE FROM t LIKE t", "OPTIMIZE t");
-    assertThat(loadTable.get().toString()).contains("rows of another partition");
+    assertThat(loadPublishedTable()).contains("rows of another partition");
     client.execute("UPDATE t SET part = part");
 
-    assertThat(loadTable.get().toString()).contains("current-snapshot-id");
+    assertThat(loadPublishedTable()).contains("current-snapshot-id");
     assertThat(client.query("SELECT * FROM t ORDER BY id")).isEqualTo("1 1, 3 2");
   }
 
@@ -444,6 +439,21 @@ class ForeignParquetTest {
 
     assertThat(cluster.getCommits().getFreshSnapshot().findTable("public", "t").hasUntrustedFiles())
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '"', value = {"bigint|4000000000::uinteger", "timestamp|'2026-03-01'::timestamp_ns"})
+  void publishesTypesThatIcebergLacksOnlyAfterRewrite(String type, String value) throws IOException {
+    writeFile("a.parquet", "SELECT " + value + " AS v");
+    client.execute("CREATE TABLE t (v " + type + ")", formatAddFiles(""));
+
+    assertThat(loadPublishedTable()).contains("a column type that Iceberg lacks");
+    client.execute("OPTIMIZE t");
+    assertThat(loadPublishedTable()).contains("current-snapshot-id");
+  }
+
+  private static String loadPublishedTable() {
+    return new RestCatalog(cluster.getCommits(), cluster.store, "/store/").handleRequest("GET", List.of("v1", "namespaces", "public", "tables", "t"), null, "wharf").toString();
   }
 
   private String formatAddFiles(String pattern) {

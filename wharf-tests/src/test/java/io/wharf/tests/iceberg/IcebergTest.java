@@ -488,6 +488,13 @@ class IcebergTest {
   }
 
   @Test
+  void disablesVectorizedReaderThatCannotDecodeItsStrings() throws Exception {
+    warehouse.execute("CREATE TABLE strings AS SELECT 'a' AS name");
+
+    assertThat(warehouse.loadTable("strings").properties()).containsEntry("read.parquet.vectorization.enabled", "false");
+  }
+
+  @Test
   void omitsBoundsOfFilesWithErasedRowsUntilPurge() throws Exception {
     warehouse.execute(
         "CREATE TABLE bounded WITH (erase_key = 'id') AS SELECT generate_series(1, 9) AS id",

@@ -71,11 +71,14 @@ record ManifestEncoder(
     try (writer) {
       for (FileVersion version : files) {
         DataFile file = version.file();
-if (file.adoption() != null && file.adoption().hasNonIcebergTypes()) {
-  throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-    "cannot publish table \"%s\", because file \"%s\" has a column type that Iceberg lacks: run OPTIMIZE", schema.table.name(), file.objectName());
-}
-entry
+        if (file.adoption() != null && file.adoption().hasNonIcebergTypes()) {
+          throw WharfException.format(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "cannot publish table \"%s\", because file \"%s\" has a column type that Iceberg lacks: run OPTIMIZE",
+              schema.table.name(),
+              file.objectName());
+        }
+        entry
             .withPath(directory.getUri(file.objectName()))
             .withFileSizeInBytes(file.byteSize())
             .withPartition(schema.convertPartition(file))

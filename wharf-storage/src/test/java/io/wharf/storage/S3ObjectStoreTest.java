@@ -184,6 +184,19 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void listsAbsentLocationsByExactName() throws IOException {
+    putText("lake/hour=1%3A00/a.parquet", "a");
+    String directory = location + "/lake/hour=1%3A00/";
+
+    try (ExternalFiles files = new ExternalFiles(options)) {
+      assertThat(
+              files.listAbsentLocations(
+                  List.of(directory + "a.parquet", directory + "a", location + "/gone/b")))
+          .containsExactlyInAnyOrder(directory + "a", location + "/gone/b");
+    }
+  }
+
+  @Test
   void expandsAGlobToReadableObjects() throws IOException {
     for (String name : List.of("in/a.parquet", "in/b.csv", "in/nested/c.parquet")) {
       putText(name, name);

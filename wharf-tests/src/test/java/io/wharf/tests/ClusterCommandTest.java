@@ -17,10 +17,16 @@ import org.postgresql.PGConnection;
 class ClusterCommandTest {
   @Test
   void launcherEncodesFileNamesAsUtf8WithoutLocale() throws Exception {
-    ProcessBuilder builder = new ProcessBuilder("bash", "-c", "source ../bin/lib/jdk.sh && \"$JAVA_HOME/bin/java\" -XshowSettings:properties -version").redirectErrorStream(true);
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                "source ../bin/lib/jdk.sh && \"$JAVA_HOME/bin/java\" -XshowSettings:properties -version")
+            .redirectErrorStream(true);
     builder.environment().keySet().removeIf(name -> name.equals("LANG") || name.startsWith("LC_"));
 
-    assertThat(builder.start().inputReader().readAllAsString()).contains("sun.jnu.encoding = UTF-8");
+    assertThat(builder.start().inputReader().readAllAsString())
+        .contains("sun.jnu.encoding = UTF-8");
   }
 
   @Test

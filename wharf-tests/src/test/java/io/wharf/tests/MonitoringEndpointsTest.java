@@ -69,7 +69,8 @@ final class MonitoringEndpointsTest {
         .containsEntry("wharf_table_deleted_rows" + labels, 7.0)
         .containsEntry("wharf_commits_total", before.get("wharf_commits_total") + 2)
         .containsEntry(deleteCount, before.get(deleteCount) + 1)
-        .containsEntry("wharf_purges_overdue", 0.0).containsEntry("wharf_ready", 1.0);
+        .containsEntry("wharf_purges_overdue", 0.0)
+        .containsEntry("wharf_ready", 1.0);
     String worker =
         runPsql(cluster, "SELECT address FROM system.nodes WHERE role = 'worker'").getFirst();
     assertThat(after)

@@ -1,23 +1,24 @@
 package io.wharf.tests;
 
-import java.net.InetSocketAddress;
-import io.wharf.worker.Node;
-import io.wharf.storage.S3Options;
-import io.wharf.worker.WorkerSupervisor;
-import java.util.List;
-import io.wharf.rpc.NodeAddress;
-import io.wharf.worker.NodeConfiguration;
-import io.wharf.protocol.task.FindEndedStatements;
-import java.sql.ResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.protocol.task.FindEndedStatements;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.server.cli.WharfCommand;
+import io.wharf.storage.S3Options;
+import io.wharf.worker.Node;
+import io.wharf.worker.NodeConfiguration;
+import io.wharf.worker.WorkerSupervisor;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,17 +66,37 @@ class WarehouseIdentityTest {
   void workerWithAnotherStoreDoesNotJoin() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, 1);
         Connection connection = cluster.connect(0);
-        ResultSet coordinator = connection.createStatement().executeQuery("SELECT address FROM system.nodes WHERE role = 'coordinator'")) {
+        ResultSet coordinator =
+            connection
+                .createStatement()
+                .executeQuery("SELECT address FROM system.nodes WHERE role = 'coordinator'")) {
       coordinator.next();
       Path mistyped = directory.resolve("mistyped");
       int port = TestCluster.findFreePorts(1);
-      NodeConfiguration configuration = new NodeConfiguration(new NodeAddress("127.0.0.1", port), new InetSocketAddress("127.0.0.1", port),
-          Files.readString(directory.resolve("node.secret")).strip(), null, List.of(NodeAddress.parse(coordinator.getString(1))),
-          mistyped.toUri(), S3Options.DEFAULT, directory.resolve("local"), 1, 1, 16 << 20, 64 << 20, 0);
+      NodeConfiguration configuration =
+          new NodeConfiguration(
+              new NodeAddress("127.0.0.1", port),
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+              Files.readString(directory.resolve("node.secret")).strip(),
+              null,
+              List.of(NodeAddress.parse(coordinator.getString(1))),
+              mistyped.toUri(),
+              S3Options.DEFAULT,
+              directory.resolve("local"),
+              1,
+              1,
+              16 << 20,
+              64 << 20,
+              0);
       String countWorkers = "SELECT count(*) FROM system.nodes WHERE role = 'worker'";
 
       try (Node node = Node.open(configuration)) {
-        assertThatThrownBy(node.rpc().call(configuration.coordinators().getFirst(), new FindEndedStatements(List.of()))::join)
+        assertThatThrownBy(
+                node.rpc()
+                        .call(
+                            configuration.coordinators().getFirst(),
+                            new FindEndedStatements(List.of()))
+                    ::join)
             .hasMessageContaining("warehouse");
       }
       try (WorkerSupervisor _ = new WorkerSupervisor(configuration, _ -> {})) {
@@ -87,8 +108,6 @@ class WarehouseIdentityTest {
       }
     }
   }
-
-  
 
   /** Returns the first value of a query's result, or the row count of another statement. */
   private static long execute(TestCluster cluster, String sql) throws SQLException {

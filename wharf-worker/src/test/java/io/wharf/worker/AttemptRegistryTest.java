@@ -80,6 +80,16 @@ class AttemptRegistryTest {
     assertThatCode(() -> streaming.throwIfRestartable(failure)).doesNotThrowAnyException();
   }
 
+  @Test
+  void releasesAttemptThatWasCanceledBeforeItStarted() {
+    rpc.register(FindEndedStatements.class, _ -> List.of());
+    registry.cancel(ENDED_ID);
+
+    addAttempt(ENDED_ID);
+
+    assertThat(registry.listAttempts()).isEmpty();
+  }
+
   private void assertIsReleased(Attempt attempt) throws InterruptedException {
     Polling.waitUntil(Duration.ofSeconds(20), () -> !registry.listAttempts().contains(attempt));
     assertThat(registry.listAttempts()).doesNotContain(attempt);

@@ -130,8 +130,11 @@ final class ChangeLog {
   }
 
   private synchronized @Nullable TrackedTable trackRecordedTable(long tableId, long sequence) {
-    TableState state = getSnapshot().findTable(tableId); if (state == null || state.hasUntrustedFiles()) { return null; }
- // The rows have not changed since, so the log may as well start there.
+    TableState state = getSnapshot().findTable(tableId);
+    if (state == null || state.hasUntrustedFiles()) {
+      return null;
+    }
+    // The rows have not changed since, so the log may as well start there.
     long version = getVersion(tableId);
     TrackedTable table =
         tables.computeIfAbsent(tableId, _ -> new TrackedTable(state, version, clock.getNanos()));

@@ -108,7 +108,8 @@ final class FooterChecker {
             fieldIds,
             Map.copyOf(constants),
             List.copyOf(widenedColumnIndexes),
-            Adoption.Verification.PASSED, listAdoptedColumns().stream().anyMatch(ParquetColumn::hasNonIcebergType)));
+            Adoption.Verification.PASSED,
+            listAdoptedColumns().stream().anyMatch(ParquetColumn::hasNonIcebergType)));
   }
 
   private ColumnStatistics checkField(Field field) {

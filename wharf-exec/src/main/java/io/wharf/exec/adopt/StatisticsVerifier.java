@@ -65,6 +65,9 @@ public final class StatisticsVerifier {
                       field.id(), file.getConstant(field.id()), file.rowCount())
                   : footer.computeStatistics(column, field.id())));
     }
-    return file.withVerification(Adoption.Verification.PASSED, columns.stream().anyMatch(ParquetColumn::hasNonIcebergType), statistics);
+    return file.withVerification(
+        Adoption.Verification.PASSED,
+        columns.stream().anyMatch(ParquetColumn::hasNonIcebergType),
+        statistics);
   }
 }

@@ -21,7 +21,8 @@ public record Adoption(
     List<Integer> fieldIds,
     Map<Integer, Value> constants,
     List<Integer> widenedColumnIndexes,
-    Verification verification, boolean hasNonIcebergTypes) {
+    Verification verification,
+    boolean hasNonIcebergTypes) {
   /** The outcome of comparing the file's statistics with its values. */
   public enum Verification {
     PENDING,

@@ -61,7 +61,9 @@ public record DataFile(
 
   /** Returns this adopted file with the outcome of its verification. */
   public DataFile withVerification(
-      Adoption.Verification outcome, boolean hasNonIcebergTypes, List<ColumnStatistics> newStatistics) {
+      Adoption.Verification outcome,
+      boolean hasNonIcebergTypes,
+      List<ColumnStatistics> newStatistics) {
     Adoption old = requireNonNull(adoption);
     return new DataFile(
         id,
@@ -71,7 +73,12 @@ public record DataFile(
         partitionValues,
         newStatistics,
         indexedFieldIds,
-        new Adoption(old.fieldIds(), old.constants(), old.widenedColumnIndexes(), outcome, hasNonIcebergTypes));
+        new Adoption(
+            old.fieldIds(),
+            old.constants(),
+            old.widenedColumnIndexes(),
+            outcome,
+            hasNonIcebergTypes));
   }
 
   /** Returns false if the statistics in the file's footer may be wrong, and so are ignored. */

@@ -113,8 +113,20 @@ public final class ParquetColumn {
   /** Returns whether Iceberg's type for the decoded values has another unit, sign or width. */
   public boolean hasNonIcebergType() {
     return switch (getFormat().conversion()) {
-      case FROM_UNSIGNED_32, FROM_UNSIGNED_64, FROM_NANOSECONDS, FROM_FLOAT_16, FROM_LEGACY_INTERVAL -> true;
-      case NONE, FROM_MILLISECONDS, FROM_INT96, FROM_FLOAT_32, FROM_FLOAT_64, SIGN_EXTEND, FROM_BIG_ENDIAN -> false;
+      case FROM_UNSIGNED_32,
+          FROM_UNSIGNED_64,
+          FROM_NANOSECONDS,
+          FROM_FLOAT_16,
+          FROM_LEGACY_INTERVAL ->
+          true;
+      case NONE,
+          FROM_MILLISECONDS,
+          FROM_INT96,
+          FROM_FLOAT_32,
+          FROM_FLOAT_64,
+          SIGN_EXTEND,
+          FROM_BIG_ENDIAN ->
+          false;
     };
   }
 

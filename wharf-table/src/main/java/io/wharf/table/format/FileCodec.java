@@ -42,7 +42,8 @@ public final class FileCodec {
           stored
               .getAdoptionBuilder()
               .addAllFieldIds(adoption.fieldIds())
-              .setNonIcebergTypes(adoption.hasNonIcebergTypes()).setVerification(Stored.Adoption.Verification.valueOf(adoption.verification().name()))
+              .setNonIcebergTypes(adoption.hasNonIcebergTypes())
+              .setVerification(Stored.Adoption.Verification.valueOf(adoption.verification().name()))
               .addAllWidenedColumnIndexes(adoption.widenedColumnIndexes());
       new TreeMap<>(adoption.constants())
           .forEach(
@@ -88,7 +89,8 @@ public final class FileCodec {
   private static DataFile removeFooterStatistics(DataFile file) {
     Adoption adoption = requireNonNull(file.adoption());
     return file.withVerification(
-        adoption.verification(), adoption.hasNonIcebergTypes(),
+        adoption.verification(),
+        adoption.hasNonIcebergTypes(),
         PackedStatistics.pack(
             convertAll(
                 file.statistics(),
@@ -117,7 +119,8 @@ public final class FileCodec {
               case PENDING, UNRECOGNIZED -> Adoption.Verification.PENDING;
               case PASSED -> Adoption.Verification.PASSED;
               case FAILED -> Adoption.Verification.FAILED;
-            }, stored.getNonIcebergTypes())
+            },
+            stored.getNonIcebergTypes())
         .intern();
   }
 

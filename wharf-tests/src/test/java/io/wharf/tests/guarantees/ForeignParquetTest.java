@@ -318,7 +318,8 @@ class ForeignParquetTest {
       if (file.objectName().equals(wrongFile.toString())) {
         file =
             file.withVerification(
-                Adoption.Verification.PASSED, false,
+                Adoption.Verification.PASSED,
+                false,
                 List.of(ColumnStatistics.ofConstant(1, Value.of(1), file.rowCount())));
       }
       var stored =
@@ -442,8 +443,12 @@ class ForeignParquetTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', value = {"bigint|4000000000::uinteger", "timestamp|'2026-03-01'::timestamp_ns"})
-  void publishesTypesThatIcebergLacksOnlyAfterRewrite(String type, String value) throws IOException {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"bigint|4000000000::uinteger", "timestamp|'2026-03-01'::timestamp_ns"})
+  void publishesTypesThatIcebergLacksOnlyAfterRewrite(String type, String value)
+      throws IOException {
     writeFile("a.parquet", "SELECT " + value + " AS v");
     client.execute("CREATE TABLE t (v " + type + ")", formatAddFiles(""));
 
@@ -453,7 +458,9 @@ class ForeignParquetTest {
   }
 
   private static String loadPublishedTable() {
-    return new RestCatalog(cluster.getCommits(), cluster.store, "/store/").handleRequest("GET", List.of("v1", "namespaces", "public", "tables", "t"), null, "wharf").toString();
+    return new RestCatalog(cluster.getCommits(), cluster.store, "/store/")
+        .handleRequest("GET", List.of("v1", "namespaces", "public", "tables", "t"), null, "wharf")
+        .toString();
   }
 
   private String formatAddFiles(String pattern) {

@@ -491,7 +491,8 @@ class IcebergTest {
   void disablesVectorizedReaderThatCannotDecodeItsStrings() throws Exception {
     warehouse.execute("CREATE TABLE strings AS SELECT 'a' AS name");
 
-    assertThat(warehouse.loadTable("strings").properties()).containsEntry("read.parquet.vectorization.enabled", "false");
+    assertThat(warehouse.loadTable("strings").properties())
+        .containsEntry("read.parquet.vectorization.enabled", "false");
   }
 
   @Test

@@ -22,7 +22,13 @@ final class ReservationWaiters {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final Duration LONG_WAIT = Duration.ofMillis(300);
-  private static final long RESUMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MIN_RESUMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The whole cluster's interval after a long wait. Faster retries would delay other writers. */
+  private static final long MAX_RESUMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** Between those limits, a writer's interval is this fraction of its wait. */
+  private static final int WAIT_TO_INTERVAL_RATIO = 100;
 
   private final Clock clock;
   private final AtomicLong lastResumptionNanos;
@@ -77,6 +83,7 @@ final class ReservationWaiters {
    */
   void requireEnd(
       UUID ownerId, Deadline deadline, Runnable cancellationCheck, Runnable onLongWait) {
+    long startNanos = clock.getNanos();
     boolean expiresSoon = deadline.getRemainingNanos() <= LONG_WAIT.toNanos();
     if (awaitEnd(
         ownerId, expiresSoon ? deadline : Deadline.after(clock, LONG_WAIT), cancellationCheck)) {
@@ -85,7 +92,7 @@ final class ReservationWaiters {
     if (!expiresSoon) {
       onLongWait.run();
       if (awaitEndAsLongWaiter(ownerId, deadline, cancellationCheck)) {
-        awaitTurn();
+        awaitTurn(startNanos, cancellationCheck);
         return;
       }
     }
@@ -95,12 +102,21 @@ final class ReservationWaiters {
         ownerId);
   }
 
-  private void awaitTurn() {
+  private void awaitTurn(long waitStartNanos, Runnable cancellationCheck) {
     long nowNanos = clock.getNanos();
+    int coordinatorCount = Math.max(1, log.getLatest().getCoordinators().active().size());
+    long intervalNanos =
+        Math.clamp(
+            (nowNanos - waitStartNanos) / WAIT_TO_INTERVAL_RATIO,
+            MIN_RESUMPTION_INTERVAL_NANOS,
+            MAX_RESUMPTION_INTERVAL_NANOS * coordinatorCount);
     long resumptionNanos =
         lastResumptionNanos.updateAndGet(
-            last -> nowNanos + Math.max(0, last - nowNanos) + RESUMPTION_INTERVAL_NANOS);
-    clock.sleep(resumptionNanos - nowNanos);
+            last -> nowNanos + Math.max(0, last - nowNanos) + intervalNanos);
+    while (resumptionNanos - clock.getNanos() > 0) {
+      cancellationCheck.run();
+      clock.sleep(Math.min(POLL_NANOS, resumptionNanos - clock.getNanos()));
+    }
   }
 
   int getLongWaiterCount() {

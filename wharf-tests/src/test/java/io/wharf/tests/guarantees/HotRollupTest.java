@@ -93,6 +93,22 @@ class HotRollupTest extends RollupTestBase {
   }
 
   @Test
+  void aSampleRejectsAColumnWithManyValues() {
+    createEvents("");
+    client.execute(insertEvents(ROW_COUNT + 1, 100_000), "OPTIMIZE events");
+    double filledCount = sumMetric("wharf_rollup_filled_partitions_total");
+    String lookup = "SELECT count(*), sum(amount), avg(wide) FROM events WHERE id = %d";
+    IntStream.range(0, USE_COUNT).forEach(id -> client.execute(lookup.formatted(id + 1)));
+
+    // Rollups are filled in the order in which they became hot.
+    IntStream.range(0, USE_COUNT).forEach(site -> client.execute(QUERY.formatted(site)));
+    awaitEntries(1);
+
+    assertThat(sumMetric("wharf_rollup_filled_partitions_total")).isEqualTo(filledCount + 1);
+    assertSameAnswer(client, lookup.formatted(100));
+  }
+
+  @Test
   void smallWritesShareTheirRows() {
     createHotRollup();
     double fetchedCount = sumMetric("wharf_rollup_fetched_files_total");

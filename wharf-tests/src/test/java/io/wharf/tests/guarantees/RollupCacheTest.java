@@ -92,6 +92,20 @@ class RollupCacheTest extends RollupTestBase {
   }
 
   @Test
+  void fetchesNoRowsForAPlanThatHasNotFoundAnEntry() {
+    createEvents("day");
+    String query = "SELECT count(kind), sum(wide) FROM events";
+    client.execute(query, query);
+    double fetchedCount = readMetric("wharf_rollup_fetched_files_total");
+
+    client.execute("DELETE FROM events WHERE id = 1");
+    awaitChangedRows();
+
+    assertThat(readMetric("wharf_rollup_fetched_files_total")).isEqualTo(fetchedCount);
+    assertCounts(query, DAY_COUNT, 0, 1);
+  }
+
+  @Test
   void rescansAMaximumOnlyIfARemovedRowPassesTheFilter() {
     createEvents("day");
     String query = "SELECT max(id) FROM events WHERE id < 100 AND day = 4";

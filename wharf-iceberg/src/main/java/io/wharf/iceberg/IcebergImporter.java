@@ -137,7 +137,8 @@ public final class IcebergImporter implements TableImporter {
             ? null
             : "'"
                 + new TextCodec(ZoneOffset.UTC).format(type, writeDefault).replace("'", "''")
-                + "'");
+                + "'",
+        IcebergTypes.streamDescendants(column).map(Types.NestedField::fieldId).toList());
   }
 
   /** Returns the current partition fields that Wharf supports and that every live file has. */

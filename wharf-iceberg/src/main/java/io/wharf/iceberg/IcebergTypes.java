@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
@@ -11,8 +12,10 @@ import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.types.Type.PrimitiveType;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
@@ -24,6 +27,39 @@ final class IcebergTypes {
 
   private IcebergTypes() {}
 
+  static Types.NestedField exportField(Field field) {
+    List<Types.NestedField> children =
+        field.getChildren().stream().map(IcebergTypes::exportField).toList();
+    Types.NestedField.Builder builder =
+        Types.NestedField.builder()
+            .withId(field.id())
+            .withName(field.name())
+            .isOptional(field.nullable());
+    if (children.isEmpty()) {
+      return builder.ofType(exportType(field.type())).build();
+    }
+    Types.NestedField first = children.getFirst();
+    Types.NestedField last = children.getLast();
+    return builder
+        .ofType(
+            switch (field.type().variant()) {
+              case ROW -> Types.StructType.of(children);
+              case MAP ->
+                  Types.MapType.ofOptional(
+                      first.fieldId(), last.fieldId(), first.type(), last.type());
+              default -> Types.ListType.ofOptional(first.fieldId(), first.type());
+            })
+        .build();
+  }
+
+  /** Returns the fields within {@code field} at all depths, each before its own. */
+  static Stream<Types.NestedField> streamDescendants(Types.NestedField field) {
+    return field.type().isNestedType()
+        ? field.type().asNestedType().fields().stream()
+            .flatMap(child -> Stream.concat(Stream.of(child), streamDescendants(child)))
+        : Stream.of();
+  }
+
   static PrimitiveType exportType(Type type) {
     return switch (type.kind()) {
       case BOOLEAN -> Types.BooleanType.get();
@@ -32,7 +68,7 @@ final class IcebergTypes {
       case REAL -> Types.FloatType.get();
       case DOUBLE -> Types.DoubleType.get();
       case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
-      case VARCHAR, TEXT -> Types.StringType.get();
+      case VARCHAR, TEXT, JSON, JSONB -> Types.StringType.get();
       case BYTEA -> Types.BinaryType.get();
       case DATE -> Types.DateType.get();
       case TIME -> Types.TimeType.get();
@@ -59,6 +95,16 @@ final class IcebergTypes {
       case Types.TimestampType timestamp ->
           timestamp.shouldAdjustToUTC() ? Type.TIMESTAMPTZ : Type.TIMESTAMP;
       case Types.UUIDType _ -> Type.UUID;
+      case Types.ListType list -> importType(list.fields().getFirst()).getListType();
+      case Types.MapType map when map.keyType().isPrimitiveType() ->
+          Type.map(importType(map.fields().getFirst()), importType(map.fields().getLast()));
+      case Types.StructType struct
+          when !struct.fields().isEmpty()
+              && struct.fields().stream().allMatch(member -> member.initialDefault() == null) ->
+          Type.row(
+              struct.fields().stream()
+                  .map(member -> new Type.Member(member.name(), importType(member)))
+                  .toList());
       default ->
           throw WharfException.format(
               SqlState.FEATURE_NOT_SUPPORTED,

@@ -31,10 +31,10 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Types;
 
 /** A table's definition in Iceberg's terms, and the conversion of its files' values. Immutable. */
 final class PublishedSchema {
@@ -53,18 +53,7 @@ final class PublishedSchema {
   PublishedSchema(TableDefinition table) {
     this.table = table;
     table.fields().forEach(field -> typesByFieldId.put(field.id(), field.type()));
-    schema =
-        new Schema(
-            table.fields().stream()
-                .map(
-                    field ->
-                        Types.NestedField.builder()
-                            .withId(field.id())
-                            .withName(field.name())
-                            .isOptional(field.nullable())
-                            .ofType(IcebergTypes.exportType(field.type()))
-                            .build())
-                .toList());
+    schema = new Schema(table.fields().stream().map(IcebergTypes::exportField).toList());
     PartitionSpec.Builder builder = PartitionSpec.builderFor(schema);
     // Iceberg allows one period for each column.
     Set<Integer> periodicFieldIds = new HashSet<>();
@@ -106,10 +95,13 @@ final class PublishedSchema {
     // PyIceberg cannot read a file that has a column without an id, so ignored columns get unused
     // ids.
     List<MappedField> fields = new ArrayList<>();
+    NameMapping currentNames = MappingUtil.create(schema);
     namesByFieldId.forEach(
         (fieldId, names) -> {
           if (fieldId != NO_FIELD) {
-            fields.add(MappedField.of(fieldId, names));
+            MappedField current = currentNames.find(fieldId);
+            fields.add(
+                MappedField.of(fieldId, names, current == null ? null : current.nestedMapping()));
           } else {
             names.forEach(
                 name -> fields.add(MappedField.of(table.lastFieldId() + 1 + fields.size(), name)));
@@ -165,7 +157,7 @@ final class PublishedSchema {
     Long rowCount = (long) file.rowCount();
     for (ColumnStatistics column : file.statistics()) {
       Type type = typesByFieldId.get(column.fieldId());
-      if (type == null) {
+      if (type == null || type.isNested()) {
         continue;
       }
       valueCounts.put(column.fieldId(), rowCount);
@@ -178,6 +170,7 @@ final class PublishedSchema {
       // Readers disagree about the order of UUIDs, and about whether NaN exceeds an upper bound.
       if (includesBounds
           && type.kind() != TypeKind.UUID
+          && !type.isJson()
           && type.kind() != TypeKind.INTERVAL
           && column.nanCount() == 0
           && !column.minimum().isNull()

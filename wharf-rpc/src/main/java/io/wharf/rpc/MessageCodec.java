@@ -2,6 +2,7 @@ package io.wharf.rpc;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.wharf.type.Type;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -60,6 +61,7 @@ public final class MessageCodec {
               new SimpleModule()
                   .addSerializer(long[].class, new LongArraySerializer())
                   .addDeserializer(long[].class, new LongArrayDeserializer())
+                  .addDeserializer(Type.Member.class, new MemberDeserializer())
                   .addSerializer(RoaringBitmap.class, new BitmapSerializer())
                   .addDeserializer(RoaringBitmap.class, new BitmapDeserializer()))
           .build();
@@ -182,6 +184,20 @@ public final class MessageCodec {
         throw new UncheckedIOException(e);
       }
       return bitmap;
+    }
+  }
+
+  /**
+   * Jackson cannot derive the deserializers of records that contain each other without an interface
+   * between them.
+   */
+  private static final class MemberDeserializer extends ValueDeserializer<Type.Member> {
+    private record Components(String name, Type type) {}
+
+    @Override
+    public Type.Member deserialize(JsonParser parser, DeserializationContext context) {
+      Components member = context.readValue(parser, Components.class);
+      return new Type.Member(member.name(), member.type());
     }
   }
 }

@@ -118,7 +118,7 @@ class FileIndexTest {
             "s",
             "t",
             1,
-            List.of(new Field(1, "x", type, true, null)),
+            List.of(new Field(1, "x", type, true, null, List.of())),
             1,
             List.of(),
             List.of(),

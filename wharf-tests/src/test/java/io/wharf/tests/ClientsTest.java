@@ -304,7 +304,6 @@ final class ClientsTest {
           .containsExactly("t", "f", null);
       assertFails(connection, "SELECT ARRAY[9] < ARRAY[10]", "0A000");
       assertFails(connection, "SELECT ARRAY[9] ORDER BY 1", "0A000");
-      assertFails(connection, "CREATE TABLE stored_arrays AS SELECT ARRAY[9]", "0A000");
     }
   }
 

@@ -17,7 +17,7 @@ public final class TableKeys {
   public static final String ERASE_SECRET = "erase_secret";
 
   /** The only column of a table of {@link TableKind#KEY_TOMBSTONES}. */
-  public static final Field KEY_HASH = new Field(1, "key_hash", Type.UUID, false, null);
+  public static final Field KEY_HASH = new Field(1, "key_hash", Type.UUID, false, null, List.of());
 
   private TableKeys() {}
 

@@ -55,7 +55,7 @@ public enum TableKind {
         switch (this) {
           case USER -> throw new IllegalStateException("a user's table has no fixed definition");
           case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
-          case ROW_TOMBSTONES -> new Field(1, "row_id", Type.BIGINT, false, null);
+          case ROW_TOMBSTONES -> new Field(1, "row_id", Type.BIGINT, false, null, List.of());
         };
     List<Integer> fieldIds = List.of(field.id());
     return new TableDefinition(

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * vector. Elements are given as their text, where null is NULL.
  */
 public final class ArrayText {
+  private static final byte[] NULL = "NULL".getBytes(UTF_8);
+
   private ArrayText() {}
 
   public static List<@Nullable String> parse(String literal) {
@@ -40,6 +42,17 @@ public final class ArrayText {
     return text.toString();
   }
 
+  /** Appends what precedes an element of an array, whose opening brace {@code output} has. */
+  public static void startElement(TextBuffer output) {
+    if (output.getData()[output.getLength() - 1] != '{') {
+      output.appendByte(',');
+    }
+  }
+
+  public static void appendNull(TextBuffer output) {
+    output.append(NULL, 0, NULL.length);
+  }
+
   /** Appends the element {@code data[start, end)} to {@code output}, in quotes if it needs them. */
   public static void appendElement(byte[] data, int start, int end, TextBuffer output) {
     int index = start;
@@ -62,17 +75,22 @@ public final class ArrayText {
     output.appendByte('"');
   }
 
-  /** Returns the type that holds {@code element} exactly: each numeric has its own scale. */
+  /**
+   * Returns the type of {@code element}. A numeric has its own scale, unless the array declares
+   * one.
+   */
   public static Type inferElementType(Type arrayType, String element) {
     Type type = arrayType.getElementType();
-    return type.kind() == TypeKind.DECIMAL
+    return type.kind() == TypeKind.DECIMAL && type.variant() != Type.Variant.DECLARED
         ? Decimals.inferType(TextCodec.parseNumeric(element))
         : type;
   }
 
   /** Returns {@code arrayType} with a scale that holds each element of a numeric {@code array}. */
   public static Type inferType(Type arrayType, Value array) {
-    if (arrayType.kind() != TypeKind.DECIMAL_ARRAY || array.isNull()) {
+    if (arrayType.kind() != TypeKind.DECIMAL_ARRAY
+        || arrayType.getElementType().variant() == Type.Variant.DECLARED
+        || array.isNull()) {
       return arrayType;
     }
     int scale = 0;

@@ -14,8 +14,13 @@ import java.time.LocalDate;
 public final class DateTimeWriter {
   private DateTimeWriter() {}
 
-  /** Writes a date, a timestamp, or a timestamptz in {@code zone}. */
-  static void writeDateTime(TypeKind kind, long value, ZoneConverter zone, TextBuffer output) {
+  /**
+   * Writes a date, a timestamp, or a timestamptz in {@code zone}.
+   *
+   * @param isJson whether a T precedes the time, and the offset always has minutes
+   */
+  static void writeDateTime(
+      TypeKind kind, long value, ZoneConverter zone, boolean isJson, TextBuffer output) {
     long offset = kind == TypeKind.TIMESTAMPTZ ? zone.getOffset(value) : 0;
     LocalDate date =
         LocalDate.ofEpochDay(kind == TypeKind.DATE ? value : DateTimes.getDate(value + offset));
@@ -23,11 +28,14 @@ public final class DateTimeWriter {
     writeTwoDigits('-', date.getMonthValue(), output);
     writeTwoDigits('-', date.getDayOfMonth(), output);
     if (kind != TypeKind.DATE) {
-      output.appendByte(' ');
+      output.appendByte(isJson ? 'T' : ' ');
       writeTime(DateTimes.getTime(value + offset), output);
     }
     if (kind == TypeKind.TIMESTAMPTZ) {
       writeOffset(offset, output);
+      if (isJson && offset % MICROSECONDS_PER_HOUR == 0) {
+        writeTwoDigits(':', 0, output);
+      }
     }
     if (date.getYear() <= 0) {
       output.append(" BC");

@@ -18,9 +18,7 @@ import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -40,6 +38,11 @@ public final class TextCodec {
   private final NumberFormatter numberFormatter = new NumberFormatter();
   private final Int128 wide = new Int128();
   private final TextBuffer scratch = new TextBuffer();
+
+  // Each is null until its first use.
+  private @Nullable ArrayCodec arrayCodec;
+  private @Nullable JsonParser jsonParser;
+  private @Nullable JsonbConformer conformer;
 
   public TextCodec(ZoneId timeZone) {
     this(timeZone, DateOrder.UNSPECIFIED);
@@ -86,21 +89,44 @@ public final class TextCodec {
         output.appendInt128(wide.getHigh(), wide.getLow());
       }
       case UUID -> parseUuid(Utf8.decode(data, start, end), output);
-      default -> output.appendValue(Value.of(normalizeArray(type, Utf8.decode(data, start, end))));
+      case JSON, JSONB -> parseJson(type, data, start, end, output);
+      default -> appendText(getArrayCodec().normalize(type, data, start, end), output);
     }
   }
 
-  private String normalizeArray(Type type, String text) {
-    List<@Nullable String> elements = new ArrayList<>();
-    for (String element : ArrayText.parse(text)) {
-      if (element == null) {
-        elements.add(null);
-      } else {
-        Type elementType = ArrayText.inferElementType(type, element);
-        elements.add(format(elementType, parse(elementType, element)));
-      }
+  private void parseJson(Type type, byte[] data, int start, int end, ColumnBuilder output) {
+    if (jsonParser == null) {
+      jsonParser = new JsonParser();
     }
-    return ArrayText.format(elements);
+    if (type.kind() == TypeKind.JSONB && !type.isNested()) {
+      appendText(jsonParser.normalize(data, start, end), output);
+      return;
+    }
+    jsonParser.validate(data, start, end);
+    if (type.kind() == TypeKind.JSON) {
+      output.appendBytes(data, start, end);
+
+    } else {
+      if (conformer == null) {
+        conformer = new JsonbConformer(this);
+      }
+      appendText(conformer.conform(type, data, start, end), output);
+    }
+  }
+
+  private static void appendText(TextBuffer text, ColumnBuilder output) {
+    output.appendBytes(text.getData(), 0, text.getLength());
+  }
+
+  private ArrayCodec getArrayCodec() {
+    if (arrayCodec == null) {
+      arrayCodec = new ArrayCodec(this);
+    }
+    return arrayCodec;
+  }
+
+  ZoneConverter getZone() {
+    return zone;
   }
 
   public Value parse(Type type, String text) {
@@ -145,6 +171,12 @@ public final class TextCodec {
         if (type.kind() == TypeKind.BYTEA) {
           output.append("\\x");
           ByteaText.encodeHex(bytes.data(), bytes.getStart(row), bytes.getEnd(row), output);
+        } else if (type.kind() == TypeKind.TIMESTAMPTZ_ARRAY) {
+          // The elements have the time zone in which they were written, which for a data file is
+          // UTC.
+          TextBuffer text =
+              getArrayCodec().normalize(type, bytes.data(), bytes.getStart(row), bytes.getEnd(row));
+          output.append(text.getData(), 0, text.getLength());
         } else {
           output.append(bytes.data(), bytes.getStart(row), bytes.getEnd(row));
           if (type.isBlankPadded()) {
@@ -170,7 +202,7 @@ public final class TextCodec {
       case BOOLEAN -> output.appendByte(value == 0 ? 'f' : 't');
       case DECIMAL -> numberFormatter.formatDecimal(value >> 63, value, type, output);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
-          DateTimeWriter.writeDateTime(type.kind(), value, zone, output);
+          DateTimeWriter.writeDateTime(type.kind(), value, zone, false, output);
       case TIME -> DateTimeWriter.writeTime(value, output);
       default -> output.appendLong(value);
     }

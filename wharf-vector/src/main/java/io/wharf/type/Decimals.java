@@ -134,6 +134,9 @@ public final class Decimals {
    * describes only the present values, so the column is a plain {@code numeric}.
    */
   public static Type toColumnType(Type type) {
+    if (type.isArray()) {
+      return toColumnType(type.getElementType()).getListType();
+    }
     if (type.kind() != TypeKind.DECIMAL || type.variant() == Type.Variant.DECLARED) {
       return type;
     }

@@ -34,16 +34,21 @@ public record PostgresType(int oid, String name, int length, int arrayOid) {
       case INTERVAL -> new PostgresType(1186, "interval", 16, 1187);
       case DECIMAL -> new PostgresType(1700, "numeric", -1, 1231);
       case UUID -> new PostgresType(2950, "uuid", 16, 2951);
+      case JSON -> new PostgresType(114, "json", -1, 199);
+      case JSONB -> new PostgresType(3802, "jsonb", -1, 3807);
       default -> throw new IllegalArgumentException("kind " + kind + " has no pg_type entry");
     };
   }
 
   /** Returns {@code atttypmod}, which is -1 for a type without modifiers. */
   public static int getModifier(Type type) {
+    if (type.isArray()) {
+      return getModifier(type.getElementType());
+    }
     if (type.isRounded()) {
       return type.precision();
     }
-    if (type.precision() == 0 || type.isUnconstrained() || type.isArray()) {
+    if (type.precision() == 0 || type.isUnconstrained()) {
       return -1;
     }
     return MODIFIER_OFFSET

@@ -2,15 +2,21 @@ package io.wharf.type;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * A SQL type.
  *
  * @param precision the digit count of a DECIMAL, or the maximum length of a VARCHAR (0 for none)
  * @param scale the fractional digit count of a DECIMAL, fixed for all values of the type
+ * @param members the parts of a JSONB with the variant LIST, MAP or ROW; empty for other types
  */
-public record Type(TypeKind kind, int precision, int scale, Variant variant) {
+public record Type(TypeKind kind, int precision, int scale, Variant variant, List<Member> members) {
+  /** A list's element, a map's key or value, or a row's field. */
+  public record Member(String name, Type type) {}
+
   /** Distinguishes types that have one representation, but convert values differently. */
   public enum Variant {
     /** The precision and scale, if any, were declared. A DECIMAL rounds its input to the scale. */
@@ -28,12 +34,24 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
     /** {@code char(n)}: a VARCHAR that is held without trailing spaces, and padded on output. */
     BLANK_PADDED,
     /** A time or a timestamp that rounds its input to {@code precision} fractional digits. */
-    ROUNDED
+    ROUNDED,
+    /** A JSONB array whose elements have one nested type. It is stored as a Parquet list. */
+    LIST,
+    /**
+     * A JSONB object whose keys, and whose values, have one type. It is stored as a Parquet map.
+     */
+    MAP,
+    /** A JSONB object with exactly the declared fields. It is stored as a Parquet struct. */
+    ROW
   }
 
   public static final int MAX_DECIMAL_PRECISION = 38;
   public static final int MAX_LONG_DECIMAL_PRECISION = 18;
   public static final int MAX_SECOND_PRECISION = 6;
+
+  /** The most lists, maps and rows that a type has within each other. */
+  public static final int MAX_NESTING_DEPTH = 24;
+
   private static final long YEAR_2000_MICROSECONDS = 946_684_800_000_000L;
 
   public static final Type UNKNOWN = of(TypeKind.UNKNOWN);
@@ -52,9 +70,11 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
   public static final Type TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
   public static final Type INTERVAL = of(TypeKind.INTERVAL);
   public static final Type UUID = of(TypeKind.UUID);
+  public static final Type JSON = of(TypeKind.JSON);
+  public static final Type JSONB = of(TypeKind.JSONB);
 
   public static Type of(TypeKind kind) {
-    return new Type(kind, 0, 0, Variant.DECLARED);
+    return new Type(kind, 0, 0, Variant.DECLARED, List.of());
   }
 
   public static Type decimal(int precision, int scale) {
@@ -66,11 +86,11 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
           scale,
           MAX_DECIMAL_PRECISION);
     }
-    return new Type(TypeKind.DECIMAL, precision, scale, Variant.DECLARED);
+    return new Type(TypeKind.DECIMAL, precision, scale, Variant.DECLARED, List.of());
   }
 
   public static Type varchar(int maxLength) {
-    return new Type(TypeKind.VARCHAR, maxLength, 0, Variant.DECLARED);
+    return new Type(TypeKind.VARCHAR, maxLength, 0, Variant.DECLARED, List.of());
   }
 
   /** Returns {@code char(length)}, or {@code bpchar} if {@code length} is 0. */
@@ -78,8 +98,26 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
     return varchar(length).withVariant(Variant.BLANK_PADDED);
   }
 
+  /** Returns the JSONB type of arrays of {@code element}. */
+  public static Type list(Type element) {
+    return new Type(TypeKind.JSONB, 0, 0, Variant.LIST, List.of(new Member("element", element)));
+  }
+
+  public static Type map(Type key, Type value) {
+    return new Type(
+        TypeKind.JSONB,
+        0,
+        0,
+        Variant.MAP,
+        List.of(new Member("key", key), new Member("value", value)));
+  }
+
+  public static Type row(List<Member> fields) {
+    return new Type(TypeKind.JSONB, 0, 0, Variant.ROW, List.copyOf(fields));
+  }
+
   public Type withVariant(Variant newVariant) {
-    return new Type(kind, precision, scale, newVariant);
+    return new Type(kind, precision, scale, newVariant, members);
   }
 
   public boolean isInexact() {
@@ -136,21 +174,59 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
     return kind.getElementKind() != null;
   }
 
+  public boolean isJson() {
+    return kind == TypeKind.JSON || kind == TypeKind.JSONB;
+  }
+
+  /** Returns whether values are stored as Parquet lists, maps or structs. */
+  public boolean isNested() {
+    return isArray() || !members.isEmpty();
+  }
+
+  /** Returns whether this is an array, or a JSONB list. */
+  public boolean isList() {
+    return isArray() || variant == Variant.LIST;
+  }
+
+  /** Returns the {@link #members}, or the element of an array. */
+  public List<Member> getChildren() {
+    return isArray() ? list(getElementType()).members : members;
+  }
+
+  /** Returns the number of children at all depths. */
+  public int countDescendants() {
+    return getChildren().stream().mapToInt(child -> 1 + child.type.countDescendants()).sum();
+  }
+
+  /** Returns 0 for a type that is not nested. */
+  public int computeNestingDepth() {
+    return getChildren().stream()
+        .mapToInt(child -> 1 + child.type.computeNestingDepth())
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the type of this array's elements. */
   public Type getElementType() {
     TypeKind elementKind = Objects.requireNonNull(kind.getElementKind());
     return elementKind == TypeKind.DECIMAL && precision == 0
         ? Decimals.PARSED_TYPE
-        : new Type(elementKind, precision, scale, variant);
+        : new Type(elementKind, precision, scale, variant, members);
   }
 
   /** Returns the type of an array of this type. Only a DECIMAL passes its modifiers on. */
   public Type getArrayType() {
+    return (kind == TypeKind.DECIMAL ? this : of(kind)).getListType();
+  }
+
+  /** Returns the type of a column of lists of this type: an array, unless this type is nested. */
+  public Type getListType() {
+    if (isNested()) {
+      return list(this);
+    }
     for (TypeKind candidate : TypeKind.values()) {
       if (candidate.getElementKind() == kind) {
-        return kind == TypeKind.DECIMAL
-            ? new Type(candidate, precision, scale, variant)
-            : of(candidate);
+        return new Type(candidate, precision, scale, variant, members);
       }
     }
     throw WharfException.format(
@@ -163,10 +239,26 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant) {
 
   @Override
   public String toString() {
+    if (isArray()) {
+      return precision == 0 || isUnconstrained() ? kind.getSqlName() : getElementType() + "[]";
+    }
+    if (isNested()) {
+      return members.stream()
+          .map(member -> (variant == Variant.ROW ? quoteName(member.name) + " " : "") + member.type)
+          .collect(
+              Collectors.joining(
+                  ", ",
+                  variant == Variant.LIST ? "array(" : variant == Variant.MAP ? "map(" : "row(",
+                  ")"));
+    }
     if (kind == TypeKind.DECIMAL) {
       return "numeric(" + precision + "," + scale + ")";
     }
     String name = isBlankPadded() ? "character" : kind.getSqlName();
-    return (precision == 0 && !isRounded()) || isArray() ? name : name + "(" + precision + ")";
+    return precision == 0 && !isRounded() ? name : name + "(" + precision + ")";
+  }
+
+  private static String quoteName(String name) {
+    return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
   }
 }

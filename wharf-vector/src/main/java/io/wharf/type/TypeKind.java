@@ -35,7 +35,11 @@ public enum TypeKind {
   /** The first eight bytes in the high word, ordered as unsigned. */
   UUID("uuid", PhysicalType.INT128),
 
-  // An array has one dimension and is held as its text output. It is never stored.
+  /** Valid JSON, as it was written. */
+  JSON("json", PhysicalType.BYTES),
+  /** JSON in the form that PostgreSQL prints: with distinct, sorted keys and plain numbers. */
+  JSONB("jsonb", PhysicalType.BYTES),
+  // An array has one dimension and is held as its text output.
   BOOLEAN_ARRAY(BOOLEAN),
   SMALLINT_ARRAY(SMALLINT),
   INTEGER_ARRAY(INTEGER),
@@ -51,7 +55,9 @@ public enum TypeKind {
   TIMESTAMP_ARRAY(TIMESTAMP),
   TIMESTAMPTZ_ARRAY(TIMESTAMPTZ),
   INTERVAL_ARRAY(INTERVAL),
-  UUID_ARRAY(UUID);
+  UUID_ARRAY(UUID),
+  JSON_ARRAY(JSON),
+  JSONB_ARRAY(JSONB);
 
   private final String sqlName;
   private final PhysicalType physicalType;

@@ -267,7 +267,7 @@ final class CatalogTables {
 
   private static List<Field> toFields(List<ResultColumn> columns) {
     return columns.stream()
-        .map(column -> new Field(0, column.name(), column.type(), true, null))
+        .map(column -> new Field(0, column.name(), column.type(), true, null, List.of()))
         .toList();
   }
 

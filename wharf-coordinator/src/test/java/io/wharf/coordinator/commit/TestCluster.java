@@ -45,7 +45,7 @@ final class TestCluster implements AutoCloseable {
           "public",
           "t",
           1,
-          List.of(new Field(1, "key", Type.BIGINT, false, null)),
+          List.of(new Field(1, "key", Type.BIGINT, false, null, List.of())),
           1,
           List.of(),
           List.of(),

@@ -44,7 +44,7 @@ class IndexingPolicyTest {
                 "public",
                 "t",
                 0,
-                List.of(new Field(1, "key", Type.BIGINT, false, null)),
+                List.of(new Field(1, "key", Type.BIGINT, false, null, List.of())),
                 1,
                 List.of(),
                 List.of(),

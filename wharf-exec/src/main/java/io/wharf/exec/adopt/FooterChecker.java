@@ -47,8 +47,7 @@ final class FooterChecker {
       int columnIndex = fieldIds.indexOf(field.id());
       if (columnIndex >= 0) {
         ParquetColumn column = footer.getColumns().get(columnIndex);
-        if (field.type().isRounded()
-            || (!column.isReadableAs(field.type()) && !column.needsWidening(field.type()))) {
+        if (!column.isReadableAs(field, source.entry() == null)) {
           throw WharfException.format(
               SqlState.DATATYPE_MISMATCH,
               "column \"%s\" is stored as %s, which cannot be read in place as %s: change the table's type, or use COPY",

@@ -83,7 +83,7 @@ public record CachedFile(
 
   static void requireRepresentation(Type storedType, Field field) {
     if (storedType.getPhysicalType() != field.type().getPhysicalType()
-        || storedType.scale() != field.type().scale()) {
+        || (!storedType.isNested() && storedType.scale() != field.type().scale())) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,
           "column \"%s\" has type %s, but a data file stores it as %s",

@@ -220,7 +220,7 @@ public final class FileBundle {
               largeFieldIds.add(field.id());
               throw new ColumnTooLargeException(field);
             }
-            reader.open(input, chunk);
+            reader.open(input, chunk, field);
             columns
                 .get(i)
                 .append(

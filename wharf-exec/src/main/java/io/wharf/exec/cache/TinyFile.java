@@ -34,7 +34,9 @@ public final class TinyFile {
     List<ParquetColumn> storedColumns = file.footer().getColumns();
     isDecoded =
         file.footer().getRowGroups().stream().mapToLong(group -> group.getStringBytes()).sum()
-            <= MAX_STRING_BYTES;
+                <= MAX_STRING_BYTES
+            && storedColumns.stream()
+                .noneMatch(column -> column.isSupported() && column.getType().isNested());
     int[] columnIndexes =
         IntStream.range(0, isDecoded ? storedColumns.size() : 0)
             .filter(
@@ -68,8 +70,8 @@ public final class TinyFile {
   }
 
   /**
-   * Returns false if the file is small only because wide values compress well. It then holds no
-   * column.
+   * Returns false if the file is small only because wide values compress well, or has nested
+   * columns, whose text depends on their fields. It then holds no column.
    */
   public boolean isDecoded() {
     return isDecoded;

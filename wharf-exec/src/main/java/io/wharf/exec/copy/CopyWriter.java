@@ -6,6 +6,8 @@ import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.storage.parquet.ParquetWriter;
+import io.wharf.type.Decimals;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import java.io.IOException;
@@ -56,6 +58,7 @@ public final class CopyWriter {
       OutputStream output, List<ResultColumn> columns, MemoryReservation memory) {
     Set<String> names = new HashSet<>();
     List<Field> fields = new ArrayList<>();
+    int lastFieldId = 0;
     for (ResultColumn column : columns) {
       if (!names.add(column.name())) {
         throw WharfException.format(
@@ -63,13 +66,9 @@ public final class CopyWriter {
             "column \"%s\" occurs twice, but Parquet needs distinct names",
             column.name());
       }
-      if (column.type().isArray()) {
-        throw WharfException.format(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "column \"%s\" is an array, which cannot be written as Parquet",
-            column.name());
-      }
-      fields.add(new Field(fields.size() + 1, column.name(), column.type(), true, null));
+      Type type = column.type().isArray() ? Decimals.toColumnType(column.type()) : column.type();
+      fields.add(Field.create(lastFieldId + 1, column.name(), type, true));
+      lastFieldId += 1 + type.countDescendants();
     }
     ParquetWriter writer = ParquetWriter.createForExport(fields);
     WritableByteChannel channel = Channels.newChannel(output);

@@ -2,6 +2,7 @@ package io.wharf.exec.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.text.TextBuffer;
@@ -20,7 +21,7 @@ import java.util.Locale;
 final class CastFunctions {
   private CastFunctions() {}
 
-  static RowFunction create(Cast cast) {
+  static RowFunction create(Cast cast, EvaluationContext context) {
     Type source = cast.operand().type();
     Type target = cast.type();
     if (target.isString()) {
@@ -28,6 +29,9 @@ final class CastFunctions {
     }
     if (source.isString() && target.isArray() && target.getElementType().holdsAnyString()) {
       return new ArrayFunctions()::normalizeStrings;
+    }
+    if (source.isArray() && target.isArray() && !ArrayCast.convertsText(source, target)) {
+      return new ArrayCast(cast, context);
     }
     if (source.isString() || source.isArray() || source.kind() == TypeKind.UNKNOWN) {
       return CastFunctions::parseString;

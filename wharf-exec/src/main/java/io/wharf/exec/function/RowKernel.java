@@ -35,7 +35,7 @@ public final class RowKernel {
 
   public static RowKernel createForCast(Cast cast, EvaluationContext context) {
     return new RowKernel(
-        CastFunctions.create(cast),
+        CastFunctions.create(cast, context),
         true,
         new Invocation(List.of(cast.operand()), cast.type(), context));
   }

@@ -4,6 +4,7 @@ import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.ColumnCodec;
 import io.wharf.exec.cache.ColumnPacker;
 import io.wharf.exec.cache.PackedColumn;
+import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
@@ -58,8 +59,9 @@ final class ColumnDecoders {
     return readers.get(columnIndex);
   }
 
-  PackedColumn decodeSegment(RangeReader input, CachedFile.Segment segment, ColumnChunk chunk) {
-    segmentReader.open(input, chunk);
+  PackedColumn decodeSegment(
+      RangeReader input, CachedFile.Segment segment, ColumnChunk chunk, Field field) {
+    segmentReader.open(input, chunk, field);
     return packer.pack(
         segmentReader.readRange(segment.firstRow(), segment.rowCount()), segment.rowCount());
   }

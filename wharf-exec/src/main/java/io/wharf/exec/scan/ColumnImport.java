@@ -108,8 +108,20 @@ final class ColumnImport {
             ::evaluate);
   }
 
+  /** Returns the type as which the reader decodes {@code column}, if that is nested. */
+  private Type getDecodedType(ParquetColumn column) {
+    Type stored = column.getType();
+    if (column.isReadableAs(field.type())) {
+      return field.type();
+    }
+    return stored.isArray() && field.type().isJson() ? Type.list(stored.getElementType()) : stored;
+  }
+
   /** The field's type decides what the values mean where the file does not. */
   private Function<Batch, ColumnVector> createConverter(RangeReader file, ParquetColumn column) {
+    if (column.getType().isNested()) {
+      return compileCast(getDecodedType(column))::evaluate;
+    }
     // Impala omits the annotation of strings. A cast from bytea would load their hex digits.
     if (field.type().isString() && column.getType().equals(Type.BYTEA)) {
       Evaluator cast = compileCast(Type.TEXT);
@@ -178,7 +190,7 @@ final class ColumnImport {
 
     void open(RowGroup group) {
       if (column != null) {
-        reader.open(file, group.getChunk(column));
+        reader.openAs(file, group.getChunk(column), getDecodedType(column));
       }
     }
 

@@ -287,7 +287,8 @@ public final class KeySet {
                 TypeKind.valueOf(input.readString()),
                 input.readUInt32(),
                 input.readUInt32(),
-                Type.Variant.DECLARED);
+                Type.Variant.DECLARED,
+                List.of());
         types.add(type);
         if (keyCount > 0) {
           bounds.add(Domain.Range.between(readValue(input, type), readValue(input, type)));

@@ -158,8 +158,7 @@ public final class ScanService {
     if (version.firstRowId() != FileVersion.UNASSIGNED && !version.committed()) {
       return;
     }
-    if (TinyFile.isTiny(file)) {
-      TinyFile _ = cache.getTinyFile(file, storeBytes);
+    if (TinyFile.isTiny(file) && cache.getTinyFile(file, storeBytes).isDecoded()) {
       return;
     }
     if (!file.indexedFieldIds().isEmpty()) {
@@ -176,7 +175,7 @@ public final class ScanService {
           PackedColumn _ =
               cache.getColumn(
                   new DataCache.ColumnKey(file.id(), segment.firstPosition(), field.id()),
-                  () -> workspace.getDecoders().decodeSegment(input, segment, chunk));
+                  () -> workspace.getDecoders().decodeSegment(input, segment, chunk, field));
         }
       }
     }

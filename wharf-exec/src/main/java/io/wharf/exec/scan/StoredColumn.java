@@ -129,7 +129,7 @@ final class StoredColumn implements ColumnCursor {
         packed = owner.scan.cache.getColumn(key, () -> decodeColumn(pages));
       } else {
         pageReader = owner.workspace.getDecoders().getReader(columnIndex);
-        pageReader.open(pages, chunk);
+        pageReader.open(pages, chunk, field);
       }
     }
     if (packed != null && rowCount >= DataCache.FULL_READ_COST && !isCopied(rowCount)) {
@@ -139,7 +139,8 @@ final class StoredColumn implements ColumnCursor {
   }
 
   private PackedColumn decodeColumn(RangeReader pages) {
-    PackedColumn column = owner.workspace.getDecoders().decodeSegment(pages, owner.segment, chunk);
+    PackedColumn column =
+        owner.workspace.getDecoders().decodeSegment(pages, owner.segment, chunk, field);
     if (diskSlot != null) {
       diskSlot.offer(column, owner.workspace.getDecoders().codec);
     }

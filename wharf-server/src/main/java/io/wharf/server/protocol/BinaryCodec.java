@@ -23,6 +23,9 @@ import java.util.UUID;
  * thread-safe.
  */
 final class BinaryCodec {
+  /** The byte that precedes the text of a jsonb. */
+  static final int JSONB_VERSION = 1;
+
   private static final long EPOCH_DAYS = LocalDate.of(2000, 1, 1).toEpochDay();
   private static final long EPOCH_MICROSECONDS = EPOCH_DAYS * DateTimes.MICROSECONDS_PER_DAY;
 
@@ -40,7 +43,12 @@ final class BinaryCodec {
         }
       }
       case Int128Column words -> encodeInt128(type, words.high()[row], words.low()[row], output);
-      case BytesColumn bytes -> output.append(bytes.data(), bytes.getStart(row), bytes.getEnd(row));
+      case BytesColumn bytes -> {
+        if (type.kind() == TypeKind.JSONB) {
+          output.appendByte(JSONB_VERSION);
+        }
+        output.append(bytes.data(), bytes.getStart(row), bytes.getEnd(row));
+      }
     }
   }
 
@@ -72,7 +80,8 @@ final class BinaryCodec {
   }
 
   /**
-   * Decodes the remaining bytes of {@code input}. Strings, numerics and arrays are the caller's.
+   * Decodes the remaining bytes of {@code input}. Strings, JSON, numerics and arrays are the
+   * caller's.
    */
   static Value decode(TypeKind kind, ByteBuffer input) {
     int size = PostgresType.of(kind).length();

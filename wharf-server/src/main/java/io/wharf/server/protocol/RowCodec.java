@@ -111,14 +111,19 @@ final class RowCodec {
     if (binary && type.isArray()) {
       return decodeArray(type, Arrays.copyOfRange(data, start, start + length), builders);
     }
-    if (binary && !type.isString() && type.kind() != TypeKind.UNKNOWN) {
+    boolean hasVersion = binary && type.kind() == TypeKind.JSONB;
+    if (hasVersion && (length == 0 || data[start] != BinaryCodec.JSONB_VERSION)) {
+      throw new WharfException(
+          SqlState.INVALID_BINARY_REPRESENTATION, "a binary jsonb must start with version 1");
+    }
+    if (binary && !type.isString() && !type.isJson() && type.kind() != TypeKind.UNKNOWN) {
       return new Constant(
           type, BinaryCodec.decode(type.kind(), ByteBuffer.wrap(data, start, length)));
     }
     ColumnBuilder builder =
         builders.computeIfAbsent(type.getPhysicalType(), _ -> new ColumnBuilder(type));
     builder.reset();
-    textCodec.parse(type, data, start, start + length, builder);
+    textCodec.parse(type, data, hasVersion ? start + 1 : start, start + length, builder);
     Value value = builder.getView().getValue(0);
     return new Constant(ArrayText.inferType(type, value), value);
   }

@@ -141,7 +141,7 @@ final class EraseBinder {
           type);
     }
     return TargetColumns.convertValue(
-        key, new Field(field.id(), field.name(), getKeyType(field), true, null), state);
+        key, new Field(field.id(), field.name(), getKeyType(field), true, null, List.of()), state);
   }
 
   /**

@@ -86,7 +86,12 @@ final class RelationBinder {
                 table.fields(),
                 field ->
                     new Field(
-                        field.id(), field.name(), field.type(), true, field.defaultExpression()))
+                        field.id(),
+                        field.name(),
+                        field.type(),
+                        true,
+                        field.defaultExpression(),
+                        field.nestedIds()))
             : table.fields();
     List<PlanNode.ScanColumn> columns =
         Lists.mapAll(

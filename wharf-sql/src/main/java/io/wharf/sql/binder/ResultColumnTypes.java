@@ -27,10 +27,10 @@ final class ResultColumnTypes {
   /** Returns the column type for {@code value}, an expression over the plan's outputs. */
   Type getColumnType(Expression value) {
     Type type = value.type();
-    if (!isComputed(value) || type.isArray()) {
+    if (!isComputed(value)) {
       return Decimals.toColumnType(type);
     }
-    if (type.kind() == TypeKind.DECIMAL) {
+    if (type.kind() == TypeKind.DECIMAL || type.kind() == TypeKind.DECIMAL_ARRAY) {
       return Decimals.toColumnType(type.withVariant(Type.Variant.DERIVED));
     }
     return type.isBlankPadded() ? type : Type.of(type.kind());
@@ -47,6 +47,10 @@ final class ResultColumnTypes {
     }
     if (expression instanceof Expression.Coalesce coalesce) {
       return coalesce.operands().stream().anyMatch(this::isComputed);
+    }
+    // An array_agg is a cast of the text of its elements.
+    if (expression instanceof Expression.Cast cast && cast.type().isArray()) {
+      return isComputed(cast.operand());
     }
     return expression instanceof Expression.Call
         || (expression instanceof Variable variable && computedVariables.contains(variable));

@@ -93,14 +93,8 @@ final class TableDefinitionBuilder {
 
   void addColumn(String columnName, Type type, boolean nullable) {
     checkNameAvailable(columnName);
-    if (type.isArray()) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "column \"%s\" has type %s, and arrays cannot be stored",
-          columnName,
-          type);
-    }
-    fields.add(new Field(++lastFieldId, columnName, type, nullable, null));
+    fields.add(Field.create(lastFieldId + 1, columnName, type, nullable));
+    lastFieldId += 1 + type.countDescendants();
     SelectBinder.checkColumnCount(fields.size());
   }
 
@@ -221,7 +215,7 @@ final class TableDefinitionBuilder {
       Field field, String columnName, boolean nullable, @Nullable String defaultText) {
     fields.set(
         fields.indexOf(field),
-        new Field(field.id(), columnName, field.type(), nullable, defaultText));
+        new Field(field.id(), columnName, field.type(), nullable, defaultText, field.nestedIds()));
   }
 
   private void checkNameAvailable(String columnName) {
@@ -255,7 +249,15 @@ final class TableDefinitionBuilder {
 
   private int resolveFieldId(Expr entry) {
     if (entry instanceof Expr.ColumnReference column && column.qualifiers().isEmpty()) {
-      return resolveField(column.name()).id();
+      Field field = resolveField(column.name());
+      if (field.type().isArray() || field.type().isJson()) {
+        throw WharfException.format(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "column \"%s\" is of type %s, which cannot be a key",
+            field.name(),
+            field.type());
+      }
+      return field.id();
     }
     throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "expected a column name");
   }

@@ -27,12 +27,14 @@ final class TypeResolver {
   static Type resolveType(TypeName type) {
     try {
       if (type.array()) {
-        if (!type.modifiers().isEmpty()) {
+        Type element =
+            resolveType(new TypeName(type.name(), type.modifiers(), false, type.position()));
+        if (element.isBlankPadded() && element.precision() > 0) {
           throw new WharfException(
-              SqlState.FEATURE_NOT_SUPPORTED, "an array type cannot have modifiers");
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "arrays of char(n) are not supported: use varchar(n)");
         }
-        return resolveType(new TypeName(type.name(), List.of(), false, type.position()))
-            .getArrayType();
+        return element.isBlankPadded() ? element.getArrayType() : element.getListType();
       }
       return switch (type.name()) {
         case "numeric" -> resolveNumeric(type);
@@ -66,7 +68,7 @@ final class TypeResolver {
           : Coercions.coerce(
               number, number.type().withVariant(Type.Variant.DERIVED), CastContext.EXPLICIT);
     }
-    if (type.isArray() && type.kind() == operand.type().kind()) {
+    if (type.isArray() && type.kind() == operand.type().kind() && typeName.modifiers().isEmpty()) {
       // An array of numerics keeps the scale of its elements.
       return operand;
     }
@@ -117,7 +119,7 @@ final class TypeResolver {
           name.name(),
           precision);
     }
-    return new Type(type.kind(), precision, 0, Type.Variant.ROUNDED);
+    return new Type(type.kind(), precision, 0, Type.Variant.ROUNDED, List.of());
   }
 
   private static Type resolveVarchar(TypeName type) {

@@ -54,7 +54,11 @@ public final class ArrayCalls {
       case "array_to_string/2" ->
           new Call(
               ScalarFunction.ARRAY_TO_STRING,
-              List.of(array, Coercions.coerce(last, Type.TEXT, CastContext.IMPLICIT)),
+              List.of(
+                  array.type().kind() == TypeKind.TIMESTAMPTZ_ARRAY
+                      ? Coercions.coerce(array, Type.TEXT.getArrayType(), CastContext.EXPLICIT)
+                      : array,
+                  Coercions.coerce(last, Type.TEXT, CastContext.IMPLICIT)),
               Type.TEXT);
       default -> null;
     };

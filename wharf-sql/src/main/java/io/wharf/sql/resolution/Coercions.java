@@ -299,8 +299,8 @@ public final class Coercions {
         switch (common.kind()) {
           case DECIMAL -> getCommonNumericType(operands);
           case UNKNOWN, VARCHAR -> Type.TEXT;
-          case TIME, TIMESTAMP, TIMESTAMPTZ -> Type.of(common.kind());
-          default -> common;
+
+          default -> Type.of(common.kind());
         };
     return Lists.mapAll(
         operands,

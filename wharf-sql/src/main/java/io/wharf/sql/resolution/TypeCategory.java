@@ -23,6 +23,7 @@ enum TypeCategory {
   BOOLEAN(TypeKind.BOOLEAN),
   BINARY(TypeKind.BYTEA),
   UUID(TypeKind.UUID),
+  JSON(TypeKind.JSON, TypeKind.JSONB),
   ARRAY(
       Arrays.stream(TypeKind.values())
           .filter(kind -> kind.getElementKind() != null)

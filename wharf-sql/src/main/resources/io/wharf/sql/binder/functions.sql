@@ -32,11 +32,13 @@ CREATE FUNCTION regprocout(id oid) RETURN CASE WHEN id = 750 THEN 'array_in' ELS
 -- Descriptions of objects.
 
 CREATE FUNCTION format_type(id oid, modifier int) RETURN
-  (SELECT CASE WHEN modifier >= 0 THEN replace(sql_name, ' with', '(' || modifier || ') with') ELSE sql_name END
-    FROM system.types WHERE oid = id)
-  || CASE WHEN modifier IS NULL OR modifier < 0 OR id IN (1083, 1114, 1184) THEN ''
-    WHEN id = 1700 THEN '(' || ((modifier - 4) >> 16) || ',' || ((modifier - 4) & 65535) || ')'
-    ELSE '(' || (modifier - 4) || ')' END;
+  (SELECT CASE WHEN modifier IS NULL OR modifier < 0 THEN sql_name
+    WHEN sql_name LIKE 'time%' THEN replace(sql_name, ' with', '(' || modifier || ') with')
+    ELSE rtrim(sql_name, '[]') || '('
+      || CASE WHEN sql_name LIKE 'numeric%' THEN ((modifier - 4) >> 16) || ',' || ((modifier - 4) & 65535)
+        ELSE (modifier - 4)::text END
+      || CASE WHEN element_oid = 0 THEN ')' ELSE ')[]' END END
+    FROM system.types WHERE oid = id);
 CREATE FUNCTION pg_get_expr(expression text, id oid) RETURN expression;
 CREATE FUNCTION pg_get_expr(expression text, id oid, pretty bool) RETURN expression;
 CREATE FUNCTION pg_get_viewdef(id regclass) RETURN

@@ -14,7 +14,8 @@ final class Checksums {
   /** The footer's checksum, the format version and the magic. */
   static final int PREAMBLE_BYTES = 16;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FLAT_VERSION = 1;
+  private static final int NESTED_VERSION = 2;
   private static final long PREAMBLE_MAGIC = ByteArrays.getLong("WHARFCRC".getBytes(UTF_8), 0);
 
   private Checksums() {}
@@ -34,10 +35,10 @@ final class Checksums {
   }
 
   /** Fills the preamble at {@code start}. The footer follows it, up to the end of the output. */
-  static void fillPreamble(ByteOutput output, int start) {
+  static void fillPreamble(ByteOutput output, int start, boolean hasNestedColumns) {
     byte[] data = output.getData();
     int versionStart = start + Integer.BYTES;
-    ByteArrays.putInt(data, versionStart, FORMAT_VERSION);
+    ByteArrays.putInt(data, versionStart, hasNestedColumns ? NESTED_VERSION : FLAT_VERSION);
     ByteArrays.putLong(data, versionStart + Integer.BYTES, PREAMBLE_MAGIC);
     ByteArrays.putInt(data, start, compute(data, versionStart, output.getSize() - versionStart));
   }
@@ -52,13 +53,13 @@ final class Checksums {
     verify(
         "the footer", data, versionStart, footerEnd - versionStart, ByteArrays.getInt(data, start));
     int version = ByteArrays.getInt(data, versionStart);
-    if (version != FORMAT_VERSION) {
+    if (version != FLAT_VERSION && version != NESTED_VERSION) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "data file \"%s\" has format version %d, but this release reads version %d",
+          "data file \"%s\" has format version %d, but this release reads versions up to %d",
           fileName,
           version,
-          FORMAT_VERSION);
+          NESTED_VERSION);
     }
     return true;
   }

@@ -34,6 +34,26 @@ public final class ChunkVerifier {
   /** Fails as a scan would, or with XX001 if a statistic is wrong. */
   public void verifyChunk(ColumnChunk chunk) {
     reader.open(input, chunk);
+    switch (chunk) {
+      case LeafChunk flat -> verifyStatistics(flat);
+      case NestedChunk nested -> decodeRows(nested);
+    }
+  }
+
+  private void decodeRows(NestedChunk chunk) {
+    int rowCount = chunk.getRowCount();
+    int batchRowCount =
+        Math.clamp(
+            (long) Batch.MAX_STRING_BYTES * rowCount / Math.max(1, chunk.getStringBytes()),
+            1,
+            Batch.MAX_ROWS);
+    for (int row = 0; row < rowCount; row += batchRowCount) {
+      batchListener.run();
+      reader.readRange(row, Math.min(batchRowCount, rowCount - row));
+    }
+  }
+
+  private void verifyStatistics(LeafChunk chunk) {
     PageIndex pages = chunk.getPageIndex(input);
     StatisticsUnion actual = new StatisticsUnion(chunk.getFormat().type(), 0);
     for (int page = 0; page < pages.getPageCount(); page++) {
@@ -48,7 +68,7 @@ public final class ChunkVerifier {
     requireConsistent(chunk, chunk.getStatistics(), actual.build());
   }
 
-  private ColumnStatistics measureRows(ColumnChunk chunk, int firstRow, int rowCount) {
+  private ColumnStatistics measureRows(LeafChunk chunk, int firstRow, int rowCount) {
     Type type = chunk.getFormat().type();
     ColumnStatistics total = ColumnStatistics.ofConstant(0, Value.NULL, 0);
     for (int row = firstRow; row < firstRow + rowCount; ) {
@@ -111,7 +131,7 @@ public final class ChunkVerifier {
   }
 
   private void requireConsistent(
-      ColumnChunk chunk, ColumnStatistics declared, ColumnStatistics actual) {
+      LeafChunk chunk, ColumnStatistics declared, ColumnStatistics actual) {
     requireBounds(chunk, declared, actual);
     if (declared.nullCount() >= 0 && declared.nullCount() != actual.nullCount()) {
       throw createError(chunk, "NULL count");
@@ -121,8 +141,7 @@ public final class ChunkVerifier {
     }
   }
 
-  private void requireBounds(
-      ColumnChunk chunk, ColumnStatistics declared, ColumnStatistics actual) {
+  private void requireBounds(LeafChunk chunk, ColumnStatistics declared, ColumnStatistics actual) {
     Type type = chunk.getFormat().type();
     if (!areOrdered(type, declared.minimum(), actual.minimum())) {
       throw createError(chunk, "minimum");
@@ -136,7 +155,7 @@ public final class ChunkVerifier {
     return lower.isNull() || upper.isNull() || Ordering.compare(type, lower, upper) <= 0;
   }
 
-  private WharfException createError(ColumnChunk chunk, String statisticName) {
+  private WharfException createError(LeafChunk chunk, String statisticName) {
     return WharfException.format(
         SqlState.DATA_CORRUPTED,
         "%s declares a %s that its values contradict: use COPY, which ignores statistics",

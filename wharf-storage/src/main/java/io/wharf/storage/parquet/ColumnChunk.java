@@ -1,284 +1,36 @@
 package io.wharf.storage.parquet;
 
-import static java.util.Objects.requireNonNull;
-
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
-import io.wharf.type.PhysicalType;
-import io.wharf.type.Value;
-import io.wharf.vector.ColumnVector;
-import io.wharf.vector.LongColumn;
 import java.util.List;
-import java.util.Objects;
-import org.apache.parquet.format.ColumnIndex;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.Statistics;
-import org.apache.parquet.format.Util;
-import org.jspecify.annotations.Nullable;
 
-/** One column of one row group. Thread-safe. */
-public final class ColumnChunk {
-  private static final int OBJECT_BYTES = 320;
-  private static final int SMALL_CHUNK_BYTES = 32 * 1024;
+/** One top-level column of one row group. Thread-safe. */
+public sealed interface ColumnChunk permits LeafChunk, NestedChunk {
+  int getRowCount();
 
-  /** How many times larger than their encoding page indexes are on the heap. */
-  private static final int INDEX_EXPANSION = 5;
-
-  private final ParquetColumn column;
-  private final int rowCount;
-  private final boolean writtenByWharf;
-  private final CompressionCodec codec;
-  private final int encodingMask;
-  private final long startOffset;
-  private final long compressedBytes;
-  private final long uncompressedBytes;
-  private final long offsetIndexOffset;
-  private final int offsetIndexLength;
-  private final long columnIndexOffset;
-  private final int columnIndexLength;
-  private final ColumnStatistics statistics;
-
-  /** Both are null until they are first needed. Racing threads load equal values. */
-  private volatile @Nullable PageLocations pageLocations;
-
-  private volatile @Nullable PageIndex pageIndex;
-
-  ColumnChunk(
-      ParquetColumn column,
-      org.apache.parquet.format.ColumnChunk chunk,
-      int rowCount,
-      long fileSize,
-      boolean writtenByWharf) {
-    if (chunk.isSetCrypto_metadata() || (chunk.isSetFile_path() && !chunk.file_path.isEmpty())) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "Parquet column \"%s\" is not supported: it is encrypted or stored in another file",
-          column.getName());
-    }
-    ColumnMetaData metadata = chunk.getMeta_data();
-    if (metadata == null || metadata.getType() != column.getFormat().storedType().toThrift()) {
-      throw new MalformedDataException(
-          "a chunk of column \"%s\" does not have the column's type", column.getName());
-    }
-    this.column = column;
-    this.rowCount = rowCount;
-    this.writtenByWharf = writtenByWharf;
-    codec = requireNonNull(metadata.getCodec());
-    encodingMask =
-        writtenByWharf ? computeEncodingMask(requireNonNull(metadata.getEncodings())) : -1;
-    // Some writers store 0 as the offset of a dictionary that does not exist.
-    long dictionaryOffset = metadata.getDictionary_page_offset();
-    long dataOffset = metadata.getData_page_offset();
-    startOffset = dictionaryOffset > 0 ? Math.min(dictionaryOffset, dataOffset) : dataOffset;
-    compressedBytes = metadata.getTotal_compressed_size();
-    if (startOffset <= 0 || compressedBytes <= 0 || compressedBytes > fileSize - startOffset) {
-      throw new MalformedDataException(
-          "a chunk of column \"%s\" has %d bytes at offset %d, outside the file",
-          column.getName(), compressedBytes, startOffset);
-    }
-    uncompressedBytes = metadata.getTotal_uncompressed_size();
-    offsetIndexOffset = chunk.getOffset_index_offset();
-    offsetIndexLength = chunk.getOffset_index_length();
-    columnIndexOffset = chunk.getColumn_index_offset();
-    columnIndexLength = chunk.getColumn_index_length();
-    // The deprecated min and max are ignored, since writers compared them as signed bytes.
-    Statistics stored = Objects.requireNonNullElseGet(metadata.getStatistics(), Statistics::new);
-    statistics =
-        column.createStatistics(
-            stored.getMin_value(),
-            stored.getMax_value(),
-            stored.isSetNull_count() ? stored.getNull_count() : ColumnStatistics.UNKNOWN_COUNT,
-            stored.isSetNan_count() ? stored.getNan_count() : ColumnStatistics.UNKNOWN_COUNT);
-  }
-
-  private static int computeEncodingMask(List<Encoding> encodings) {
-    int mask = 0;
-    for (Encoding encoding : encodings) {
-      mask |= 1 << encoding.getValue();
-    }
-    return mask;
-  }
-
-  public ColumnStatistics getStatistics() {
-    return statistics;
-  }
+  ColumnStatistics getStatistics();
 
   /** Returns about the memory of the chunk's decoded strings, or 0 if it has another type. */
-  public long getStringBytes() {
-    return column.getType().getPhysicalType() == PhysicalType.BYTES
-        ? Math.max(uncompressedBytes, compressedBytes)
-        : 0;
-  }
+  long getStringBytes();
 
-  public long getCompressedBytes() {
-    return compressedBytes;
-  }
+  long getCompressedBytes();
 
   /** Reads the page index at the first call. A chunk that has none is described as one page. */
-  public PageIndex getPageIndex(RangeReader input) {
-    PageIndex index = pageIndex;
-    if (index == null) {
-      try {
-        index = readPageIndex(input);
-      } catch (MalformedDataException e) {
-        throw e.toCorruptionError(describe(input));
-      }
-      pageIndex = index;
-    }
-    return index;
-  }
-
-  private PageIndex readPageIndex(RangeReader input) {
-    if (!hasOffsetIndex() || columnIndexLength <= 0) {
-      return new PageIndex(new int[] {0, rowCount}, List.of(statistics));
-    }
-    ColumnIndex index =
-        readIndexBytes(input, columnIndexOffset, columnIndexLength)
-            .readThrift("a column index", Util::readColumnIndex);
-    return PageIndex.of(column, getPageLocations(input), index);
-  }
+  PageIndex getPageIndex(RangeReader input);
 
   /** Returns whether some of the chunk's bytes would come from a remote store. */
-  public boolean needsNetwork(RangeReader input) {
-    return input.needsNetwork(startOffset, getEndOffset());
-  }
+  boolean needsNetwork(RangeReader input);
 
   /**
    * Returns the bytes that a {@link ColumnReader} fetches for rows [startRow, endRow): the
    * dictionary and the pages. It may read the offset index.
    */
-  public List<ByteRange> locateRows(RangeReader input, int startRow, int endRow) {
-    PageLocations pages;
-    try {
-      pages = hasOffsetIndex() ? getPageLocations(input) : pageLocations;
-    } catch (MalformedDataException e) {
-      throw e.toCorruptionError(describe(input));
-    }
-    if (pages == null || isFetchedWhole()) {
-      return List.of(new ByteRange(startOffset, getEndOffset()));
-    }
-    long dictionaryEnd = pages.offsets()[0];
-    long start = pages.offsets()[pages.findPage(startRow)];
-    long end = pages.offsets()[pages.findPage(endRow - 1) + 1];
-    if (dictionaryEnd == startOffset) {
-      return List.of(new ByteRange(start, end));
-    }
-    return start - dictionaryEnd <= SMALL_CHUNK_BYTES
-        ? List.of(new ByteRange(startOffset, end))
-        : List.of(new ByteRange(startOffset, dictionaryEnd), new ByteRange(start, end));
-  }
+  List<ByteRange> locateRows(RangeReader input, int startRow, int endRow);
 
   /**
    * Returns about the size of {@link #locateRows} for {@code fetchedRowCount} rows, without I/O.
    */
-  public long estimateFetchedBytes(int fetchedRowCount) {
-    if (isFetchedWhole()) {
-      return compressedBytes;
-    }
-    PageLocations pages = pageLocations;
-    long pageBytes = pages == null ? SMALL_CHUNK_BYTES : compressedBytes / pages.getPageCount();
-    return Math.max(pageBytes, (long) ((double) compressedBytes * fetchedRowCount / rowCount));
-  }
+  long estimateFetchedBytes(int fetchedRowCount);
 
-  /**
-   * Returns whether the chunk is small, or its pages can be found only by reading their headers.
-   */
-  boolean isFetchedWhole() {
-    return compressedBytes <= SMALL_CHUNK_BYTES || (!hasOffsetIndex() && pageLocations == null);
-  }
-
-  /**
-   * Finds the pages in the chunk's {@code content}, and keeps them as if it had an offset index.
-   */
-  PageLocations derivePageLocations(ByteInput content) {
-    PageLocations locations = pageLocations;
-    if (locations == null) {
-      locations = PageLocations.scan(content, this);
-      pageLocations = locations;
-    }
-    return locations;
-  }
-
-  boolean hasOffsetIndex() {
-    return offsetIndexLength > 0;
-  }
-
-  PageLocations getPageLocations(RangeReader input) {
-    PageLocations locations = pageLocations;
-    if (locations == null) {
-      ByteInput bytes = readIndexBytes(input, offsetIndexOffset, offsetIndexLength);
-      locations =
-          PageLocations.of(bytes.readThrift("an offset index", Util::readOffsetIndex), this);
-      pageLocations = locations;
-    }
-    return locations;
-  }
-
-  private ByteInput readIndexBytes(RangeReader input, long offset, int length) {
-    int checksumLength = writtenByWharf ? Integer.BYTES : 0;
-    byte[] data = ByteArrays.readRange(input, offset, length + checksumLength, new byte[0]);
-    if (writtenByWharf) {
-      Checksums.verify("a page index", data, 0, length, ByteArrays.getInt(data, length));
-    }
-    return new ByteInput(data, 0, length);
-  }
-
-  /** Adds the chunk's bounds to integers. Those of other writers are not trusted that far. */
-  ColumnVector attachBounds(ColumnVector rows) {
-    return writtenByWharf
-            && rows instanceof LongColumn longs
-            && statistics.minimum() instanceof Value.LongValue(long minimum)
-            && statistics.maximum() instanceof Value.LongValue(long maximum)
-        ? new LongColumn(longs.values(), longs.nulls(), minimum, maximum)
-        : rows;
-  }
-
-  String describe(RangeReader input) {
-    return "column \"%s\" of Parquet file \"%s\"".formatted(column.getName(), input.getName());
-  }
-
-  long getRetainedBytes() {
-    return OBJECT_BYTES + INDEX_EXPANSION * ((long) offsetIndexLength + columnIndexLength);
-  }
-
-  ColumnFormat getFormat() {
-    return column.getFormat();
-  }
-
-  boolean isNullable() {
-    return column.isNullable();
-  }
-
-  boolean isWrittenByWharf() {
-    return writtenByWharf;
-  }
-
-  boolean allowsEncoding(Encoding encoding) {
-    return (encodingMask & (1 << encoding.getValue())) != 0;
-  }
-
-  CompressionCodec getCodec() {
-    return codec;
-  }
-
-  int getRowCount() {
-    return rowCount;
-  }
-
-  long getStartOffset() {
-    return startOffset;
-  }
-
-  long getEndOffset() {
-    return startOffset + compressedBytes;
-  }
-
-  /** Returns the largest uncompressed size that a page may declare. */
-  long getMaxPageBytes() {
-    return Math.min(ByteArrays.MAX_BYTES, Math.max(uncompressedBytes, compressedBytes));
-  }
+  long getRetainedBytes();
 }

@@ -60,6 +60,8 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
       case DOUBLE -> new ColumnFormat(StoredType.DOUBLE, 8, Conversion.FROM_FLOAT_64, type);
       case VARCHAR, TEXT, BYTEA ->
           new ColumnFormat(StoredType.BYTE_ARRAY, 0, Conversion.NONE, type);
+      // Iceberg has no JSON type.
+      case JSON, JSONB -> of(Type.TEXT);
       case INTERVAL, UUID -> ofBigEndian(INT128_BYTES, type);
       case DECIMAL -> {
         if (type.precision() <= MAX_INT32_DECIMAL_PRECISION) {
@@ -73,8 +75,11 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
     };
   }
 
-  /** Like {@link #of}, but an interval has Parquet's INTERVAL type, which other engines read. */
+  /** Like {@link #of}, but with Parquet's JSON and INTERVAL types, which other engines read. */
   static ColumnFormat ofExport(Type type) {
+    if (type.isJson()) {
+      return new ColumnFormat(StoredType.BYTE_ARRAY, 0, Conversion.NONE, type);
+    }
     return type.kind() == TypeKind.INTERVAL
         ? new ColumnFormat(
             StoredType.FIXED_LEN_BYTE_ARRAY,
@@ -89,14 +94,17 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
         StoredType.FIXED_LEN_BYTE_ARRAY, byteWidth, Conversion.FROM_BIG_ENDIAN, type);
   }
 
+  /** Returns an element without a type. */
+  static SchemaElement createElement(Field field) {
+    return new SchemaElement(field.name())
+        .setField_id(field.id())
+        .setRepetition_type(
+            field.nullable() ? FieldRepetitionType.OPTIONAL : FieldRepetitionType.REQUIRED);
+  }
+
   /** Describes {@code field}, with both the logical type and its legacy equivalent. */
   SchemaElement toSchemaElement(Field field) {
-    SchemaElement element =
-        new SchemaElement(field.name())
-            .setField_id(field.id())
-            .setType(storedType.toThrift())
-            .setRepetition_type(
-                field.nullable() ? FieldRepetitionType.OPTIONAL : FieldRepetitionType.REQUIRED);
+    SchemaElement element = createElement(field).setType(storedType.toThrift());
     if (storedType == StoredType.FIXED_LEN_BYTE_ARRAY) {
       element.setType_length(byteWidth);
     }
@@ -114,6 +122,8 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
               .setScale(type.scale());
       case VARCHAR, TEXT ->
           element.setLogicalType(LogicalTypes.UTF8).setConverted_type(ConvertedType.UTF8);
+      case JSON, JSONB ->
+          element.setLogicalType(LogicalTypes.JSON).setConverted_type(ConvertedType.JSON);
       case DATE -> element.setLogicalType(LogicalTypes.DATE).setConverted_type(ConvertedType.DATE);
       case TIME ->
           element

@@ -2,9 +2,9 @@ package io.wharf.storage.parquet;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.FlatBytesColumn;
@@ -29,18 +29,45 @@ public final class ColumnReader {
   private int loadedPage = NO_PAGE;
   private boolean hasLargeBuffers;
 
-  /** Both are null before the first call of {@link #open}. */
+  /** Null before the first call of {@link #open}. */
   private @Nullable RangeReader input;
 
-  private @Nullable ColumnChunk chunk;
+  /** Null unless a flat chunk is open. */
+  private @Nullable LeafChunk chunk;
+
+  /** Null until a nested chunk is opened. */
+  private @Nullable NestedReader nestedReader;
 
   /** Null until the chunk's first read. */
   private @Nullable PageLocations locations;
 
   /** Starts to read {@code chunk}. It performs no I/O. */
   public void open(RangeReader input, ColumnChunk chunk) {
+    open(input, chunk, null);
+  }
+
+  /**
+   * Starts to read a nested chunk as {@code type}, whose fields match those of the file by name.
+   */
+  public void openAs(RangeReader input, ColumnChunk chunk, Type type) {
+    open(input, chunk, ParquetColumn.createUnnumberedField(type));
+  }
+
+  /**
+   * Starts to read {@code chunk}.
+   *
+   * @param field gives nested values their field names and scalar types; null for those of the file
+   */
+  public void open(RangeReader input, ColumnChunk chunk, @Nullable Field field) {
     this.input = input;
-    this.chunk = chunk;
+    switch (chunk) {
+      case LeafChunk flat -> this.chunk = flat;
+      case NestedChunk nested -> {
+        this.chunk = null;
+        nestedReader = Objects.requireNonNullElseGet(nestedReader, NestedReader::new);
+        nestedReader.open(input, nested, field);
+      }
+    }
     hasLargeBuffers |=
         chunk.getStringBytes() / chunk.getRowCount() > Batch.MAX_STRING_BYTES / Batch.MAX_ROWS;
     locations = null;
@@ -51,7 +78,10 @@ public final class ColumnReader {
    * the rows are those of one page.
    */
   public ColumnVector readRange(int startRow, int rowCount) {
-    ColumnChunk current = requireNonNull(chunk);
+    LeafChunk current = chunk;
+    if (current == null) {
+      return requireNonNull(nestedReader).readRows(index -> startRow + index, rowCount);
+    }
     Objects.checkFromIndexSize(startRow, rowCount, current.getRowCount());
     try {
       return current.attachBounds(decodeRange(current, startRow, rowCount));
@@ -65,7 +95,10 @@ public final class ColumnReader {
    * count. It decompresses only the pages that contain them.
    */
   public ColumnVector readSelected(int[] rows, int offset, int count) {
-    ColumnChunk current = requireNonNull(chunk);
+    LeafChunk current = chunk;
+    if (current == null) {
+      return requireNonNull(nestedReader).readRows(index -> rows[offset + index], count);
+    }
     Objects.checkFromToIndex(rows[offset], rows[offset + count - 1] + 1, current.getRowCount());
     try {
       return current.attachBounds(decodeSelected(current, rows, offset, offset + count));
@@ -81,7 +114,7 @@ public final class ColumnReader {
 
   /** Returns the first row after the page that contains {@code row}. */
   int findPageEnd(int row) {
-    ColumnChunk current = requireNonNull(chunk);
+    LeafChunk current = requireNonNull(chunk);
     try {
       PageLocations pages = locatePages(current);
       return pages.firstRows()[pages.findPage(row) + 1];
@@ -90,7 +123,7 @@ public final class ColumnReader {
     }
   }
 
-  private ColumnVector decodeRange(ColumnChunk current, int startRow, int rowCount) {
+  private ColumnVector decodeRange(LeafChunk current, int startRow, int rowCount) {
     PageLocations pages = locatePages(current);
     int endRow = startRow + rowCount;
     int firstPage = pages.findPage(startRow);
@@ -121,7 +154,7 @@ public final class ColumnReader {
     return assembler.getResult();
   }
 
-  private ColumnVector decodeSelected(ColumnChunk current, int[] rows, int start, int end) {
+  private ColumnVector decodeSelected(LeafChunk current, int[] rows, int start, int end) {
     PageLocations pages = locatePages(current);
     assembler.reset(current.getFormat().type(), end - start);
     int lastAdjacentPage = NO_PAGE;
@@ -175,7 +208,7 @@ public final class ColumnReader {
     return low;
   }
 
-  private PageLocations locatePages(ColumnChunk current) {
+  private PageLocations locatePages(LeafChunk current) {
     PageLocations pages = locations;
     if (pages == null) {
       RangeReader file = requireNonNull(input);
@@ -191,7 +224,7 @@ public final class ColumnReader {
     return pages;
   }
 
-  private void loadPage(ColumnChunk current, PageLocations pages, int index, int lastPage) {
+  private void loadPage(LeafChunk current, PageLocations pages, int index, int lastPage) {
     if (index != loadedPage) {
       ByteInput bytes = fetcher.fetchPage(requireNonNull(input), pages, index, lastPage);
       page.load(current, bytes, pages.getRowCount(index));
@@ -199,21 +232,9 @@ public final class ColumnReader {
     }
   }
 
-  private RuntimeException describeFailure(ColumnChunk current, RuntimeException failure) {
+  private RuntimeException describeFailure(LeafChunk current, RuntimeException failure) {
     // The buffers may hold a partly decoded page.
     locations = null;
-    String location = current.describe(requireNonNull(input));
-    return switch (failure) {
-      case MalformedDataException malformed -> malformed.toCorruptionError(location);
-      case ArithmeticException _ ->
-          new WharfException(
-              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-              "%s has a value that is out of range for type %s: %s"
-                  .formatted(location, current.getFormat().type(), failure.getMessage()),
-              failure);
-      case WharfException error ->
-          new WharfException(error.getSqlState(), location + ": " + error.getMessage(), error);
-      default -> failure;
-    };
+    return current.getColumn().describeFailure(requireNonNull(input), failure);
   }
 }

@@ -9,6 +9,7 @@ import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.parquet.PageEncoder.EncodedPage;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Value;
+import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
 import java.nio.ByteBuffer;
@@ -26,15 +27,18 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.SizeStatistics;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one column of a file as pages, and its pages as chunks. */
-final class ColumnWriter {
+/** Encodes a flat column, or one leaf of a nested column, as pages, and its pages as chunks. */
+final class ColumnWriter implements FieldWriter {
   /** After a page that does not compress, this many are stored without an attempt. */
   private static final int COMPRESSION_RETRY_PAGES = 7;
 
   private final Field field;
+  private final List<String> path;
+  private final Levels maxLevels;
   private final ColumnFormat format;
   private final PageEncoder encoder;
   private final PageValues values;
@@ -44,8 +48,15 @@ final class ColumnWriter {
 
   private int[] nonNullRows = {};
 
-  /** The definition levels of the next page, which are kept from its first NULL on. */
+  /** The definition levels of the next page, which a flat column keeps from its first NULL on. */
   private long[] levels = {};
+
+  private long[] repetitionLevels = {};
+
+  /** The number of values, NULLs and empty lists in the next page. */
+  private int entryCount;
+
+  private long unencodedStringBytes;
 
   private int rowCount;
   private int nullCount;
@@ -53,13 +64,18 @@ final class ColumnWriter {
   private long pageBytes;
 
   private record BufferedPage(
-      EncodedPage encoded, int rowCount, Encoding encoding, ColumnStatistics statistics) {}
+      EncodedPage encoded,
+      int rowCount,
+      int entryCount,
+      Encoding encoding,
+      ColumnStatistics statistics) {}
 
   /**
    * A chunk that is in the file, with the indexes that are still to be written.
    *
    * @param offsetIndex null if the chunk has one page
-   * @param columnIndex null if the chunk has one page, or a page has values but no bounds
+   * @param columnIndex null if the chunk is nested or has one page, or a page has values but no
+   *     bounds
    */
   record WrittenChunk(
       org.apache.parquet.format.ColumnChunk description,
@@ -79,7 +95,10 @@ final class ColumnWriter {
     }
   }
 
-  ColumnWriter(Field field, ColumnFormat format, PageEncoder encoder) {
+  ColumnWriter(
+      Field field, List<String> path, Levels maxLevels, ColumnFormat format, PageEncoder encoder) {
+    this.path = path;
+    this.maxLevels = maxLevels;
     this.field = field;
     this.format = format;
     this.encoder = encoder;
@@ -91,11 +110,43 @@ final class ColumnWriter {
         };
   }
 
-  SchemaElement toSchemaElement() {
-    return format.toSchemaElement(field);
+  @Override
+  public List<SchemaElement> listSchemaElements() {
+    return List.of(format.toSchemaElement(field));
   }
 
-  void append(ColumnVector column, int start, int count) {
+  @Override
+  public List<ColumnWriter> listLeaves() {
+    return List.of(this);
+  }
+
+  /**
+   * Appends an entry of a nested column. If it is a value, {@link #appendValues} must follow within
+   * the page.
+   */
+  void appendLevels(int repetitionLevel, int definitionLevel) {
+    if (entryCount == PageLocations.MAX_PAGE_ROWS) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a value of column \"%s\" has too many elements: a page holds %d",
+          path.getFirst(),
+          entryCount);
+    }
+    levels = ByteArrays.grow(levels, entryCount + 1);
+    repetitionLevels = ByteArrays.grow(repetitionLevels, entryCount + 1);
+    levels[entryCount] = definitionLevel;
+    repetitionLevels[entryCount++] = repetitionLevel;
+    rowCount += repetitionLevel == 0 ? 1 : 0;
+    nullCount += definitionLevel < maxLevels.definition() ? 1 : 0;
+  }
+
+  void appendValues(ColumnBuilder nonNullValues) {
+    values.append(nonNullValues.getView(), 0, nonNullValues.getRowCount());
+    unencodedStringBytes += nonNullValues.getStringBytes();
+  }
+
+  @Override
+  public void append(ColumnVector column, int start, int count) {
     boolean[] nulls = column.nulls();
     int valueCount = count;
     if (nulls == null) {
@@ -104,10 +155,7 @@ final class ColumnWriter {
       valueCount = appendNonNull(column, nulls, start, count);
     }
     if (valueCount < count && !field.nullable()) {
-      throw WharfException.format(
-          SqlState.NOT_NULL_VIOLATION,
-          "null value in column \"%s\" violates not-null constraint",
-          field.name());
+      throw FieldWriter.createNullError(field);
     }
     if (valueCount < count || nullCount > 0) {
       levels = ByteArrays.grow(levels, rowCount + count);
@@ -117,6 +165,7 @@ final class ColumnWriter {
       }
     }
     rowCount += count;
+    entryCount += count;
     nullCount += count - valueCount;
   }
 
@@ -132,20 +181,28 @@ final class ColumnWriter {
     return valueCount;
   }
 
-  void finishPage() {
+  @Override
+  public void finishPage() {
     ByteOutput output = encoder.startPage();
-    if (nullCount > 0) {
-      HybridEncoding.encode(levels, rowCount, 1, output);
-    } else if (field.nullable()) {
-      HybridEncoding.writeRepeatedRun(1, rowCount, 1, output);
+    if (maxLevels.repetition() > 0) {
+      HybridEncoding.encode(
+          repetitionLevels, entryCount, BitPacking.computeWidth(maxLevels.repetition()), output);
     }
-    int levelBytes = output.getSize();
+    int repetitionBytes = output.getSize();
+    int levelWidth = BitPacking.computeWidth(maxLevels.definition());
+    if (nullCount > 0) {
+      HybridEncoding.encode(levels, entryCount, levelWidth, output);
+    } else if (maxLevels.definition() > 0) {
+      HybridEncoding.writeRepeatedRun(maxLevels.definition(), entryCount, levelWidth, output);
+    }
+    int levelBytes = output.getSize() - repetitionBytes;
     PageValues.Summary summary =
-        nullCount == rowCount ? PageValues.Summary.EMPTY : values.encode(encoder, output);
+        nullCount == entryCount ? PageValues.Summary.EMPTY : values.encode(encoder, output);
     boolean tryCompression = pagesUntilCompression == 0;
     EncodedPage page =
         encoder.finishDataPage(
-            new DataPageHeaderV2(rowCount, nullCount, rowCount, summary.encoding(), levelBytes, 0),
+            new DataPageHeaderV2(
+                entryCount, nullCount, rowCount, summary.encoding(), levelBytes, repetitionBytes),
             tryCompression);
     if (!page.compressed()) {
       pagesUntilCompression = tryCompression ? COMPRESSION_RETRY_PAGES : pagesUntilCompression - 1;
@@ -153,9 +210,10 @@ final class ColumnWriter {
     ColumnStatistics statistics =
         new ColumnStatistics(
             field.id(), summary.minimum(), summary.maximum(), nullCount, summary.nanCount(), null);
-    pages.add(new BufferedPage(page, rowCount, summary.encoding(), statistics));
+    pages.add(new BufferedPage(page, rowCount, entryCount, summary.encoding(), statistics));
     pageBytes += page.bytes().length;
     rowCount = 0;
+    entryCount = 0;
     nullCount = 0;
   }
 
@@ -196,18 +254,23 @@ final class ColumnWriter {
     metadata
         .setType(format.storedType().toThrift())
         .setEncodings(List.copyOf(encodings))
-        .setPath_in_schema(List.of(field.name()))
+        .setPath_in_schema(path)
         .setCodec(compressed ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED)
-        .setNum_values(firstRow)
+        .setNum_values(pages.stream().mapToLong(BufferedPage::entryCount).sum())
         .setTotal_uncompressed_size(uncompressedBytes)
         .setTotal_compressed_size(file.getSize() - startOffset)
         .setStatistics(encodeStatistics(chunkStatistics.getLast()));
+    if (unencodedStringBytes > 0) {
+      metadata.setSize_statistics(
+          new SizeStatistics().setUnencoded_byte_array_data_bytes(unencodedStringBytes));
+      unencodedStringBytes = 0;
+    }
     boolean indexed = pages.size() > 1;
     WrittenChunk chunk =
         new WrittenChunk(
             new org.apache.parquet.format.ColumnChunk(0).setMeta_data(metadata),
             indexed ? new OffsetIndex(locations) : null,
-            indexed ? createColumnIndex() : null);
+            indexed && !maxLevels.isNested() ? createColumnIndex() : null);
     pages.clear();
     pageBytes = 0;
     return chunk;
@@ -256,12 +319,13 @@ final class ColumnWriter {
     return field.type().getPhysicalType() == PhysicalType.DOUBLE;
   }
 
-  void addChunkStatistics(ColumnWriter other) {
-    chunkStatistics.addAll(other.chunkStatistics);
+  @Override
+  public void addStatistics(ColumnStatistics statistics) {
+    chunkStatistics.add(statistics);
   }
 
-  /** Returns the statistics of all finished chunks. */
-  ColumnStatistics getStatistics() {
+  @Override
+  public ColumnStatistics getStatistics() {
     return chunkStatistics.isEmpty()
         ? new ColumnStatistics(field.id(), Value.NULL, Value.NULL, 0, 0, null)
         : Bounds.unite(field.type(), chunkStatistics);
@@ -271,11 +335,15 @@ final class ColumnWriter {
     return pageBytes;
   }
 
-  long getBufferedBytes() {
+  @Override
+  public long getBufferedBytes() {
     return values.getBufferedBytes();
   }
 
   long getRetainedBytes() {
-    return pageBytes + values.getRetainedBytes() + 8L * levels.length;
+    return pageBytes
+        + values.getRetainedBytes()
+        + 8L * levels.length
+        + 8L * repetitionLevels.length;
   }
 }

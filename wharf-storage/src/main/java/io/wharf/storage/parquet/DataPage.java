@@ -61,7 +61,7 @@ final class DataPage {
         : -1;
   }
 
-  void load(ColumnChunk chunk, ByteInput input, int expectedRowCount) {
+  void load(LeafChunk chunk, ByteInput input, int expectedRowCount) {
     PageHeader header = input.readThrift("a page header", Util::readPageHeader);
     if (getRowCount(header) != expectedRowCount) {
       throw new MalformedDataException(
@@ -90,7 +90,18 @@ final class DataPage {
     }
   }
 
-  private void loadVersion1(ColumnChunk chunk, DataPageHeader header, ByteInput body, int length) {
+  /**
+   * Loads the {@code count} non-null values of a page of a nested column, as if they were its rows.
+   */
+  void loadValues(Encoding valueEncoding, ByteInput values, int count) {
+    rows = null;
+    rowCount = count;
+    valueCount = count;
+    encoding = valueEncoding;
+    encodedValues = values;
+  }
+
+  private void loadVersion1(LeafChunk chunk, DataPageHeader header, ByteInput body, int length) {
     encoding = requireNonNull(header.getEncoding());
     encodedValues = content.decompress(chunk, chunk.getCodec(), body, length);
     if (!chunk.isNullable()) {
@@ -109,8 +120,7 @@ final class DataPage {
     }
   }
 
-  private void loadVersion2(
-      ColumnChunk chunk, DataPageHeaderV2 header, ByteInput body, int length) {
+  private void loadVersion2(LeafChunk chunk, DataPageHeaderV2 header, ByteInput body, int length) {
     encoding = requireNonNull(header.getEncoding());
     int bodyStart = body.getPosition();
     ByteInput repetitionLevels = body.readSlice(header.getRepetition_levels_byte_length());
@@ -155,7 +165,7 @@ final class DataPage {
   }
 
   /** Returns all rows of the page. */
-  ColumnVector getRows(ColumnChunk chunk) {
+  ColumnVector getRows(LeafChunk chunk) {
     ColumnVector decoded = rows;
     if (decoded == null) {
       decoded = decodeValues(chunk);
@@ -168,7 +178,7 @@ final class DataPage {
   }
 
   /** Returns the rows at {@code indexes[0, count)}, which ascend from the start of the page. */
-  ColumnVector selectRows(ColumnChunk chunk, int[] indexes, int count) {
+  ColumnVector selectRows(LeafChunk chunk, int[] indexes, int count) {
     if (rows == null && valueCount == rowCount) {
       if (isDictionaryEncoded() && count <= rowCount / SPARSE_RATIO) {
         return extractCodes(indexes, count);
@@ -185,7 +195,7 @@ final class DataPage {
   }
 
   /** Another writer's page can hold a whole row group, whose values would all be validated. */
-  private ColumnVector extractPlainValues(ColumnChunk chunk, int[] indexes, int count) {
+  private ColumnVector extractPlainValues(LeafChunk chunk, int[] indexes, int count) {
     hasExtractedValues = true;
     extractedValues.truncate(0);
     ByteInput input = encodedValues.duplicate();
@@ -222,7 +232,7 @@ final class DataPage {
   }
 
   /** Returns the non-null values, or one placeholder if there are none. */
-  private ColumnVector decodeValues(ColumnChunk chunk) {
+  private ColumnVector decodeValues(LeafChunk chunk) {
     if (valueCount == 0) {
       return dictionary.getEntryCount() > 0
           ? dictionary.lookUp(new int[1], 1)

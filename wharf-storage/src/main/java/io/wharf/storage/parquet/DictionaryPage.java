@@ -28,7 +28,7 @@ final class DictionaryPage {
   }
 
   /** Decodes the page at the start of {@code input}, and retains none of its bytes. */
-  void load(ColumnChunk chunk, ByteInput input) {
+  void load(LeafChunk chunk, ByteInput input) {
     PageHeader header = input.readThrift("a page header", Util::readPageHeader);
     DictionaryPageHeader dictionaryHeader = header.getDictionary_page_header();
     if (dictionaryHeader == null || dictionaryHeader.getNum_values() < 0) {

@@ -22,7 +22,7 @@ final class PageContent {
   }
 
   /** Returns the {@code length} bytes that the rest of {@code input} stands for. */
-  ByteInput decompress(ColumnChunk chunk, CompressionCodec codec, ByteInput input, int length) {
+  ByteInput decompress(LeafChunk chunk, CompressionCodec codec, ByteInput input, int length) {
     boolean stored = codec == CompressionCodec.UNCOMPRESSED || input.available() == 0;
     if (length < 0 || length > chunk.getMaxPageBytes() || (stored && length != input.available())) {
       throw new MalformedDataException(
@@ -37,10 +37,13 @@ final class PageContent {
   }
 
   /** Returns {@code count} non-null values of the column's SQL type. */
-  ColumnVector decodeValues(ColumnChunk chunk, Encoding encoding, ByteInput input, int count) {
+  ColumnVector decodeValues(LeafChunk chunk, Encoding encoding, ByteInput input, int count) {
     ColumnFormat format = chunk.getFormat();
-    ColumnVector values =
-        converter.convert(format, decoder.decode(format, encoding, input, count), count);
+    ColumnVector stored = decoder.decode(format, encoding, input, count);
+    if (chunk.getLevels().isNested()) {
+      ValueConverter.requireMicroseconds(format, stored, count);
+    }
+    ColumnVector values = converter.convert(format, stored, count);
     if (chunk.isWrittenByWharf()) {
       requireConsumed(input);
     } else {

@@ -44,7 +44,9 @@ final class PageEncoder {
   }
 
   EncodedPage finishDataPage(DataPageHeaderV2 description, boolean tryCompression) {
-    int levelBytes = description.getDefinition_levels_byte_length();
+    int levelBytes =
+        description.getRepetition_levels_byte_length()
+            + description.getDefinition_levels_byte_length();
     int valueBytes = body.getSize() - levelBytes;
     boolean compressed = tryCompression && valueBytes >= MIN_COMPRESSED_BYTES;
     if (compressed) {

@@ -18,7 +18,7 @@ final class PageFetcher {
   private long windowEnd;
 
   /** Forgets the window of the previous chunk, and returns the locations of {@code chunk}. */
-  PageLocations start(RangeReader input, ColumnChunk chunk) {
+  PageLocations start(RangeReader input, LeafChunk chunk) {
     windowStart = 0;
     windowEnd = 0;
     if (!chunk.isFetchedWhole()) {

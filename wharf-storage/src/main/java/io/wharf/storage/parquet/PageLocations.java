@@ -11,13 +11,14 @@ import org.apache.parquet.format.Util;
 
 /**
  * Where a chunk's data pages are. Page i has rows [firstRows[i], firstRows[i + 1]), at least one,
- * and lies within bytes [offsets[i], offsets[i + 1]) of the file.
+ * and lies within bytes [offsets[i], offsets[i + 1]) of the file. Where a list continues in the
+ * next page, both count as one page.
  */
 record PageLocations(int[] firstRows, long[] offsets) {
   /** Bounds the memory for decoding, since a few bytes can declare any number of rows. */
-  private static final int MAX_PAGE_ROWS = 1 << 26;
+  static final int MAX_PAGE_ROWS = 1 << 26;
 
-  static PageLocations of(OffsetIndex index, ColumnChunk chunk) {
+  static PageLocations of(OffsetIndex index, LeafChunk chunk) {
     List<PageLocation> pages = requireNonNull(index.getPage_locations());
     int[] firstRows = new int[pages.size() + 1];
     long[] offsets = new long[pages.size() + 1];
@@ -29,21 +30,30 @@ record PageLocations(int[] firstRows, long[] offsets) {
   }
 
   /** Finds the pages of a chunk that has no offset index. {@code input} holds all its bytes. */
-  static PageLocations scan(ByteInput input, ColumnChunk chunk) {
+  static PageLocations scan(ByteInput input, LeafChunk chunk) {
     int[] firstRows = new int[2];
     long[] offsets = new long[2];
     int pageCount = 0;
     long rowCount = 0;
-    while (rowCount < chunk.getRowCount()) {
-      long offset = chunk.getEndOffset() - input.available();
-      PageHeader header = input.readThrift("a page header", Util::readPageHeader);
-      input.consume(header.getCompressed_page_size());
-      if (DataPage.getRowCount(header) > 0) {
-        firstRows = ByteArrays.grow(firstRows, pageCount + 1);
-        offsets = ByteArrays.grow(offsets, pageCount + 1);
-        firstRows[pageCount] = (int) rowCount;
-        offsets[pageCount++] = offset;
-        rowCount += DataPage.getRowCount(header);
+    boolean isRepeated = chunk.getLevels().repetition() > 0;
+    LevelPage page = new LevelPage();
+    for (long entryCount = 0;
+        entryCount < (isRepeated ? chunk.getEntryCount() : chunk.getRowCount()); ) {
+      firstRows = ByteArrays.grow(firstRows, pageCount + 1);
+      offsets = ByteArrays.grow(offsets, pageCount + 1);
+      firstRows[pageCount] = (int) rowCount;
+      offsets[pageCount] = chunk.getEndOffset() - input.available();
+      if (isRepeated) {
+        page.load(chunk, input);
+        pageCount += page.getEntryCount() > 0 && page.getRepetitionLevel(0) == 0 ? 1 : 0;
+        rowCount += page.countRowStarts();
+        entryCount += page.getEntryCount();
+      } else {
+        PageHeader header = input.readThrift("a page header", Util::readPageHeader);
+        input.consume(header.getCompressed_page_size());
+        pageCount += DataPage.getRowCount(header) > 0 ? 1 : 0;
+        rowCount += Math.max(DataPage.getRowCount(header), 0);
+        entryCount = rowCount;
       }
     }
     if (rowCount != chunk.getRowCount()) {
@@ -54,7 +64,7 @@ record PageLocations(int[] firstRows, long[] offsets) {
         Arrays.copyOf(firstRows, pageCount + 1), Arrays.copyOf(offsets, pageCount + 1), chunk);
   }
 
-  private static PageLocations finish(int[] firstRows, long[] offsets, ColumnChunk chunk) {
+  private static PageLocations finish(int[] firstRows, long[] offsets, LeafChunk chunk) {
     int pageCount = firstRows.length - 1;
     firstRows[pageCount] = chunk.getRowCount();
     offsets[pageCount] = chunk.getEndOffset();

@@ -4,20 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.RangeReader;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.vector.Ordering;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
-import org.apache.parquet.format.FieldRepetitionType;
+import java.util.stream.Stream;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
-/** A top-level column of a Parquet file. */
+/** A top-level column of a Parquet file, or an element, key, value or field within one. */
 public final class ParquetColumn {
   /** The field id of a column that has none. */
   public static final int NO_FIELD_ID = -1;
@@ -25,31 +28,37 @@ public final class ParquetColumn {
   private final String name;
   private final int fieldId;
   private final int index;
-  private final boolean nullable;
+  private final Levels levels;
   private final boolean hasNullType;
   private final boolean hasOrderedBounds;
 
-  /** Null if the column cannot be read. */
+  /** Null if the column is nested or cannot be read. */
   private final @Nullable ColumnFormat format;
 
-  /** {@code boundsTest} tells whether the file's bounds of a column of that format are usable. */
+  /** Null if the column cannot be read. */
+  private final @Nullable Type type;
+
+  private final List<ParquetColumn> children;
+
+  /** {@code index} is that of the top-level column. */
   ParquetColumn(
       SchemaElement element,
       int index,
-      Predicate<ColumnFormat> boundsTest,
-      boolean writtenByWharf) {
+      Levels levels,
+      @Nullable ColumnFormat format,
+      boolean hasOrderedBounds,
+      @Nullable Type type,
+      List<ParquetColumn> children) {
     this.name = requireNonNull(element.getName());
     this.fieldId = element.isSetField_id() ? element.getField_id() : NO_FIELD_ID;
     this.index = index;
-    this.nullable = element.getRepetition_type() != FieldRepetitionType.REQUIRED;
+    this.levels = levels;
     LogicalType logical = element.getLogicalType();
-    this.hasNullType = logical != null && logical.isSetUNKNOWN();
-    boolean primitive =
-        element.isSetType()
-            && element.getNum_children() == 0
-            && element.getRepetition_type() != FieldRepetitionType.REPEATED;
-    this.format = primitive ? ColumnFormat.find(element, writtenByWharf) : null;
-    this.hasOrderedBounds = format != null && boundsTest.test(format);
+    this.hasNullType = format != null && logical != null && logical.isSetUNKNOWN();
+    this.format = format;
+    this.hasOrderedBounds = hasOrderedBounds;
+    this.type = type;
+    this.children = children;
   }
 
   public String getName() {
@@ -66,15 +75,19 @@ public final class ParquetColumn {
   }
 
   public boolean isSupported() {
-    return format != null;
+    return type != null;
   }
 
   /**
    * Returns the type of the decoded values, or fails with 0A000 for an unsupported column. Every
-   * string column has the type {@code text}.
+   * string column has the type {@code text}. A list of scalars is an array, and other nested
+   * columns are jsonb.
    */
   public Type getType() {
-    return getFormat().type();
+    if (type == null) {
+      throw createUnsupportedError();
+    }
+    return type;
   }
 
   /**
@@ -82,6 +95,9 @@ public final class ParquetColumn {
    */
   public boolean isReadableAs(Type target) {
     Type stored = getType();
+    if (stored.isNested()) {
+      return isReadableAs(createUnnumberedField(target), true);
+    }
     return switch (target.kind()) {
       case SMALLINT, INTEGER, BIGINT ->
           stored.isInteger() && stored.kind().compareTo(target.kind()) <= 0;
@@ -98,6 +114,73 @@ public final class ParquetColumn {
       case TIME, TIMESTAMP -> stored.kind() == target.kind();
       default -> stored.equals(target);
     };
+  }
+
+  /**
+   * Returns whether scans can read the column in place as {@code field}. Fields of a row that the
+   * file lacks are NULL.
+   *
+   * @param requiresNames false if struct fields that have ids may have been renamed or dropped
+   */
+  public boolean isReadableAs(Field field, boolean requiresNames) {
+    Type target = field.type();
+    if (!getType().isNested()) {
+      return !target.isNested()
+          && ((hasNullType && levels.isNested())
+              || (!target.isRounded() && (isReadableAs(target) || needsWidening(target))));
+    }
+    if (getType().isList() ? !target.isList() : getType().variant() != target.variant()) {
+      return false;
+    }
+    List<Field> fields = field.getChildren();
+    for (int i = 0; i < children.size(); i++) {
+      ParquetColumn child = children.get(i);
+      Field match = findChildField(i, fields);
+      boolean isRenamedOrDropped =
+          getType().variant() == Type.Variant.ROW
+              && (match == null || !match.name().equals(child.name));
+      if ((isRenamedOrDropped && (requiresNames || child.fieldId == NO_FIELD_ID))
+          || (match != null
+              && (!child.isReadableAs(match, requiresNames)
+                  || (child.matchesById(match) && child.fieldId != match.id())))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the one of {@code fields} that the child at {@code childIndex} holds, or null if there
+   * is none.
+   */
+  @Nullable Field findChildField(int childIndex, List<Field> fields) {
+    if (getType().variant() != Type.Variant.ROW) {
+      return fields.get(childIndex);
+    }
+    ParquetColumn child = children.get(childIndex);
+    return fields.stream()
+        .filter(
+            field ->
+                child.matchesById(field)
+                    ? child.fieldId == field.id()
+                    : child.name.equals(field.name()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean matchesById(Field field) {
+    return fieldId != NO_FIELD_ID && field.id() != NO_FIELD_ID;
+  }
+
+  /** Returns a field whose parts match those of a file by name. */
+  static Field createUnnumberedField(Type type) {
+    return new Field(
+        NO_FIELD_ID,
+        "",
+        type,
+        true,
+        null,
+        Collections.nCopies(type.countDescendants(), NO_FIELD_ID));
   }
 
   /** Returns whether the column is a decimal that {@code target} holds once it has 128 bits. */
@@ -131,7 +214,7 @@ public final class ParquetColumn {
   }
 
   public boolean isNullable() {
-    return nullable;
+    return levels.definition() > 0;
   }
 
   @Override
@@ -140,7 +223,9 @@ public final class ParquetColumn {
         && name.equals(column.name)
         && fieldId == column.fieldId
         && index == column.index
-        && nullable == column.nullable
+        && levels.equals(column.levels)
+        && Objects.equals(type, column.type)
+        && children.equals(column.children)
         && hasNullType == column.hasNullType
         && hasOrderedBounds == column.hasOrderedBounds
         && Objects.equals(format, column.format);
@@ -155,6 +240,42 @@ public final class ParquetColumn {
     return index;
   }
 
+  String describe(RangeReader input) {
+    return "column \"%s\" of Parquet file \"%s\"".formatted(name, input.getName());
+  }
+
+  /** Converts a failure to decode the column into an error that names it. */
+  RuntimeException describeFailure(RangeReader input, RuntimeException failure) {
+    String location = describe(input);
+    return switch (failure) {
+      case MalformedDataException malformed -> malformed.toCorruptionError(location);
+      case ArithmeticException _ ->
+          new WharfException(
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+              "%s has a value that is out of range for type %s: %s"
+                  .formatted(location, getType(), failure.getMessage()),
+              failure);
+      case WharfException error ->
+          new WharfException(error.getSqlState(), location + ": " + error.getMessage(), error);
+      default -> failure;
+    };
+  }
+
+  Levels getLevels() {
+    return levels;
+  }
+
+  List<ParquetColumn> getChildren() {
+    return children;
+  }
+
+  /** Returns the columns that have pages, in the order of their chunks. */
+  Stream<ParquetColumn> streamLeaves() {
+    return children.isEmpty()
+        ? Stream.of(this)
+        : children.stream().flatMap(ParquetColumn::streamLeaves);
+  }
+
   ColumnFormat getFormat() {
     if (format == null) {
       throw createUnsupportedError();
@@ -165,10 +286,11 @@ public final class ParquetColumn {
   WharfException createUnsupportedError() {
     return WharfException.format(
         SqlState.FEATURE_NOT_SUPPORTED,
-        "Parquet column \"%s\" is not supported: it is a list, a map, a struct, a time in an"
-            + " unknown unit or a decimal of more than %d digits",
+        "Parquet column \"%s\" is not supported: it has a time in an unknown unit, a decimal of more than"
+            + " %d digits, a variant, a map with nested keys, a struct with repeated names, or more than %d levels",
         name,
-        Type.MAX_DECIMAL_PRECISION);
+        Type.MAX_DECIMAL_PRECISION,
+        Type.MAX_NESTING_DEPTH);
   }
 
   /** Decodes statistics, where a null bound or a negative count is unknown. */
@@ -184,7 +306,7 @@ public final class ParquetColumn {
         fieldId,
         reversed ? Value.NULL : lower,
         reversed ? Value.NULL : upper,
-        nullable ? Math.max(nullCount, unknown) : 0,
+        isNullable() ? Math.max(nullCount, unknown) : 0,
         getType().getPhysicalType() == PhysicalType.DOUBLE ? Math.max(nanCount, unknown) : 0,
         null);
   }

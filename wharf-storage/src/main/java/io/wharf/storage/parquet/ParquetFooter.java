@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -55,8 +56,7 @@ public final class ParquetFooter {
       if (widenedColumnIndexes.contains(index)) {
         ColumnFormat.widenDecimal(schema.get(start));
       }
-      topLevelColumns.add(
-          createColumn(metadata, schema.get(start), index, leafIndex, writtenByWharf));
+      int firstElement = start;
       for (long pendingCount = 1; pendingCount > 0; pendingCount--) {
         if (start == schema.size() || schema.get(start).getNum_children() < 0) {
           throw new MalformedDataException("its schema is not a tree");
@@ -66,6 +66,14 @@ public final class ParquetFooter {
         leafIndex += element.getNum_children() == 0 && element.isSetType() ? 1 : 0;
       }
       leafIndexes[index + 1] = leafIndex;
+      topLevelColumns.add(
+          SchemaReader.readColumn(
+              schema.subList(firstElement, start),
+              index,
+              format ->
+                  ColumnOrders.hasOrderedBounds(
+                      metadata, leafIndexes[index], schema.get(firstElement), format),
+              writtenByWharf));
     }
     columns = SCHEMAS.intern(List.copyOf(topLevelColumns));
 
@@ -84,9 +92,13 @@ public final class ParquetFooter {
         @Nullable ColumnChunk[] chunks = new @Nullable ColumnChunk[columns.size()];
         for (int i = 0; i < chunks.length; i++) {
           if (columns.get(i).isSupported()) {
-            var chunk = requireNonNull(group.getColumns()).get(leafIndexes[i]);
+            var leaves = requireNonNull(group.getColumns()).listIterator(leafIndexes[i]);
             chunks[i] =
-                new ColumnChunk(columns.get(i), chunk, groupRowCount, fileSize, writtenByWharf);
+                createChunk(
+                    columns.get(i),
+                    leaf ->
+                        new LeafChunk(
+                            leaf, leaves.next(), groupRowCount, fileSize, writtenByWharf));
           }
         }
         groups.add(new RowGroup(firstRow, groupRowCount, chunks));
@@ -97,17 +109,11 @@ public final class ParquetFooter {
     rowCount = firstRow;
   }
 
-  private static ParquetColumn createColumn(
-      FileMetaData metadata,
-      SchemaElement element,
-      int index,
-      int leafIndex,
-      boolean writtenByWharf) {
-    return new ParquetColumn(
-        element,
-        index,
-        format -> ColumnOrders.hasOrderedBounds(metadata, leafIndex, element, format),
-        writtenByWharf);
+  private static ColumnChunk createChunk(
+      ParquetColumn column, Function<ParquetColumn, LeafChunk> leafFactory) {
+    return column.getType().isNested()
+        ? new NestedChunk(column, column.streamLeaves().map(leafFactory).toList())
+        : leafFactory.apply(column);
   }
 
   /** Reads the footer, usually with one range read. It does not retain {@code input}. */

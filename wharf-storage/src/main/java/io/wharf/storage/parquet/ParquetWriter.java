@@ -52,7 +52,8 @@ public final class ParquetWriter {
 
   private final PageEncoder encoder = new PageEncoder();
   private final FileOutput file = new FileOutput();
-  private final List<ColumnWriter> columns = new ArrayList<>();
+  private final List<FieldWriter> columns = new ArrayList<>();
+  private final List<ColumnWriter> leaves = new ArrayList<>();
   private final List<WrittenChunk> chunks = new ArrayList<>();
   private final FileMetaData metadata = new FileMetaData().setRow_groups(new ArrayList<>());
   private int rowCount;
@@ -75,7 +76,16 @@ public final class ParquetWriter {
 
   private ParquetWriter(List<Field> fields, Function<Type, ColumnFormat> formatSelector) {
     for (Field field : fields) {
-      columns.add(new ColumnWriter(field, formatSelector.apply(field.type()), encoder));
+      columns.add(
+          field.type().isNested()
+              ? new NestedWriter(field, formatSelector, encoder)
+              : new ColumnWriter(
+                  field,
+                  List.of(field.name()),
+                  Levels.ROOT.addOptional(field.nullable()),
+                  formatSelector.apply(field.type()),
+                  encoder));
+      leaves.addAll(columns.getLast().listLeaves());
     }
     ByteOutput magic = encoder.startPage();
     magic.writeInt(ParquetFooter.MAGIC);
@@ -125,7 +135,7 @@ public final class ParquetWriter {
 
   public long getRetainedBytes() {
     long bytes = file.getRetainedBytes() + encoder.getRetainedBytes();
-    for (ColumnWriter column : columns) {
+    for (ColumnWriter column : leaves) {
       bytes += column.getRetainedBytes();
     }
     return bytes;
@@ -134,7 +144,7 @@ public final class ParquetWriter {
   /** Returns the size of the encoded pages that {@link #flush} would move to the file. */
   public long getRowGroupBytes() {
     long bytes = 0;
-    for (ColumnWriter column : columns) {
+    for (ColumnWriter column : leaves) {
       bytes += column.getPageBytes();
     }
     return bytes;
@@ -185,8 +195,8 @@ public final class ParquetWriter {
     for (var group : requireNonNull(other.metadata.getRow_groups())) {
       metadata.addToRow_groups(group.setFile_offset(group.getFile_offset() + distance));
     }
-    for (int i = 0; i < columns.size(); i++) {
-      columns.get(i).addChunkStatistics(other.columns.get(i));
+    for (int i = 0; i < columns.size() && other.rowCount > 0; i++) {
+      columns.get(i).addStatistics(other.columns.get(i).getStatistics());
     }
     rowCount = Math.addExact(rowCount, other.rowCount);
   }
@@ -202,11 +212,11 @@ public final class ParquetWriter {
         file.takeParts(),
         file.getSize(),
         rowCount,
-        columns.stream().map(ColumnWriter::getStatistics).toList());
+        columns.stream().map(FieldWriter::getStatistics).toList());
   }
 
   private void finishPages() {
-    columns.forEach(ColumnWriter::finishPage);
+    columns.forEach(FieldWriter::finishPage);
     pageRowCount = 0;
   }
 
@@ -214,7 +224,7 @@ public final class ParquetWriter {
     var group = new org.apache.parquet.format.RowGroup(new ArrayList<>(), 0, groupRowCount);
     long startOffset = file.getSize();
     long uncompressedBytes = 0;
-    for (ColumnWriter column : columns) {
+    for (ColumnWriter column : leaves) {
       WrittenChunk chunk = column.finishChunk(file);
       chunks.add(chunk);
       group.addToColumns(chunk.description());
@@ -260,13 +270,12 @@ public final class ParquetWriter {
   private void writeFooter(ByteOutput tail) {
     metadata.setVersion(PARQUET_VERSION).setNum_rows(rowCount).setCreated_by(CREATED_BY);
     metadata.addToSchema(new SchemaElement("table").setNum_children(columns.size()));
-    for (ColumnWriter column : columns) {
-      metadata.addToSchema(column.toSchemaElement());
-      metadata.addToColumn_orders(TYPE_ORDER);
-    }
+    columns.forEach(column -> column.listSchemaElements().forEach(metadata::addToSchema));
+    leaves.forEach(_ -> metadata.addToColumn_orders(TYPE_ORDER));
     int preambleStart = tail.extend(Checksums.PREAMBLE_BYTES);
     tail.writeThrift(metadata, Util::writeFileMetaData);
-    Checksums.fillPreamble(tail, preambleStart);
+    Checksums.fillPreamble(
+        tail, preambleStart, columns.stream().anyMatch(NestedWriter.class::isInstance));
     tail.writeInt(tail.getSize() - preambleStart - Checksums.PREAMBLE_BYTES);
     tail.writeInt(ParquetFooter.MAGIC);
   }

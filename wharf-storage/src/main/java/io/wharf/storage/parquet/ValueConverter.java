@@ -33,6 +33,25 @@ final class ValueConverter {
         : convertBinary(format, (FlatBytesColumn) stored, count);
   }
 
+  /** Fails with 22008 if the conversion of a time or a timestamp would lose digits. */
+  static void requireMicroseconds(ColumnFormat format, ColumnVector stored, int count) {
+    boolean isInt96 = format.conversion() == ColumnFormat.Conversion.FROM_INT96;
+    if (!isInt96 && format.conversion() != ColumnFormat.Conversion.FROM_NANOSECONDS) {
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      long nanoseconds =
+          stored instanceof FlatBytesColumn bytes
+              ? ByteArrays.getLong(bytes.data(), bytes.getStart(i))
+              : ((LongColumn) stored).values()[i];
+      if (nanoseconds % UNIT_RATIO != 0) {
+        throw new WharfException(
+            SqlState.DATETIME_FIELD_OVERFLOW,
+            "a nested time or timestamp has more than 6 fractional digits");
+      }
+    }
+  }
+
   private ColumnVector convertNumbers(ColumnFormat format, LongColumn stored, int count) {
     long[] values = stored.values();
     switch (format.conversion()) {

@@ -1,5 +1,5 @@
 /**
- * Reads and writes Parquet files with flat schemas.
+ * Reads and writes Parquet files. A list, map or struct is one column, of arrays or of jsonb.
  *
  * <pre>
  * ParquetFooter.read(input) -> RowGroup -> ColumnChunk -> PageIndex      immutable, cacheable

@@ -1,5 +1,6 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.math.BigDecimal;
@@ -10,6 +11,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
@@ -24,6 +26,7 @@ final class DuckDbOracle implements AutoCloseable {
     settings.setProperty("threads", "2");
     settings.setProperty("autoinstall_known_extensions", "false");
     connection = DriverManager.getConnection("jdbc:duckdb:", settings);
+    execute("SET TimeZone = 'UTC'");
   }
 
   void execute(String sql) throws SQLException {
@@ -38,6 +41,8 @@ final class DuckDbOracle implements AutoCloseable {
           case BOOLEAN -> "\"%s\"::INTEGER";
           case DATE -> "\"%s\" - DATE '1970-01-01'";
           case TIME, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(\"%s\")";
+          // DuckDB does not read a legacy timestamp as an instant.
+          case JSONB -> "replace(to_json(\"%s\"), '+00', '')";
           case DECIMAL, UUID -> "\"%s\"::VARCHAR";
           default -> "\"%s\"";
         };
@@ -60,6 +65,7 @@ final class DuckDbOracle implements AutoCloseable {
       case DECIMAL ->
           RandomTable.toDecimal(
               type, new BigDecimal(row.getString(1)).setScale(type.scale()).unscaledValue());
+      case JSONB -> new TextCodec(ZoneOffset.UTC).parse(type, row.getString(1));
       case TEXT -> Value.of(row.getString(1));
       case BYTEA -> new Value.BytesValue(row.getBytes(1));
       case UUID -> {

@@ -39,7 +39,9 @@ class ParquetCorruptionTest {
             .toList();
     RandomTable table =
         new RandomTable(
-            List.of(new Field(1, "status", Type.TEXT, true, null)), List.of(values), values.size());
+            List.of(new Field(1, "status", Type.TEXT, true, null, List.of())),
+            List.of(values),
+            values.size());
     assertDetectsFlippedBits(table.write(new SplittableRandom(0)), table.columns());
   }
 
@@ -86,7 +88,7 @@ class ParquetCorruptionTest {
         Ranges.concatenate(RandomTable.create(random, List.of(Type.TEXT), 3).write(random).parts());
     int footerEnd = content.length - 8;
     int versionStart = footerEnd - ByteArrays.getInt(content, footerEnd) - 12;
-    ByteArrays.putInt(content, versionStart, 2);
+    ByteArrays.putInt(content, versionStart, 3);
     ByteArrays.putInt(
         content,
         versionStart - 4,
@@ -95,6 +97,6 @@ class ParquetCorruptionTest {
     assertFailsWith(
             SqlState.FEATURE_NOT_SUPPORTED,
             () -> ParquetFooter.read(RangeReader.of("new.parquet", content)))
-        .hasMessageContaining("version 2");
+        .hasMessageContaining("version 3");
   }
 }

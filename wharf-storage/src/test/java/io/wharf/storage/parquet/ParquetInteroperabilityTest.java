@@ -102,7 +102,7 @@ class ParquetInteroperabilityTest {
     Path path =
         save(
             new RandomTable(
-                List.of(new Field(1, "name", Type.TEXT, false, null)),
+                List.of(new Field(1, "name", Type.TEXT, false, null, List.of())),
                 List.of(values),
                 values.size()));
 
@@ -207,8 +207,9 @@ class ParquetInteroperabilityTest {
   }
 
   @Test
-  void refusesNestedColumnsByNameAndReadsTheOthers() throws Exception {
-    RangeReader input = writeQuery("SELECT [1, 2] AS tags, {'a': 1, 'b': [2]} AS address, 7 AS id");
+  void refusesMapsWithNestedKeysByNameAndReadsTheOthers() throws Exception {
+    RangeReader input =
+        writeQuery("SELECT MAP {[1]: 2} AS tags, {'a': 1, 'b': MAP {[2]: 3}} AS address, 7 AS id");
     ParquetFooter footer = ParquetFooter.read(input);
 
     assertFailsWith(SqlState.FEATURE_NOT_SUPPORTED, () -> footer.findColumn("tags").getType())

@@ -3,7 +3,9 @@ package io.wharf.storage.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
+import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Reads the files that bin/test writes with pyarrow, Polars and fastparquet, and those of
@@ -29,15 +32,20 @@ class ParquetSampleFilesTest {
 
   private static final Value LAST_SPARK_VALUE = Value.of(9_089_380_393_200_000_000L);
 
+  /** DuckDB cannot read a map without values. */
+  private static final String KEY_ONLY_MAP_FILE = "map_no_value.parquet";
+
+  @TempDir static Path directory;
+
   @TestFactory
-  List<DynamicTest> everyFlatColumnEqualsTheReference() throws IOException {
+  List<DynamicTest> everyColumnEqualsTheReference() throws IOException {
     String tools =
         System.getenv().getOrDefault("WHARF_TOOLS", System.getProperty("wharf.root") + "/.tools");
     return createTests(listFiles(Path.of(tools, "parquet-samples"), Integer.MAX_VALUE));
   }
 
   @TestFactory
-  List<DynamicTest> everyFlatColumnOfParquetTestingEqualsTheReference() throws IOException {
+  List<DynamicTest> everyColumnOfParquetTestingEqualsTheReference() throws IOException {
     assumeTrue(
         Files.isDirectory(SAMPLE_DIRECTORY),
         "copy the data directory of apache/parquet-testing to " + SAMPLE_DIRECTORY);
@@ -67,7 +75,9 @@ class ParquetSampleFilesTest {
         PARQUET_JAVA_FILE.equals(input.getName()) ? ParquetJavaOracle.read(path) : null;
     try (DuckDbOracle duckDb = new DuckDbOracle()) {
       for (ParquetColumn column : footer.getColumns()) {
-        if (column.isSupported()) {
+        if (column.getType().isNested()) {
+          assertCopyEqualsOriginal(path, column, duckDb);
+        } else {
           List<Value> expected =
               parquetJava != null
                   ? parquetJava.getColumn(column.getName(), column.getType())
@@ -76,12 +86,29 @@ class ParquetSampleFilesTest {
             expected.set(expected.size() - 1, LAST_SPARK_VALUE);
           }
           ParquetAssertions.assertColumn(input, footer, column, expected, new ColumnReader());
-        } else {
-          assertThat(input.getName())
-              .as("file with unsupported column %s", column.getName())
-              .containsPattern("list|map|nested|repeated|impala|nulls|datapage_v2");
         }
       }
     }
+  }
+
+  /** Wharf reads and writes the column, and DuckDB prints both files. */
+  private static void assertCopyEqualsOriginal(Path path, ParquetColumn column, DuckDbOracle duckDb)
+      throws Exception {
+    RangeReader input = ParquetAssertions.load(path);
+    ParquetFooter footer = ParquetFooter.read(input);
+    List<Value> values = ParquetAssertions.readColumn(input, footer, column);
+    ParquetAssertions.assertColumn(input, footer, column, values, new ColumnReader());
+    if (KEY_ONLY_MAP_FILE.equals(input.getName())) {
+      assertThat(values.getFirst())
+          .hasToString(
+              column.getType().isArray() ? "{1,2,3}" : "{\"1\": null, \"2\": null, \"3\": null}");
+      return;
+    }
+    Path copy = Files.createTempFile(directory, "copy", ".parquet");
+    ParquetNestedTest.writeColumn(
+        copy, Field.create(1, column.getName(), column.getType(), true), values);
+    assertThat(duckDb.readColumn(copy, column.getName(), Type.JSONB))
+        .as(column.getName())
+        .isEqualTo(duckDb.readColumn(path, column.getName(), Type.JSONB));
   }
 }

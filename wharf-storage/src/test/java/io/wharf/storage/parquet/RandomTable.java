@@ -63,7 +63,8 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
     List<List<Value>> columns = new ArrayList<>();
     for (Type type : types) {
       boolean nullable = random.nextInt(3) > 0;
-      fields.add(new Field(100 - fields.size(), "c" + fields.size(), type, nullable, null));
+      fields.add(
+          new Field(100 - fields.size(), "c" + fields.size(), type, nullable, null, List.of()));
       columns.add(createColumn(random, type, nullable, rowCount));
     }
     return new RandomTable(fields, columns, rowCount);

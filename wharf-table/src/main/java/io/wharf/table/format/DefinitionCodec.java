@@ -55,7 +55,8 @@ public final class DefinitionCodec {
                     field.getName(),
                     ValueCodec.decodeType(field.getType()),
                     field.getNullable(),
-                    field.hasDefaultExpression() ? field.getDefaultExpression() : null)),
+                    field.hasDefaultExpression() ? field.getDefaultExpression() : null,
+                    List.copyOf(field.getNestedIdsList()))),
         table.getLastFieldId(),
         convertAll(
             table.getPartitioningList(),
@@ -135,7 +136,8 @@ public final class DefinitionCodec {
             .setId(field.id())
             .setName(field.name())
             .setType(ValueCodec.encodeType(field.type()))
-            .setNullable(field.nullable());
+            .setNullable(field.nullable())
+            .addAllNestedIds(field.nestedIds());
     if (field.defaultExpression() != null) {
       stored.setDefaultExpression(field.defaultExpression());
     }

@@ -62,17 +62,37 @@ public final class ValueCodec {
         .setPrecision(type.precision())
         .setScale(type.scale())
         .setVariant(type.variant() == Type.Variant.DECLARED ? "" : type.variant().name())
+        .addAllMembers(
+            convertAll(
+                type.members(),
+                member ->
+                    Stored.Member.newBuilder()
+                        .setName(member.name())
+                        .setType(encodeType(member.type()))
+                        .build()))
         .build();
   }
 
   static Type decodeType(Stored.Type type) {
     return new Type(
-        TypeKind.valueOf(type.getKind()),
+        decodeTypeName(TypeKind.class, type.getKind()),
         type.getPrecision(),
         type.getScale(),
         type.getVariant().isEmpty()
             ? Type.Variant.DECLARED
-            : Type.Variant.valueOf(type.getVariant()));
+            : decodeTypeName(Type.Variant.class, type.getVariant()),
+        convertAll(
+            type.getMembersList(),
+            member -> new Type.Member(member.getName(), decodeType(member.getType()))));
+  }
+
+  private static <T extends Enum<T>> T decodeTypeName(Class<T> enumClass, String name) {
+    try {
+      return Enum.valueOf(enumClass, name);
+    } catch (IllegalArgumentException e) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "stored type " + name + " is from a newer release", e);
+    }
   }
 
   public static ByteString encodeBitmap(RoaringBitmap bitmap) {

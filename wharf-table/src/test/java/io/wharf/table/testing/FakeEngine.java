@@ -55,8 +55,8 @@ public final class FakeEngine implements PredicateEvaluator {
         name,
         schemaVersion,
         List.of(
-            new Field(Row.ID_FIELD, "id", Type.BIGINT, false, null),
-            new Field(Row.VALUE_FIELD, "v", Type.BIGINT, true, "0")),
+            new Field(Row.ID_FIELD, "id", Type.BIGINT, false, null, List.of()),
+            new Field(Row.VALUE_FIELD, "v", Type.BIGINT, true, "0", List.of())),
         Row.VALUE_FIELD,
         List.of(),
         List.of(),

@@ -309,7 +309,7 @@ class IcebergTest {
             "(SELECT 1::bigint AS id)", "42804",
             "(SELECT 1 AS other)", "42703",
             "(SELECT 1 AS id, DATE '2026-01-31' + i::int AS day FROM range(2) t(i))", "42P16",
-            "(SELECT 1 AS id, [1] AS note)", "0A000");
+            "(SELECT 1 AS id, [1] AS note)", "42804");
     for (Map.Entry<String, String> refusal : sqlStatesByQuery.entrySet()) {
       executeInDuckDb("COPY " + refusal.getKey() + " TO '" + directory + "/file.parquet'");
       warehouse.assertRefused(

@@ -54,9 +54,12 @@ class ArchitectureTest {
           "PreparedChanges",
           "RollupStore");
 
-  /** They end with a task, expire on a timer within seconds, or follow the purges in the log. */
+  /**
+   * They end with a task or a cached column, expire on a timer within seconds, or follow the purges
+   * in the log.
+   */
   private static final Set<String> SELF_INVALIDATING_CACHES =
-      Set.of("DeleteResolver", "PushedPages", "PublicationService");
+      Set.of("DeleteResolver", "DictionaryInterner", "PushedPages", "PublicationService");
 
   private final JavaClasses productClasses =
       new ClassFileImporter()

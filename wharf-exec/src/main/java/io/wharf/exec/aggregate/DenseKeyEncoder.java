@@ -1,17 +1,23 @@
 package io.wharf.exec.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
+import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes keys of dictionary codes and bounded integers as one mixed-radix number. Not thread-safe.
+ * Encodes keys of dictionary codes, bounded integers and few recent values as one mixed-radix
+ * number. Not thread-safe.
  *
  * <p>Invariant: while the layout is unchanged, equal codes mean equal keys.
  */
@@ -23,6 +29,14 @@ final class DenseKeyEncoder {
   /** Null for a column that has no dictionary. */
   private final @Nullable Dictionary[] dictionaries;
 
+  /** Null until a column needs one. */
+  private final @Nullable RecentValueEncoder[] recentValues;
+
+  /**
+   * The version of the {@code recentValues} in the layout, or 0 if the column does not use them.
+   */
+  private final long[] recentVersions;
+
   private final long[] minimums;
   private final int[] valueCounts;
   private final boolean[] nullable;
@@ -31,6 +45,8 @@ final class DenseKeyEncoder {
 
   DenseKeyEncoder(int columnCount) {
     dictionaries = new Dictionary[columnCount];
+    recentValues = new RecentValueEncoder[columnCount];
+    recentVersions = new long[columnCount];
     minimums = new long[columnCount];
     valueCounts = new int[columnCount];
     nullable = new boolean[columnCount];
@@ -52,7 +68,7 @@ final class DenseKeyEncoder {
           valueCounts[i] = encoded.dictionary().getSize();
           layoutVersion++;
         }
-      } else if (!(column instanceof LongColumn longs && coverValues(i, longs, keys.rowCount()))) {
+      } else if (!coverColumn(i, column, keys.rowCount())) {
         return 0;
       }
       if (column.nulls() != null && !nullable[i]) {
@@ -99,8 +115,11 @@ final class DenseKeyEncoder {
     int[] sums = codes;
     boolean[] nulls = column.nulls();
     int nullDigit = valueCounts[index];
-    if (column instanceof DictionaryColumn encoded) {
-      int[] digits = encoded.codes();
+    if (column instanceof DictionaryColumn || recentVersions[index] != 0) {
+      int[] digits =
+          column instanceof DictionaryColumn encoded
+              ? encoded.codes()
+              : requireNonNull(recentValues[index]).getDigits();
       if (nulls == null) {
         for (int row = 0; row < rowCount; row++) {
           sums[row] = addends[row] + stride * digits[row];
@@ -127,6 +146,33 @@ final class DenseKeyEncoder {
 
   private int getRadix(int index) {
     return valueCounts[index] + (nullable[index] ? 1 : 0);
+  }
+
+  /** Returns false if the values of a column without a dictionary have no dense digits. */
+  private boolean coverColumn(int index, ColumnVector column, int rowCount) {
+    return switch (column) {
+      case LongColumn longs ->
+          (recentVersions[index] == 0 && coverValues(index, longs, rowCount))
+              || coverRecentValues(index, longs.values(), longs.values(), rowCount);
+      case Int128Column words -> coverRecentValues(index, words.high(), words.low(), rowCount);
+      case DoubleColumn _, BytesColumn _ -> false;
+    };
+  }
+
+  private boolean coverRecentValues(int index, long[] highs, long[] lows, int rowCount) {
+    RecentValueEncoder encoder = recentValues[index];
+    if (encoder == null) {
+      encoder = new RecentValueEncoder();
+      recentValues[index] = encoder;
+    }
+    boolean isEncoded = encoder.tryEncode(highs, lows, rowCount);
+    long version = isEncoded ? encoder.getVersion() : 0;
+    if (version != recentVersions[index]) {
+      recentVersions[index] = version;
+      valueCounts[index] = isEncoded ? encoder.getCapacity() : 0;
+      layoutVersion++;
+    }
+    return isEncoded;
   }
 
   /** Makes the column's range include its values, and returns false if they are too far apart. */

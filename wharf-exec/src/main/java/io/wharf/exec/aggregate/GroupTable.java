@@ -6,6 +6,7 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.Gatherer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the distinct keys of its input from 0. Not thread-safe.
@@ -25,6 +26,10 @@ public final class GroupTable {
   private final DenseKeyEncoder encoder;
   private final Gatherer[] gatherers;
   private final GroupIds groups = new GroupIds();
+
+  /** Null until a composite key has no dense layout. */
+  private @Nullable DependentKeyCache dependentKeys;
+
   private long layoutVersion = -1;
   private long layoutRowCount;
   private boolean cacheValid;
@@ -49,7 +54,9 @@ public final class GroupTable {
   }
 
   public long getRetainedBytes() {
-    return hashTable.getRetainedBytes() + 4L * idsByCode.length;
+    return hashTable.getRetainedBytes()
+        + 4L * idsByCode.length
+        + (dependentKeys == null ? 0 : dependentKeys.getRetainedBytes());
   }
 
   /** Returns the group of each row of {@code keys}, valid until the next call. */
@@ -58,7 +65,7 @@ public final class GroupTable {
     ids = Buffers.reserve(ids, rowCount);
     int codeCount = rowCount < MIN_DENSE_ROW_COUNT ? 0 : encoder.updateLayout(keys);
     if (codeCount == 0 || !prepareCache(codeCount, rowCount)) {
-      hashTable.assignIds(keys, ids);
+      assignSparseIds(keys);
     } else if (codeCount == 1) {
       if (idsByCode[0] == UNKNOWN) {
         hashTable.assignIds(new Batch(1, keys.columns()), idsByCode);
@@ -82,8 +89,20 @@ public final class GroupTable {
     return groups.set(ids, rowCount, getGroupCount());
   }
 
+  private void assignSparseIds(Batch keys) {
+    if (keys.rowCount() >= MIN_DENSE_ROW_COUNT && gatherers.length > 1) {
+      dependentKeys =
+          dependentKeys == null ? new DependentKeyCache(gatherers.length) : dependentKeys;
+      if (dependentKeys.tryAssignIds(hashTable, keys, ids)) {
+        return;
+      }
+    }
+    hashTable.assignIds(keys, ids);
+  }
+
   /** Removes all groups and keeps the memory. */
   void clear() {
+    dependentKeys = null;
     hashTable.clear();
     layoutRowCount = 0;
     cacheValid = false;

@@ -10,10 +10,17 @@ import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts decoded columns to their packed form, reusing its buffer. Not thread-safe. */
 public final class ColumnPacker {
+  /** Smaller dictionaries are sorted, so that files with the same values have equal ones. */
+  private static final int MAX_SORTED_ENTRY_COUNT = 2048;
+
+  /** Sorting an entry takes about as long as decoding this many rows. */
+  private static final int MIN_ROWS_PER_SORTED_ENTRY = 32;
+
   private long[] scratch = {};
 
   /**
@@ -29,10 +36,8 @@ public final class ColumnPacker {
         encodeDoubles(doubles.values(), rowCount, getScratch(rowCount));
         yield new PackedColumn.Doubles(packScratch(rowCount, nullWords));
       }
-      case DictionaryColumn codes when codes.dictionary().getSize() <= rowCount -> {
-        widenCodes(codes.codes(), rowCount, getScratch(rowCount));
-        yield new PackedColumn.Codes(codes.dictionary(), packScratch(rowCount, nullWords));
-      }
+      case DictionaryColumn codes when codes.dictionary().getSize() <= rowCount ->
+          packCodes(codes, rowCount, nullWords);
       case BytesColumn strings ->
           new PackedColumn.Strings(concatenateStrings(strings, rowCount), nullWords);
       case Int128Column words ->
@@ -40,6 +45,41 @@ public final class ColumnPacker {
               packLongs(words.high(), rowCount, nullWords),
               packLongs(words.low(), rowCount, nullWords));
     };
+  }
+
+  private PackedColumn packCodes(
+      DictionaryColumn column, int rowCount, long @Nullable [] nullWords) {
+    Dictionary dictionary = column.dictionary();
+    int size = dictionary.getSize();
+    int[] newCodes = IntStream.range(0, size).toArray();
+    if (size <= Math.min(MAX_SORTED_ENTRY_COUNT, rowCount / MIN_ROWS_PER_SORTED_ENTRY)) {
+      int[] sortedCodes = sortCodes(dictionary);
+      for (int i = 0; i < size; i++) {
+        newCodes[sortedCodes[i]] = i;
+      }
+      dictionary = concatenateStrings(new DictionaryColumn(dictionary, sortedCodes, null), size);
+    }
+    translateCodes(column.codes(), newCodes, rowCount, getScratch(rowCount));
+    return new PackedColumn.Codes(
+        DictionaryInterner.internDictionary(dictionary), packScratch(rowCount, nullWords));
+  }
+
+  private static int[] sortCodes(Dictionary dictionary) {
+    byte[] data = dictionary.getData();
+    int[] offsets = dictionary.getOffsets();
+    return IntStream.range(0, dictionary.getSize())
+        .boxed()
+        .sorted(
+            (left, right) ->
+                Arrays.compareUnsigned(
+                    data,
+                    offsets[left],
+                    offsets[left + 1],
+                    data,
+                    offsets[right],
+                    offsets[right + 1]))
+        .mapToInt(Integer::intValue)
+        .toArray();
   }
 
   private PackedIntegers packLongs(long[] values, int rowCount, long @Nullable [] nullWords) {
@@ -73,9 +113,9 @@ public final class ColumnPacker {
     }
   }
 
-  private static void widenCodes(int[] codes, int rowCount, long[] values) {
+  private static void translateCodes(int[] codes, int[] newCodes, int rowCount, long[] values) {
     for (int row = 0; row < rowCount; row++) {
-      values[row] = codes[row];
+      values[row] = newCodes[codes[row]];
     }
   }
 

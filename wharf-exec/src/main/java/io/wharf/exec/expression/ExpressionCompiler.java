@@ -26,6 +26,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
@@ -35,19 +36,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** Builds evaluators. Compilation allocates no row buffers and generates no code. */
 public final class ExpressionCompiler {
   private static final int MAX_COMPARED_ELEMENTS = 8;
+  private static final int MAX_MEMOIZED_KEY_COUNT = 4;
 
   private final List<Variable> inputs;
   private final EvaluationContext context;
-  private final boolean mayMemoize;
+  private final int maxMemoizedKeyCount;
 
-  private ExpressionCompiler(List<Variable> inputs, EvaluationContext context, boolean mayMemoize) {
+  private ExpressionCompiler(
+      List<Variable> inputs, EvaluationContext context, int maxMemoizedKeyCount) {
     this.inputs = inputs;
     this.context = context;
-    this.mayMemoize = mayMemoize;
+    this.maxMemoizedKeyCount = maxMemoizedKeyCount;
   }
 
   /** Returns an evaluator for batches whose columns are {@code inputs}. */
@@ -60,7 +64,7 @@ public final class ExpressionCompiler {
   /** Returns an evaluator that only {@link SlicedEvaluation#evaluateSlices} may call. */
   public static Evaluator compileForSlices(
       Expression expression, List<Variable> inputs, EvaluationContext context) {
-    return new ExpressionCompiler(inputs, context, true).compile(expression);
+    return new ExpressionCompiler(inputs, context, MAX_MEMOIZED_KEY_COUNT).compile(expression);
   }
 
   /** Returns a filter for batches whose columns are {@code inputs}. */
@@ -68,7 +72,7 @@ public final class ExpressionCompiler {
       Expression predicate, List<Variable> inputs, EvaluationContext context) {
     return SlicedEvaluation.wrapFilter(
         new ConjunctionFilter(
-            new ExpressionCompiler(inputs, context, true)
+            new ExpressionCompiler(inputs, context, MAX_MEMOIZED_KEY_COUNT)
                 .compileOperands(Expressions.splitConjuncts(predicate))),
         SlicedEvaluation.computeMaxRowCount(List.of(predicate)));
   }
@@ -81,14 +85,25 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator compile(Expression expression) {
-    Variable key = mayMemoize ? ExpressionTraits.findMemoizationKey(expression) : null;
-    if (key != null) {
+    List<Variable> keys = ExpressionTraits.findMemoizationKeys(expression, maxMemoizedKeyCount);
+    if (!keys.isEmpty()) {
       return new MemoizingEvaluator(
-          compile(key),
-          key.type(),
-          new ExpressionCompiler(List.of(key), context, false).compile(expression),
+          keys.stream().mapToInt(this::getInputIndex).toArray(),
+          keys.getFirst().type(),
+          compileMemoized(expression, keys),
           expression.type());
     }
+    return compileRoot(expression);
+  }
+
+  /**
+   * Where several columns have too many combinations, the operands of one may still be memoized.
+   */
+  private Evaluator compileMemoized(Expression expression, List<Variable> keys) {
+    return new ExpressionCompiler(keys, context, keys.size() > 1 ? 1 : 0).compileRoot(expression);
+  }
+
+  private Evaluator compileRoot(Expression expression) {
     return switch (expression) {
       case Variable variable -> {
         int index = getInputIndex(variable);
@@ -228,10 +243,27 @@ public final class ExpressionCompiler {
     List<Expression> results =
         new ArrayList<>(searched.branches().stream().map(Expression.When::result).toList());
     results.add(searched.otherwise());
-    return searched.type().getPhysicalType() == PhysicalType.LONG
-            && ExpressionTraits.isSpeculable(searched)
+    if (searched.type().getPhysicalType() != PhysicalType.LONG
+        && results.stream().allMatch(Constant.class::isInstance)) {
+      return new ConstantCaseEvaluator(
+          searched.type(),
+          Lists.mapAll(results, result -> ((Constant) result).value()),
+          createCase(
+              Type.INTEGER,
+              searched,
+              conditions,
+              IntStream.range(0, results.size())
+                  .<Expression>mapToObj(index -> new Constant(Type.INTEGER, Value.of(index)))
+                  .toList()));
+    }
+    return createCase(searched.type(), searched, conditions, results);
+  }
+
+  private Evaluator createCase(
+      Type type, Case searched, ConditionalOperand[] conditions, List<Expression> results) {
+    return type.getPhysicalType() == PhysicalType.LONG && ExpressionTraits.isSpeculable(searched)
         ? new BlendingCaseEvaluator(conditions, compileOperands(results))
-        : new CaseEvaluator(searched.type(), conditions, compileOperands(results));
+        : new CaseEvaluator(type, conditions, compileOperands(results));
   }
 
   private Evaluator compileInList(InList in) {
@@ -252,7 +284,7 @@ public final class ExpressionCompiler {
     List<Variable> extendedInputs = new ArrayList<>(inputs);
     extendedInputs.add(value);
     Evaluator disjunction =
-        new ExpressionCompiler(extendedInputs, context, mayMemoize)
+        new ExpressionCompiler(extendedInputs, context, maxMemoizedKeyCount)
             .compile(
                 new Or(
                     Lists.mapAll(

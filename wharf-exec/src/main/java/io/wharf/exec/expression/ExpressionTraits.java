@@ -5,11 +5,12 @@ import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Variable;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The static properties of an expression that choose its evaluator. */
 final class ExpressionTraits {
@@ -25,7 +26,11 @@ final class ExpressionTraits {
         node ->
             switch (node) {
               case Call _, Expression.Fail _ -> true;
-              case Cast cast -> !isIdentity(cast) && !isTimestampToDate(cast);
+              case Cast cast ->
+                  !isIdentity(cast)
+                      && !isTimestampToDate(cast)
+                      && !(cast.operand().type().isInteger()
+                          && cast.type().kind() == TypeKind.DOUBLE);
               case Variable _,
                   Expression.Constant _,
                   Expression.Parameter _,
@@ -65,20 +70,28 @@ final class ExpressionTraits {
   }
 
   /**
-   * Returns the only variable of a deterministic expression that costs more than a table lookup, or
-   * null if the expression is not such.
+   * Returns the variables of a deterministic expression that costs more than a table lookup: one,
+   * or up to {@code maxCount} strings. Returns none if the expression is not such.
    */
-  static @Nullable Variable findMemoizationKey(Expression expression) {
-    if (expression instanceof Variable || expression instanceof Expression.Constant) {
-      return null;
+  static List<Variable> findMemoizationKeys(Expression expression, int maxCount) {
+    if (maxCount == 0
+        || expression instanceof Variable
+        || expression instanceof Expression.Constant) {
+      return List.of();
     }
-    Set<Variable> variables = new HashSet<>();
+    Set<Variable> variables = new LinkedHashSet<>();
     boolean unsuitable =
         Expressions.containsMatch(
             expression,
             node ->
                 switch (node) {
-                  case Variable variable -> variables.add(variable) && variables.size() > 1;
+                  case Variable variable ->
+                      variables.add(variable)
+                          && variables.size() > 1
+                          && (variables.size() > maxCount
+                              || variables.stream()
+                                  .anyMatch(
+                                      key -> key.type().getPhysicalType() != PhysicalType.BYTES));
                   case Call call -> call.function().isVolatile();
                   case Expression.Constant _,
                       Expression.Parameter _,
@@ -91,7 +104,7 @@ final class ExpressionTraits {
                       false;
                 });
     if (unsuitable || variables.isEmpty()) {
-      return null;
+      return List.of();
     }
     Variable key = variables.iterator().next();
     boolean expensive =
@@ -106,7 +119,7 @@ final class ExpressionTraits {
           case LONG -> Expressions.containsMatch(expression, ExpressionTraits::needsRowFunction);
           case DOUBLE, INT128 -> false;
         };
-    return expensive ? key : null;
+    return expensive ? List.copyOf(variables) : List.of();
   }
 
   private static boolean needsRowFunction(Expression node) {

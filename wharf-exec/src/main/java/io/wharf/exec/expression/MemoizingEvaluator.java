@@ -1,7 +1,6 @@
 package io.wharf.exec.expression;
 
 import io.wharf.error.WharfException;
-import io.wharf.exec.pipeline.Buffers;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -17,9 +16,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes a deterministic expression of one column once for each dictionary entry, or for each
- * integer of a narrow range. Only keys that occur in a row are computed, so an unused dictionary
- * entry cannot raise an error.
+ * Computes a deterministic expression once for each combination of its columns' dictionary entries,
+ * or for each integer of a narrow range. Only keys that occur in a row are computed, so an unused
+ * dictionary entry cannot raise an error.
  */
 final class MemoizingEvaluator implements Evaluator {
   private static final int MIN_ROWS = 16;
@@ -28,16 +27,16 @@ final class MemoizingEvaluator implements Evaluator {
   /** A power of two. Integers that differ by less have distinct codes. */
   private static final int INTEGER_CODE_COUNT = 4096;
 
-  private static final int SMALL_RESULT_COUNT = 256;
+  private static final int SMALL_RESULT_COUNT = Batch.MAX_ROWS;
   private static final long MAX_RESULT_BYTES = 8 << 20;
   private static final int ABSENT = -1;
 
-  private final Evaluator keyEvaluator;
+  private final int[] keyIndexes;
   private final boolean dateKey;
   private final Evaluator function;
   private final LiteralEvaluator repeatedResult;
   private final ResultBuffers buffers = new ResultBuffers();
-  private final Gatherer keyGatherer = new Gatherer();
+  private final Gatherer[] keyGatherers;
   private final Gatherer resultGatherer = new Gatherer();
   private final Type resultType;
   private ColumnBuilder results;
@@ -46,20 +45,26 @@ final class MemoizingEvaluator implements Evaluator {
   /** The string results as a dictionary, or null if it has not been built since they changed. */
   private @Nullable Dictionary resultDictionary;
 
-  /** The index in {@link #results} for each code. The code after the last key's stands for NULL. */
+  /**
+   * The index in {@link #results} for each code. A column's digit after its last key's stands for
+   * NULL.
+   */
   private int[] resultIndexes = {};
 
-  private int nullCode;
-
-  /** The dictionary whose codes are memoized, or null if there is none. */
-  private @Nullable Dictionary keyDictionary;
+  /** The dictionaries whose codes are memoized, or nulls if there are none. */
+  private final @Nullable Dictionary[] keyDictionaries;
 
   private long minimumKey = Long.MAX_VALUE;
   private long maximumKey = Long.MIN_VALUE;
 
-  /** The input of {@code function} is the result of {@code keyEvaluator} alone. */
-  MemoizingEvaluator(Evaluator keyEvaluator, Type keyType, Evaluator function, Type resultType) {
-    this.keyEvaluator = keyEvaluator;
+  /**
+   * The input of {@code function} is the columns at {@code keyIndexes}: strings, or one of {@code
+   * keyType}.
+   */
+  MemoizingEvaluator(int[] keyIndexes, Type keyType, Evaluator function, Type resultType) {
+    this.keyIndexes = keyIndexes;
+    this.keyGatherers = Gatherer.createArray(keyIndexes.length);
+    this.keyDictionaries = new Dictionary[keyIndexes.length];
     this.dateKey = keyType.kind() == TypeKind.DATE;
     this.function = function;
     this.resultType = resultType;
@@ -71,33 +76,70 @@ final class MemoizingEvaluator implements Evaluator {
   @Override
   public ColumnVector evaluate(Batch batch) {
     int rowCount = batch.rowCount();
-    ColumnVector keys = keyEvaluator.evaluate(batch);
-    if (rowCount >= MIN_ROWS
-        && keys instanceof DictionaryColumn column
-        && column.dictionary().getSize() <= rowCount * MAX_ENTRIES_PER_ROW) {
-      if (!column.dictionary().equals(keyDictionary)
-          || results.getRetainedBytes() > MAX_RESULT_BYTES) {
-        keyDictionary = column.dictionary();
-        clearResults(keyDictionary.getSize());
-      }
-      return lookUpResults(keys, column.codes(), rowCount);
+    Batch keys = batch.selectColumns(keyIndexes);
+    if (rowCount >= MIN_ROWS && tryAdoptDictionaries(keys)) {
+      return lookUpResults(keys, combineCodes(keys));
     }
-    if (rowCount >= MIN_ROWS && keys instanceof LongColumn column) {
+    if (rowCount >= MIN_ROWS && keys.getColumn(0) instanceof LongColumn column) {
       int rangeLimit =
           Math.min(dateKey ? rowCount * MAX_ENTRIES_PER_ROW : rowCount / 4, INTEGER_CODE_COUNT);
       LongColumn bounded =
           isNarrow(column.minimum(), column.maximum(), rangeLimit)
               ? column
               : ExactVectors.measureBounds(column, rowCount);
-      if (bounded.minimum() == bounded.maximum() && Masks.findNulls(keys, rowCount) == null) {
-        repeatedResult.setValue(function.evaluate(new Batch(1, keys)).getValue(0));
+      if (bounded.minimum() == bounded.maximum() && Masks.findNulls(column, rowCount) == null) {
+        repeatedResult.setValue(function.evaluate(new Batch(1, column)).getValue(0));
         return repeatedResult.evaluate(batch);
       }
       if (isNarrow(bounded.minimum(), bounded.maximum(), rangeLimit)) {
-        return lookUpResults(keys, encodeIntegers(bounded, rowCount), rowCount);
+        return lookUpResults(keys, encodeIntegers(bounded, rowCount));
       }
     }
-    return function.evaluate(new Batch(rowCount, keys));
+    return function.evaluate(keys);
+  }
+
+  /** Returns false unless all keys have dictionaries, with few combinations of entries. */
+  private boolean tryAdoptDictionaries(Batch keys) {
+    long codeCount = 1;
+    boolean isChanged = results.getRetainedBytes() > MAX_RESULT_BYTES;
+    for (int i = 0; i < keyIndexes.length; i++) {
+      if (!(keys.getColumn(i) instanceof DictionaryColumn column)) {
+        return false;
+      }
+      codeCount *= column.dictionary().getSize() + 1L;
+      if (codeCount > (long) keys.rowCount() * MAX_ENTRIES_PER_ROW) {
+        return false;
+      }
+      isChanged |= !column.dictionary().equals(keyDictionaries[i]);
+    }
+    if (isChanged) {
+      Arrays.setAll(keyDictionaries, i -> ((DictionaryColumn) keys.getColumn(i)).dictionary());
+      clearResults((int) codeCount);
+    }
+    return true;
+  }
+
+  /** Returns the dictionary codes of each row as one mixed-radix number. */
+  private int[] combineCodes(Batch keys) {
+    int rowCount = keys.rowCount();
+    int[] codes = buffers.getEnds(rowCount);
+    Arrays.fill(codes, 0, rowCount, 0);
+    for (ColumnVector key : keys.columns()) {
+      DictionaryColumn column = (DictionaryColumn) key;
+      int[] digits = column.codes();
+      int radix = column.dictionary().getSize() + 1;
+      boolean[] nulls = Masks.findNulls(column, rowCount);
+      if (nulls == null) {
+        for (int row = 0; row < rowCount; row++) {
+          codes[row] = codes[row] * radix + digits[row];
+        }
+      } else {
+        for (int row = 0; row < rowCount; row++) {
+          codes[row] = codes[row] * radix + (nulls[row] ? radix - 1 : digits[row]);
+        }
+      }
+    }
+    return codes;
   }
 
   private static boolean isNarrow(long minimum, long maximum, int rangeLimit) {
@@ -112,32 +154,28 @@ final class MemoizingEvaluator implements Evaluator {
         || results.getRetainedBytes() > MAX_RESULT_BYTES) {
       minimumKey = keys.minimum();
       maximumKey = keys.maximum();
-      clearResults(INTEGER_CODE_COUNT);
+      clearResults(INTEGER_CODE_COUNT + 1);
     }
     long[] values = keys.values();
     int[] codes = buffers.getEnds(rowCount);
     for (int row = 0; row < rowCount; row++) {
       codes[row] = (int) values[row] & (INTEGER_CODE_COUNT - 1);
     }
+    boolean[] nulls = Masks.findNulls(keys, rowCount);
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      codes[row] = nulls[row] ? INTEGER_CODE_COUNT : codes[row];
+    }
     return codes;
   }
 
   private void clearResults(int codeCount) {
-    nullCode = codeCount;
-    resultIndexes = Buffers.reserve(resultIndexes, codeCount + 1);
-    Arrays.fill(resultIndexes, 0, codeCount + 1, ABSENT);
+    resultIndexes = new int[codeCount];
+    Arrays.fill(resultIndexes, ABSENT);
     results = new ColumnBuilder(resultType);
   }
 
-  private ColumnVector lookUpResults(ColumnVector keys, int[] keyCodes, int rowCount) {
-    int[] codes = keyCodes;
-    boolean[] nulls = Masks.findNulls(keys, rowCount);
-    if (nulls != null) {
-      codes = buffers.getEnds(rowCount);
-      for (int row = 0; row < rowCount; row++) {
-        codes[row] = nulls[row] ? nullCode : keyCodes[row];
-      }
-    }
+  private ColumnVector lookUpResults(Batch keys, int[] codes) {
+    int rowCount = keys.rowCount();
     int[] indexes = buffers.getStarts(rowCount);
     boolean complete = translateCodes(codes, resultIndexes, indexes, rowCount);
     if (!complete) {
@@ -165,8 +203,7 @@ final class MemoizingEvaluator implements Evaluator {
     return signs >= 0;
   }
 
-  private void computeAbsentResults(
-      ColumnVector keys, int[] codes, int[] absentRows, int rowCount) {
+  private void computeAbsentResults(Batch keys, int[] codes, int[] absentRows, int rowCount) {
     int absentCount = 0;
     for (int row = 0; row < rowCount; row++) {
       if (resultIndexes[codes[row]] == ABSENT) {
@@ -176,12 +213,11 @@ final class MemoizingEvaluator implements Evaluator {
     }
     try {
       results.appendRange(
-          function.evaluate(
-              new Batch(absentCount, keyGatherer.gather(keys, absentRows, 0, absentCount))),
+          function.evaluate(Gatherer.gatherBatch(keyGatherers, keys, absentRows, 0, absentCount)),
           0,
           absentCount);
     } catch (WharfException e) {
-      clearResults(nullCode);
+      clearResults(resultIndexes.length);
       throw e;
     }
     resultView =

@@ -203,7 +203,9 @@ sealed interface BuildColumn {
       for (int page = 0; page < vectors.length; page++) {
         int rowCount = pages.getPage(page).rowCount();
         int[] ids = table.assignGroups(new Batch(rowCount, vectors[page])).getIds();
-        if (table.getGroupCount() > MAX_DICTIONARY_SIZE) {
+        // Grouping by codes repays even distinct strings, and those of a small table fit a short.
+        if (table.getGroupCount() > MAX_DICTIONARY_SIZE
+            && pages.getRowCount() > MAX_EAGERLY_ENCODED_ROW_COUNT) {
           return null;
         }
         int firstId = BuildPages.getFirstId(page);

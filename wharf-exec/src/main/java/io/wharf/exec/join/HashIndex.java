@@ -2,12 +2,14 @@ package io.wharf.exec.join;
 
 import io.wharf.exec.aggregate.KeyEquality;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open-addressing table of distinct keys. A slot holds the high half of the hash and the first
@@ -23,6 +25,9 @@ final class HashIndex extends JoinIndex {
   private final long[] slots;
   private final int mask;
 
+  /** Null unless the key is one string, whose NULL matches nothing. */
+  private final @Nullable DictionaryProbes dictionaryProbes;
+
   HashIndex(JoinLayout layout, BuildPages pages) {
     super(pages);
     this.layout = layout;
@@ -31,6 +36,17 @@ final class HashIndex extends JoinIndex {
     Arrays.setAll(keyColumns, i -> BuildColumn.create(pages, i, layout.keyTypes.get(i), false));
     slots = new long[Integer.highestOneBit(2 * pages.getRowCount() - 1) << 1];
     mask = slots.length - 1;
+    dictionaryProbes =
+        layout.keyTypes.size() == 1
+                && layout.keyTypes.getFirst().getPhysicalType() == PhysicalType.BYTES
+                && !layout.areNullsEqual(0)
+            ? new DictionaryProbes(pages.getRowCount())
+            : null;
+  }
+
+  /** Returns the bytes that probes may add to the index. */
+  long getMaxProbeCacheBytes() {
+    return dictionaryProbes == null ? 0 : dictionaryProbes.getMaxRetainedBytes();
   }
 
   @Override
@@ -49,7 +65,9 @@ final class HashIndex extends JoinIndex {
 
   @Override
   Prober openProber() {
-    return new HashProber();
+    return dictionaryProbes == null
+        ? new HashProber()
+        : dictionaryProbes.wrapProber(new HashProber());
   }
 
   /** Loads without branches, so that the cache misses of a batch overlap. */

@@ -3,7 +3,7 @@ package io.wharf.exec.join;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
-import io.wharf.vector.LongColumn;
+import io.wharf.vector.ColumnVector;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -56,7 +56,7 @@ abstract class JoinIndex {
   abstract Prober openProber();
 
   /** Sets the ids of the rows whose key is NULL to {@link BuildPages#NO_ROW}. */
-  static void removeNullKeys(LongColumn keys, int rowCount, int[] ids) {
+  static void removeNullKeys(ColumnVector keys, int rowCount, int[] ids) {
     boolean[] nulls = keys.nulls();
     if (nulls != null) {
       for (int row = 0; row < rowCount; row++) {

@@ -21,6 +21,7 @@ record JoinTable(BuildPages pages, JoinIndex index, BuildColumn[] columns) {
         index instanceof PackedIndex packed
             ? packed.getRetainedBytes()
             : (long) JoinIndex.BYTES_PER_ROW * pages.getRowCount();
+    bytes += index instanceof HashIndex hashed ? hashed.getMaxProbeCacheBytes() : 0;
     for (int page = 0; page < pages.getPageCount(); page++) {
       bytes += Batches.getRetainedBytes(pages.getPage(page));
     }

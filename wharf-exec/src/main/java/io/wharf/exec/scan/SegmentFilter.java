@@ -98,9 +98,16 @@ final class SegmentFilter {
     return false;
   }
 
+  /** {@code flags} has a 1 for each entry of {@code dictionary} that satisfies a conjunct. */
+  private record AcceptedCodes(Dictionary dictionary, byte[] flags, boolean nullAllowed) {}
+
   private final class Step {
     private final ScanFilter.Conjunct conjunct;
     private @Nullable RowFilter compiledFilter;
+
+    /** The result for the last dictionary, or null if there is none. */
+    private @Nullable AcceptedCodes accepted;
+
     private long inputCount;
     private long outputCount;
 
@@ -131,10 +138,7 @@ final class SegmentFilter {
     private boolean tryApplyPacked(
         @Nullable PackedColumn column, ScanWorkspace workspace, int rowCount) {
       if (column instanceof PackedColumn.Codes codes) {
-        return codes.dictionary().getSize() <= rowCount / MIN_ROWS_PER_ENTRY
-            && !(conjunct instanceof ScanFilter.ResidualConjunct residual
-                && !residual.deterministic())
-            && tryApplyToDictionary(codes, workspace);
+        return tryApplyToCodes(codes, workspace, rowCount);
       }
       if (conjunct instanceof ScanFilter.DomainConjunct exact
           && tryApplyEquality(column, exact.domain(), workspace)) {
@@ -156,9 +160,29 @@ final class SegmentFilter {
       return false;
     }
 
-    /** Returns false if the predicate fails on an entry, which no selected row needs to have. */
-    private boolean tryApplyToDictionary(PackedColumn.Codes column, ScanWorkspace workspace) {
+    private boolean tryApplyToCodes(
+        PackedColumn.Codes column, ScanWorkspace workspace, int rowCount) {
       Dictionary dictionary = column.dictionary();
+      if (accepted == null || !accepted.dictionary().equals(dictionary)) {
+        if (dictionary.getSize() > rowCount / MIN_ROWS_PER_ENTRY
+            || (conjunct instanceof ScanFilter.ResidualConjunct residual
+                && !residual.deterministic())) {
+          return false;
+        }
+        accepted = tryEvaluateEntries(dictionary, workspace);
+      }
+      if (accepted != null) {
+        column
+            .codes()
+            .retainCodes(
+                accepted.flags(), accepted.nullAllowed(), workspace.mask, workspace.matchWords);
+      }
+      return accepted != null;
+    }
+
+    /** Returns null if the predicate fails on an entry, which no selected row needs to have. */
+    private @Nullable AcceptedCodes tryEvaluateEntries(
+        Dictionary dictionary, ScanWorkspace workspace) {
       byte[] data = dictionary.getData();
       int[] offsets = dictionary.getOffsets();
       byte[] acceptedCodes = new byte[dictionary.getSize()];
@@ -183,10 +207,9 @@ final class SegmentFilter {
       } catch (WharfException _) {
         // The failing value may be in no selected row. If it is, the filter of the rows fails too.
         compiledFilter = null;
-        return false;
+        return null;
       }
-      column.codes().retainCodes(acceptedCodes, nullAllowed, workspace.mask, workspace.matchWords);
-      return true;
+      return new AcceptedCodes(dictionary, acceptedCodes, nullAllowed);
     }
 
     private int selectRows(Batch batch, ScanWorkspace workspace) {

@@ -54,6 +54,11 @@ final class DynamicFilterPlanner {
   /** Below this, a scan costs less than waiting for a key set. */
   private static final double MIN_SCANNED_ROW_COUNT = 1_000_000;
 
+  /**
+   * A key filter that keeps more rows than this skips no pages, so a cached join table is faster.
+   */
+  private static final double MAX_MATCHED_LOOKUP_FRACTION = 0.01;
+
   private static final double MAX_KEY_COUNT = 4_000_000;
   private static final double MAX_MATCHED_FRACTION = 0.5;
   private static final double MIN_SCANNED_ROWS_PER_KEY = 8;
@@ -76,13 +81,20 @@ final class DynamicFilterPlanner {
   /**
    * Returns the key sets that the build side must produce. Call it before planning the probe side.
    */
-  List<DynamicFilterSource> planDynamicFilterSources(Join join) {
+  List<DynamicFilterSource> planDynamicFilterSources(Join join, boolean isCachedLookup) {
     if (!KINDS_THAT_DROP_UNMATCHED_PROBE_ROWS.contains(join.kind())) {
       return List.of();
     }
     List<Candidate> candidates = new ArrayList<>();
     findCandidates(
         join.left(), join.keys().stream().filter(key -> !key.nullsEqual()).toList(), candidates);
+    candidates.removeIf(
+        candidate ->
+            isCachedLookup
+                && targetScanId.isEmpty()
+                && estimator.estimateMatchedFraction(
+                        candidate.scan(), join.right(), candidate.keys())
+                    > MAX_MATCHED_LOOKUP_FRACTION);
     Map<List<Variable>, DynamicFilterSource> sources = new LinkedHashMap<>();
     // The target comes first, so that a key set that it shares with another scan may be stored.
     candidates.sort(Comparator.comparing(candidate -> !isTarget(candidate.scan())));

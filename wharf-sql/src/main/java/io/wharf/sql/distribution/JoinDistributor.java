@@ -59,7 +59,8 @@ final class JoinDistributor {
   }
 
   Branch distribute(Join join) {
-    List<DynamicFilterSource> dynamicFilterSources = dynamicFilters.planDynamicFilterSources(join);
+    List<DynamicFilterSource> dynamicFilterSources =
+        dynamicFilters.planDynamicFilterSources(join, isCachedLookup(join));
     List<Branch> probes = fragmenter.distribute(join.left());
     boolean singleProbe = probes.size() == 1 && probes.getFirst().isSingle();
     // Whether a build row has a match is known only to a task that sees all candidate probe rows.
@@ -85,6 +86,19 @@ final class JoinDistributor {
           List.of());
     }
     return partitionInputs(join, probes, builds, dynamicFilterSources);
+  }
+
+  /**
+   * Returns whether a scan's rows go straight to a probe by one string, of a table that workers can
+   * cache. Such a table remembers its matches by dictionary code, which costs less than a key
+   * filter.
+   */
+  private boolean isCachedLookup(Join join) {
+    return join.left() instanceof Scan
+        && !join.kind().tracksBuildMatches()
+        && join.keys().size() == 1
+        && join.keys().getFirst().left().type().isString()
+        && isReplicable(join.right(), SMALL_BUILD_ROW_COUNT);
   }
 
   private boolean prefersBroadcast(Join join, List<Branch> probes, boolean singleProbe) {

@@ -20,6 +20,11 @@ final class StringValues implements PageValues {
 
   private static final int MAX_DICTIONARY_BYTES = 256 * 1024;
 
+  /** A dictionary may exceed both limits by this factor while its entries keep recurring. */
+  private static final int REUSED_DICTIONARY_FACTOR = 4;
+
+  private static final int MIN_VALUES_PER_REUSED_ENTRY = 3;
+
   /** An input dictionary is remembered if it has at most this many entries for each row. */
   private static final int MAX_ENTRIES_PER_ROW = 16;
 
@@ -31,6 +36,7 @@ final class StringValues implements PageValues {
   private boolean dictionaryEnabled = true;
   private boolean dictionaryWritten;
   private int valueCount;
+  private int chunkCodeCount;
 
   /** The codes of the buffered values, or scratch space for their lengths. */
   private long[] codes = {};
@@ -110,9 +116,14 @@ final class StringValues implements PageValues {
   private Summary encodeCodes(PageEncoder encoder) {
     encoder.writeCodes(codes, valueCount, entries.getSize());
     dictionaryWritten = true;
+    chunkCodeCount += valueCount;
+    int factor =
+        chunkCodeCount / MIN_VALUES_PER_REUSED_ENTRY >= entries.getSize()
+            ? REUSED_DICTIONARY_FACTOR
+            : 1;
     dictionaryEnabled =
-        entries.getSize() <= MAX_DICTIONARY_ENTRIES
-            && entries.getByteCount() <= MAX_DICTIONARY_BYTES;
+        entries.getSize() <= factor * MAX_DICTIONARY_ENTRIES
+            && entries.getByteCount() <= factor * MAX_DICTIONARY_BYTES;
     boolean[] used = new boolean[entries.getSize()];
     for (int i = 0; i < valueCount; i++) {
       used[(int) codes[i]] = true;
@@ -174,6 +185,7 @@ final class StringValues implements PageValues {
     inputDictionary = null;
     dictionaryEnabled = true;
     dictionaryWritten = false;
+    chunkCodeCount = 0;
     return count;
   }
 

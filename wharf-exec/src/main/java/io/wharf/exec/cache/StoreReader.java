@@ -1,10 +1,13 @@
 package io.wharf.exec.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.StoreThrottle;
 import io.wharf.memory.ManagedCache;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
@@ -33,6 +36,11 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
   private static final long SLOW_READ_NANOS = 1_000_000;
   private static final long MAX_SAMPLE_NANOS = 4 * SLOW_READ_NANOS;
   private static final int AVERAGED_READ_COUNT = 8;
+
+  /**
+   * A request costs as much as the transfer of a megabyte, and a file has several for each column.
+   */
+  private static final int MAX_WHOLE_OBJECT_BYTES = 2 << 20;
 
   private record Disk(DiskCache cache, DiskCacheFiller filler) {}
 
@@ -189,43 +197,62 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
     @Override
     public void read(long offset, int length, byte[] target) throws IOException {
       DiskCache.Entry entry = openEntry();
-      if (entry == null) {
-        fetchRange(offset, length, target);
-        return;
-      }
-      if (tryReadDisk(entry, offset, length, target)) {
-        return;
-      }
-      Request request = new Request(object, offset, length);
-      CompletableFuture<Boolean> completion = new CompletableFuture<>();
-      CompletableFuture<Boolean> earlier = runningRequests.putIfAbsent(request, completion);
-      if (earlier != null
-          && MorselScheduler.callBlocking(
-              () -> Completions.await(earlier, CancellationScope::throwIfCanceled))
-          && tryReadDisk(entry, offset, length, target)) {
-        return;
-      }
-      boolean isWritten = false;
       try {
-        if (fillsOnMiss) {
-          fillDiskCache(object);
+        if (!isRemote(object.name())) {
+          byte[] _ = fetchRange(offset, length, target);
+        } else if (entry == null) {
+          byte[] _ = StoreThrottle.callRead(() -> fetchRange(offset, length, target));
+        } else if (!tryReadDisk(entry, offset, length, target)) {
+          byte[] _ = StoreThrottle.callRead(() -> readThrough(entry, offset, length, target));
         }
-        fetchRange(offset, length, target);
-        entry.write(offset, length, target);
-        isWritten = true;
-      } finally {
-        runningRequests.remove(request, completion);
-        completion.complete(isWritten);
-      }
-    }
-
-    private void fetchRange(long offset, int length, byte[] target) throws IOException {
-      try {
-        byte[] _ = callTimed(averageStoreNanos, () -> readStore(offset, length, target));
       } catch (UncheckedIOException e) {
         throw e.getCause();
       }
+    }
+
+    /** Reads a range that {@code entry} lacked, and returns {@code target}. */
+    private byte[] readThrough(DiskCache.Entry entry, long offset, int length, byte[] target) {
+      boolean readsWhole =
+          fillsOnMiss
+              && object.size() <= MAX_WHOLE_OBJECT_BYTES
+              && offset + length <= object.size()
+              && requireNonNull(disk).cache().hasFreeSpace();
+      Request request =
+          readsWhole
+              ? new Request(object, 0, (int) object.size())
+              : new Request(object, offset, length);
+      CompletableFuture<Boolean> completion = new CompletableFuture<>();
+      CompletableFuture<Boolean> earlier = runningRequests.putIfAbsent(request, completion);
+      try {
+        if (earlier != null) {
+          boolean _ =
+              MorselScheduler.callBlocking(
+                  () -> Completions.await(earlier, CancellationScope::throwIfCanceled));
+        }
+        if (tryReadDisk(entry, offset, length, target)) {
+          return target;
+        }
+        if (readsWhole) {
+          byte[] content = fetchRange(0, request.length(), new byte[request.length()]);
+          entry.write(0, content.length, content);
+          System.arraycopy(content, (int) offset, target, 0, length);
+        } else {
+          if (fillsOnMiss) {
+            fillDiskCache(object);
+          }
+          entry.write(offset, length, fetchRange(offset, length, target));
+        }
+        return target;
+      } finally {
+        runningRequests.remove(request, completion);
+        completion.complete(true);
+      }
+    }
+
+    private byte[] fetchRange(long offset, int length, byte[] target) {
+      byte[] _ = callTimed(averageStoreNanos, () -> readStore(offset, length, target));
       byteCounter.add(length);
+      return target;
     }
 
     /** Returns null if the object does not pass through a disk cache. */

@@ -66,6 +66,7 @@ public final class MorselScheduler implements AutoCloseable {
       Math.ceilDiv(Runtime.getRuntime().maxMemory(), HEAP_BYTES_PER_QUEUED_THREAD);
   private final int slotCount;
   private final int contendedSlotCount;
+  private final StoreThrottle storeThrottle;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition slotReleased = lock.newCondition();
   private final Lane shortLane = new Lane();
@@ -109,6 +110,8 @@ public final class MorselScheduler implements AutoCloseable {
     }
     this.slotCount = slotCount;
     this.contendedSlotCount = Math.min(slotCount, contendedSlotCount);
+    this.storeThrottle =
+        new StoreThrottle(slotCount, () -> shortLane.runningCount.get() >= slotCount);
   }
 
   public int getSlotCount() {
@@ -132,6 +135,7 @@ public final class MorselScheduler implements AutoCloseable {
    * client's statements never slow each other.
    */
   public void recordShortTask(UUID statementId) {
+    storeThrottle.recordShortTask();
     if (longLane.runningCount.get() == 0) {
       return;
     }
@@ -223,6 +227,11 @@ public final class MorselScheduler implements AutoCloseable {
   public boolean shouldReschedule(long startNanos, long nowNanos) {
     return nowNanos - startNanos >= TIME_SLICE_NANOS
         && (!(Thread.currentThread() instanceof PoolThread thread) || thread.hasCompetitors());
+  }
+
+  /** Returns null unless the caller is a pool thread that computes for a long job. */
+  static @Nullable StoreThrottle findStoreThrottle() {
+    return Thread.currentThread() instanceof PoolThread thread ? thread.findStoreThrottle() : null;
   }
 
   private Lane getLane(int level) {
@@ -393,6 +402,10 @@ public final class MorselScheduler implements AutoCloseable {
     void assignJob(Job assigned, int assignedLevel) {
       level = assignedLevel;
       job = assigned;
+    }
+
+    @Nullable StoreThrottle findStoreThrottle() {
+      return job != null && level > 0 ? storeThrottle : null;
     }
 
     boolean hasCompetitors() {

@@ -1,7 +1,7 @@
 package io.wharf.exec.scan;
 
-import io.wharf.error.CancellationScope;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.StoreThrottle;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ByteRange;
 import io.wharf.storage.parquet.ColumnChunk;
@@ -37,7 +37,7 @@ final class ChunkPrefetch implements RangeReader {
                     .filter(range -> range.getLength() <= MAX_BYTES)
                     .map(range -> startFetch(input, range))
                     .toList(),
-            CancellationScope::startThread);
+            StoreThrottle::startThread);
   }
 
   private static Part startFetch(RangeReader input, ByteRange range) {
@@ -51,7 +51,7 @@ final class ChunkPrefetch implements RangeReader {
           }
           return content;
         };
-    return new Part(range, CompletableFuture.supplyAsync(fetch, CancellationScope::startThread));
+    return new Part(range, CompletableFuture.supplyAsync(fetch, StoreThrottle::startThread));
   }
 
   @Override

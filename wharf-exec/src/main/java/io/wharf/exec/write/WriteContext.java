@@ -2,6 +2,7 @@ package io.wharf.exec.write;
 
 import io.wharf.error.CancellationScope;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.StoreThrottle;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ObjectNames;
@@ -59,6 +60,7 @@ public record WriteContext(
           }
         };
     return CancellationScope.callWithCheck(
-        task::checkCanceled, () -> MorselScheduler.callBlocking(call));
+        task::checkCanceled,
+        () -> StoreThrottle.callWrite(() -> MorselScheduler.callBlocking(call)));
   }
 }

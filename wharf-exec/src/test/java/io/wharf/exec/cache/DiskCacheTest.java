@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.RangeReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -115,6 +116,20 @@ final class DiskCacheTest {
     reader.open(OBJECT, true, new LongAdder()).read(100, 10, new byte[10]);
     fillJobs.forEach(Runnable::run);
     assertThat(readRange(reader, 0, SIZE)).isZero();
+  }
+
+  @Test
+  void readsASmallObjectInOneRequest() throws IOException {
+    RangeReader input =
+        openReader().open(new ObjectVersion(OBJECT.name(), 1, 100_000), true, storeBytes);
+    byte[] range = new byte[10];
+    for (int offset : new int[] {99_990, 0, 5_000}) {
+      input.read(offset, range.length, range);
+
+      assertThat(range).isEqualTo(Arrays.copyOfRange(content, offset, offset + range.length));
+      assertThat(storeBytes.sum()).isEqualTo(100_000);
+    }
+    assertThat(fillJobs).isEmpty();
   }
 
   @Test

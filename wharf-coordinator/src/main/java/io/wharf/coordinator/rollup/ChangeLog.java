@@ -187,7 +187,6 @@ final class ChangeLog {
 
   @GuardedBy("this")
   private void recordCommits(List<CommitRecord> commits, long sequence) {
-
     for (CommitRecord commit : commits) {
       for (Change change : commit.changes()) {
         if (change instanceof Change.CreateTable(TableDefinition definition)) {

@@ -196,6 +196,19 @@ final class HotRollup {
     return true;
   }
 
+  /** Removes the least recently used entries, until they amount to {@code bytes}. */
+  synchronized void evictEntries(long bytes, long nowNanos) {
+    long evictedBytes = 0;
+    for (Partition partition : List.copyOf(updateTargets(nowNanos)).reversed()) {
+      RollupStore.Entry entry = evictedBytes < bytes ? entries.remove(partition) : null;
+      evictedBytes += entry == null ? 0 : entry.states().retainedBytes();
+    }
+  }
+
+  long getRetainedBytes() {
+    return summarizeStates(GroupStates::retainedBytes).getSum();
+  }
+
   synchronized boolean hasEntries() {
     return !entries.isEmpty();
   }

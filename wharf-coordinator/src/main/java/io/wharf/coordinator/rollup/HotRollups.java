@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -32,6 +34,10 @@ final class HotRollups {
   private static final int MIN_USE_COUNT = 16;
 
   private static final Duration COUNTING_PERIOD = Duration.ofMinutes(2);
+
+  /** Filling leaves one in this many bytes for the growth of entries. */
+  private static final int HEADROOM_RATIO = 8;
+
   private static final int MAX_KEY_COUNT = 256;
   private static final long MAX_KEY_BYTES = 64 << 10;
 
@@ -66,11 +72,13 @@ final class HotRollups {
 
   private final ChangeLog log;
   private final Clock clock;
+  private final long maxBytes;
   private final List<HotRollup> rollups = new CopyOnWriteArrayList<>();
   private final Cache<HotRollup.Key, QueryFamily> families;
   private final Cache<HotRollup.Key, Boolean> rejectedKeys;
 
-  HotRollups(ChangeLog log, Clock clock) {
+  HotRollups(ChangeLog log, Clock clock, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.log = log;
     this.clock = clock;
     this.families = createCache(clock, COUNTING_PERIOD);
@@ -193,6 +201,22 @@ final class HotRollups {
     rollups.removeIf(rollup -> rollup.table.isClosed());
     families.asMap().keySet().removeIf(key -> key.base().table().isClosed());
     rejectedKeys.asMap().keySet().removeIf(key -> key.base().table().isClosed());
+  }
+
+  /** Evicts entries of the largest rollups, if all have outgrown their limit. */
+  void evictExcessEntries() {
+    Map<HotRollup, Long> sizes = new LinkedHashMap<>();
+    rollups.forEach(rollup -> sizes.put(rollup, rollup.getRetainedBytes()));
+    sizes.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .takeWhile(_ -> getRetainedBytes() > maxBytes)
+        .forEach(
+            entry -> entry.getKey().evictEntries(getRetainedBytes() - maxBytes, clock.getNanos()));
+  }
+
+  /** Returns the bytes that new entries may take. */
+  long getFreeBytes() {
+    return maxBytes - maxBytes / HEADROOM_RATIO - getRetainedBytes();
   }
 
   long getRetainedBytes() {

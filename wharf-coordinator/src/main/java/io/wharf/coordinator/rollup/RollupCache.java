@@ -72,9 +72,9 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
     fetcher = new ChangeFetcher(runtime, changeBytes);
     prepared = new PreparedChanges(runtime.clock(), changeBytes, heapBytes / DELTA_HEAP_RATIO);
     log = new ChangeLog(runtime.clock(), fetcher, prepared);
-    hotRollups = new HotRollups(log, runtime.clock());
+    hotRollups = new HotRollups(log, runtime.clock(), hotEntryBytes);
     RollupMaintainer maintainer = new RollupMaintainer(runtime, log, hotRollups, prepared);
-    filler = new RollupFiller(runtime, log, hotRollups, maintainer, hotEntryBytes);
+    filler = new RollupFiller(runtime, log, hotRollups, maintainer);
     preparer = new WritePreparer(runtime, log, hotRollups, prepared, hotEntryBytes);
     subscription.accept(log::recordEntry);
     log.start(newestSnapshot);
@@ -125,7 +125,7 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
         () ->
             store.getRetainedBytes()
                 + fetcher.getRetainedBytes()
-                + hotRollups.getRetainedBytes()
+                + getHotEntryBytes()
                 + prepared.getRetainedBytes());
     metrics.addGauge(
         "wharf.rollup.fetches", "Running fetches of changed rows", fetcher::getRunningCount);
@@ -208,6 +208,10 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
     return preparer.prepareWrite(base, write, captured);
   }
 
+  long getHotEntryBytes() {
+    return hotRollups.getRetainedBytes();
+  }
+
   /** Drops all keys, entries and changed rows. Running queries and fetches add none afterward. */
   public void clear() {
     log.recordPurge();
@@ -223,6 +227,7 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
   private void sweepTables() {
     long nowNanos = runtime.clock().getNanos();
     hotRollups.removeObsoleteRollups();
+    hotRollups.evictExcessEntries();
     prepared.releaseExpired();
     log.closeTables(table -> table.isIdle(nowNanos));
     long closedCount = log.getClosedTableCount();

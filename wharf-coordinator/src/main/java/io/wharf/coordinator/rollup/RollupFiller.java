@@ -47,21 +47,15 @@ final class RollupFiller {
   private final ChangeLog log;
   private final HotRollups rollups;
   private final RollupMaintainer maintainer;
-  private final long maxBytes;
+
   private final LongAdder scannedCount = new LongAdder();
 
-  /** Creates a filler that stops once all entries together take {@code maxBytes}. */
   RollupFiller(
-      RollupRuntime runtime,
-      ChangeLog log,
-      HotRollups rollups,
-      RollupMaintainer maintainer,
-      long maxBytes) {
+      RollupRuntime runtime, ChangeLog log, HotRollups rollups, RollupMaintainer maintainer) {
     this.runtime = runtime;
     this.log = log;
     this.rollups = rollups;
     this.maintainer = maintainer;
-    this.maxBytes = maxBytes;
   }
 
   /** Returns the number of partitions that this coordinator has scanned in the background. */
@@ -75,7 +69,7 @@ final class RollupFiller {
       List<Partition> missing = rollup.listMissingPartitions(runtime.clock().getNanos());
       Snapshot snapshot = log.getSnapshot();
       List<NodeAddress> coordinators = runtime.coordinators().get();
-      long freeBytes = maxBytes - rollups.getRetainedBytes();
+      long freeBytes = Math.min(rollups.getFreeBytes(), MAX_BATCH_BYTES);
       if (missing.isEmpty()
           || coordinators.isEmpty()
           || freeBytes <= 0
@@ -86,7 +80,7 @@ final class RollupFiller {
         boolean isWorthKeeping =
             coordinators.getFirst().equals(runtime.transport().getAddress())
                 ? scanPartitions(rollup, acquireBatch(rollup, missing, freeBytes), snapshot)
-                : fetchEntries(rollup, missing, snapshot, coordinators.getFirst());
+                : fetchEntries(rollup, missing, freeBytes, snapshot, coordinators.getFirst());
         if (!isWorthKeeping) {
           rollups.rejectRollup(rollup);
         }
@@ -109,7 +103,7 @@ final class RollupFiller {
     long bytes = 0;
     for (Partition partition : rollup.table.findPartitions(request.partitions())) {
       RollupStore.Entry entry = rollup.findEntry(partition);
-      if (entry != null && bytes < MAX_BATCH_BYTES) {
+      if (entry != null && bytes + entry.states().retainedBytes() <= request.maxBytes()) {
         entries.put(partition, entry);
         bytes += entry.states().retainedBytes();
       }
@@ -129,10 +123,14 @@ final class RollupFiller {
 
   /** Returns false if {@code committer} has rejected the rollup. */
   private boolean fetchEntries(
-      HotRollup rollup, List<Partition> missing, Snapshot snapshot, NodeAddress committer) {
+      HotRollup rollup,
+      List<Partition> missing,
+      long freeBytes,
+      Snapshot snapshot,
+      NodeAddress committer) {
     RollupMessages.FetchRollupEntries request =
         new RollupMessages.FetchRollupEntries(
-            rollup.describeAt(snapshot.getSequence()), Partition.listValues(missing));
+            rollup.describeAt(snapshot.getSequence()), Partition.listValues(missing), freeBytes);
     RollupMessages.RollupEntries reply =
         runtime.clock().join(runtime.transport().call(committer, request));
     if (!reply.entries().isEmpty() && rollup.isValidAt(reply.sequence(), log)) {
@@ -149,11 +147,13 @@ final class RollupFiller {
       HotRollup rollup, List<Partition> missing, long freeBytes) {
     LongSummaryStatistics entryBytes = rollup.summarizeStates(GroupStates::retainedBytes);
     long maxCount =
-        Math.min(
-            BATCH_GROWTH_FACTOR * entryBytes.getCount(),
-            Math.min(freeBytes, MAX_BATCH_BYTES) / Math.max(1, entryBytes.getMax()));
+        entryBytes.getCount() == 0
+            ? 1
+            : Math.min(
+                BATCH_GROWTH_FACTOR * entryBytes.getCount(),
+                freeBytes / Math.max(1, entryBytes.getMax()));
     return missing.stream()
-        .limit(Math.clamp(maxCount, 1, MAX_BATCH_PARTITION_COUNT))
+        .limit(Math.min(maxCount, MAX_BATCH_PARTITION_COUNT))
         .takeWhile(rollup::tryAcquireScan)
         .toList();
   }

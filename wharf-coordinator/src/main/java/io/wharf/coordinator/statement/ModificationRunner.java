@@ -41,6 +41,12 @@ import org.jspecify.annotations.Nullable;
  * plan, checks the row counts, and records the changes in the transaction. Thread-safe.
  */
 public final class ModificationRunner {
+  /**
+   * Of a longer batch of small writes, the rollup cache reads the rows together after the commit.
+   */
+  private static final int MAX_PREPARED_BATCH_SIZE = 16;
+
+  private static final int MAX_BATCHED_ROW_COUNT = 100;
 
   private final StatementExecutor executor;
   private final KeyConstraints keyConstraints;
@@ -257,7 +263,10 @@ public final class ModificationRunner {
               table.id(), table.schemaVersion(), rows.files(), rows.positionDeletes());
       changes.add(write);
       TableState base = scope.catalog().getSnapshot().findTable(table.id());
-      if (base != null) {
+      boolean continuesBatch =
+          rows.rowCount() <= MAX_BATCHED_ROW_COUNT
+              && scope.transactions().getTransaction().getChangeCount() >= MAX_PREPARED_BATCH_SIZE;
+      if (base != null && !continuesBatch) {
         preparation = rollups.prepareWrite(base, write, captured);
       }
     }

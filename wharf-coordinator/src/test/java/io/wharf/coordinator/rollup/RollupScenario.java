@@ -15,6 +15,7 @@ import io.wharf.table.model.Change;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,8 +24,8 @@ import java.util.stream.IntStream;
 
 /** One seed's coordinators, clients and faults. */
 final class RollupScenario {
-  private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(20);
-  private static final long MAX_FAULT_NANOS = TimeUnit.SECONDS.toNanos(8);
+  private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_FAULT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int CLIENTS_PER_COORDINATOR = 3;
   private static final Set<SqlState> ALLOWED_STATES =
       EnumSet.of(
@@ -40,7 +41,9 @@ final class RollupScenario {
   private final List<NodeAddress> addresses;
   private final Map<NodeAddress, SimulatedProcess> processes = new HashMap<>();
   private final double faultProbability;
+  private final Map<SimulatedProcess, SimulatedRollupNode> nodes = new LinkedHashMap<>();
   private boolean hasTables;
+  private boolean runsClients = true;
 
   RollupScenario(EventLoop loop, RollupBug bug) {
     this.loop = loop;
@@ -62,6 +65,11 @@ final class RollupScenario {
       loop.schedule(loop.getRandom().nextLong(DURATION_NANOS), this::injectFault);
     }
     loop.runFor(DURATION_NANOS);
+    runsClients = false;
+    network.setMessageFaults(0, 0);
+    loop.runFor(DURATION_NANOS);
+    nodes.keySet().removeIf(process -> !process.isAlive());
+    nodes.values().forEach(SimulatedRollupNode::checkHeapLimit);
   }
 
   private double drawProbability() {
@@ -93,6 +101,7 @@ final class RollupScenario {
           CommitService commits = SimulatedCommits.startService(loop, process, store, addresses);
           SimulatedRollupNode node =
               new SimulatedRollupNode(loop, process, commits, bug, faultProbability);
+          nodes.put(process, node);
           if (!hasTables && address.equals(addresses.getFirst())) {
             createTables(commits);
           }
@@ -115,9 +124,8 @@ final class RollupScenario {
     hasTables = true;
   }
 
-  /** Runs until its process or the scenario ends. */
   private void runClient(SimulatedProcess process, SimulatedRollupNode node) {
-    while (process.isAlive()) {
+    while (runsClients) {
       try {
         if (hasTables) {
           node.runRandomStatement();

@@ -35,6 +35,7 @@ final class SimulatedRollupNode {
   private final RollupBug bug;
   private final SimulatedRunner runner;
   private final RollupCache cache;
+  private final long heapBytes;
 
   SimulatedRollupNode(
       EventLoop loop,
@@ -46,6 +47,7 @@ final class SimulatedRollupNode {
     this.process = process;
     this.commits = commits;
     this.bug = bug;
+    this.heapBytes = loop.drawElement(List.of(48L << 10, 4L << 20, 1L << 30, 1L << 30));
     this.runner = new SimulatedRunner(loop, process, faultProbability);
     process.getTransport().setInterceptor((_, request, sender) -> sendWithBug(request, sender));
     this.cache =
@@ -58,7 +60,15 @@ final class SimulatedRollupNode {
                 (_, _, _) -> runner),
             listener -> commits.addListener(entry -> listener.accept(reportWithBug(entry))),
             commits::getLastKnownSnapshot,
-            loop.drawElement(List.of(4L << 20, 1L << 30)));
+            heapBytes);
+  }
+
+  void checkHeapLimit() {
+    loop.checkInvariant(
+        cache.getHotEntryBytes() <= heapBytes / 16,
+        "hot entries take %d of %d heap bytes",
+        cache.getHotEntryBytes(),
+        heapBytes);
   }
 
   void runRandomStatement() {

@@ -41,8 +41,12 @@ public final class RollupMessages {
       Definition definition, List<List<Value>> partitions, long readCount, List<Field> fields)
       implements Request<Acknowledgement> {}
 
-  /** Asks for the entries that the receiver has. It causes no scan. */
-  public record FetchRollupEntries(Definition definition, List<List<Value>> partitions)
+  /**
+   * Asks for the entries that the receiver has, of up to {@code maxBytes} of heap. It causes no
+   * scan.
+   */
+  public record FetchRollupEntries(
+      Definition definition, List<List<Value>> partitions, long maxBytes)
       implements Request<RollupEntries> {
     @Override
     public boolean isBulk() {

@@ -75,6 +75,10 @@ public final class Transaction {
     return (base != null ? base : validator.log.getLatest()).getSequence();
   }
 
+  public int getChangeCount() {
+    return changes.size();
+  }
+
   public boolean hasChanges() {
     return !changes.isEmpty();
   }

@@ -137,6 +137,17 @@ class HotRollupTest extends RollupTestBase {
   }
 
   @Test
+  void aLongBatchPreparesOnlyItsFirstWrites() {
+    createHotRollup();
+    double scannedCount = sumMetric("wharf_rollup_prepared_files_total");
+
+    commitWhenPrepared("INSERT INTO events (id, day, site) VALUES (1, 1, 3);".repeat(30));
+
+    assertThat(sumMetric("wharf_rollup_prepared_files_total")).isEqualTo(scannedCount + 16);
+    assertSameAnswer(cluster.connect(1), QUERY.formatted(3));
+  }
+
+  @Test
   void largeWritesCauseNoScanAfterTheirCommit() {
     createHotRollup();
     double filledCount = sumMetric("wharf_rollup_filled_partitions_total");

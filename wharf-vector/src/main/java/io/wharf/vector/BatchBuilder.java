@@ -14,11 +14,8 @@ public final class BatchBuilder {
     columns = types.stream().map(ColumnBuilder::new).toArray(ColumnBuilder[]::new);
   }
 
-  public int getColumnCount() {
-    return columns.length;
-  }
-
-  public int getRowCount() {
+  
+public int getRowCount() {
     return rowCount;
   }
 
@@ -78,6 +75,13 @@ public final class BatchBuilder {
   public void appendRange(Batch batch, int start, int count) {
     for (int i = 0; i < columns.length; i++) {
       columns[i].appendRange(batch.getColumn(i), start, count);
+    }
+    rowCount += count;
+  }
+
+  public void appendRange(CompactBatch batch, int start, int count) {
+    for (int i = 0; i < columns.length; i++) {
+      batch.readColumn(i, start, count, columns[i]);
     }
     rowCount += count;
   }

@@ -163,7 +163,32 @@ public final class ColumnBuilder {
           copyAdjacentRows(column, start, count);
       case BytesColumn column -> copyRows(column, null, start, count);
     }
-    boolean[] sourceNulls = source.nulls();
+    finishRange(source.nulls(), start, count);
+  }
+
+  /** Appends a range of integers. {@code highWords} is null unless they have 128 bits. */
+  void appendCompact(CompactLongs lowWords, @Nullable CompactLongs highWords, boolean @Nullable [] sourceNulls, int start, int count) {
+    reserveRows(count);
+    lowWords.read(start, count, longs, rowCount);
+    if (highWords != null) {
+      highWords.read(start, count, highs, rowCount);
+    }
+    finishRange(sourceNulls, start, count);
+  }
+
+  /** Appends a range of strings, of which row i is {@code source[offsets[i], offsets[i + 1])}. */
+  void appendConsecutive(byte[] source, int[] offsets, boolean @Nullable [] sourceNulls, int start, int count) {
+    int length = offsets[start + count] - offsets[start];
+    reserveRows(count);
+    reserveBytes(length);
+    System.arraycopy(source, offsets[start], data, dataLength, length);
+    copyOffsets(offsets, start, count, dataLength - offsets[start], starts);
+    copyOffsets(offsets, start + 1, count, dataLength - offsets[start], ends);
+    dataLength += length;
+    finishRange(sourceNulls, start, count);
+  }
+
+  private void finishRange(boolean @Nullable [] sourceNulls, int start, int count) {
     if (sourceNulls != null) {
       System.arraycopy(sourceNulls, start, enableNulls(), rowCount, count);
     }

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.exec.pipeline.Selections;
 import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.expression.RowFilter;
 import io.wharf.exec.pipeline.Buffers;
@@ -38,6 +39,7 @@ final class ExchangeWriter implements BatchSink {
   private int[] selectedRows = {};
   private int[] partitionedRows = {};
   private long[] hashes = {};
+ private int[] rowBuckets = {};
   private long rowCount;
 
   /** {@code pages} takes each page with the index of its bucket. */
@@ -124,11 +126,32 @@ final class ExchangeWriter implements BatchSink {
     }
 
     Hashing.hashRows(keyTypes, batch.selectColumns(keyIndexes), hashes);
+    if (buckets.length <= Selections.MAX_PASS_COUNT && count == batch.rowCount()) {
+      selectEachBucket(projected);
+      return;
+    }
     sortByBucket(selectedRows, count, hashes, bucketEnds, partitionedRows);
     for (int bucket = 0, start = 0; bucket < buckets.length; start = bucketEnds[bucket++]) {
       if (bucketEnds[bucket] > start) {
         buckets[bucket].appendSelected(
             projected, partitionedRows, start, bucketEnds[bucket] - start);
+      }
+    }
+  }
+
+  /** With few buckets, each step of a counting sort would wait for the previous one's store. */
+  private void selectEachBucket(Batch rows) {
+    rowBuckets = Buffers.reserve(rowBuckets, rows.rowCount());
+    int[] indexes = rowBuckets;
+    long[] rowHashes = hashes;
+    int bucketCount = buckets.length;
+    for (int row = 0; row < rows.rowCount(); row++) {
+      indexes[row] = Hashing.toBucket(rowHashes[row], bucketCount);
+    }
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      int count = Selections.selectEqual(indexes, rows.rowCount(), bucket, partitionedRows);
+      if (count > 0) {
+        buckets[bucket].appendSelected(rows, partitionedRows, 0, count);
       }
     }
   }

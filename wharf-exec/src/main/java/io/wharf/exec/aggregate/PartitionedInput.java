@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 final class PartitionedInput {
   static final int PARTITION_COUNT = 256;
 
-  private final List<Type> types;
+  
   private final List<Type> keyTypes;
   private final int[] keyIndexes;
   private final List<PartitionedRun> runs = new ArrayList<>();
@@ -31,10 +31,10 @@ final class PartitionedInput {
   private long rowCount;
 
   PartitionedInput(PlanNode.Aggregate node) {
-    types = Expressions.getTypes(node.input().outputs());
+    
     keyTypes = Expressions.getTypes(node.keys());
     keyIndexes = Batches.findIndexes(node.keys(), node.input().outputs());
-    pending = new BatchBuilder(types);
+    pending = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
   }
 
   long getRetainedBytes() {
@@ -58,8 +58,8 @@ final class PartitionedInput {
     hashes = States.grow(hashes, rows.rowCount());
     Hashing.hashRows(keyTypes, rows.selectColumns(keyIndexes), hashes);
     Partitioning partitioning = Partitioning.compute(hashes, rows.rowCount(), 0, PARTITION_COUNT);
-    runs.add(PartitionedRun.create(types, rows, partitioning));
-    runBytes += runs.getLast().retainedBytes();
+    runs.add(PartitionedRun.create(rows, partitioning));
+    runBytes += runs.getLast().rows().getRetainedBytes();
     pending.reset();
   }
 

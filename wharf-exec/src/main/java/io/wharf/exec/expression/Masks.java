@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import io.wharf.exec.pipeline.Selections;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
@@ -56,16 +57,13 @@ final class Masks {
 
   /** Stores the indexes at which {@code mask} is {@code expected}, and returns their count. */
   static int selectRows(long[] mask, long expected, int rowCount, int[] rows) {
-    int flip = (int) expected ^ 1;
-    int count = 0;
     for (int row = 0; row < rowCount; row++) {
-      rows[count] = row;
-      count += (int) mask[row] ^ flip;
+      rows[row] = (int) mask[row];
     }
-    return count;
+    return Selections.selectEqual(rows, rowCount, (int) expected, rows);
   }
 
-  static void selectAllRows(int rowCount, int[] rows) {
+static void selectAllRows(int rowCount, int[] rows) {
     for (int row = 0; row < rowCount; row++) {
       rows[row] = row;
     }

@@ -13,7 +13,10 @@ public final class Selections {
 
   private static final int[] LANE_INDEXES = Buffers.createRange(0, INTS.length());
 
-  private Selections() {}
+  /** Up to this many passes of {@link #selectEqual} cost less than a counting sort. */
+ public static final int MAX_PASS_COUNT = USES_VECTORS ? 12 : 3;
+
+ private Selections() {}
 
   /**
    * Stores in {@code rows} the indexes below {@code count} at which the non-negative {@code values}

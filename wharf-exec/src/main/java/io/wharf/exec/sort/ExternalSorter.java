@@ -55,6 +55,10 @@ public final class ExternalSorter {
   /** Each sink receives whole buckets. {@code level} counts the divisions by hash so far. */
   private record BucketOrder(List<SortColumn> columns, int level) implements Order {}
 
+  private interface RunConsumer {
+    void accept(int runIndex, Batch rows, Partitioning partitioning);
+  }
+
   /** Creates a sorter of rows with columns of {@code types}. */
   public ExternalSorter(TaskRuntime runtime, List<Type> types, List<SortColumn> keys) {
     this.runtime = runtime;
@@ -103,7 +107,7 @@ public final class ExternalSorter {
 
   /** Divides and emits the rows of one collector. */
   private final class Pass {
-    private static final UnsortedRun RELEASED_RUN = new UnsortedRun(() -> new Batch(0), 0, 0);
+    private static final UnsortedRun RELEASED_RUN = new UnsortedRun(_ -> {}, 0, 0);
 
     private final RunCollector collector;
     private final Order order;
@@ -136,7 +140,7 @@ public final class ExternalSorter {
       BatchSource.Reader reader =
           (_, sink) -> {
             BatchBuilder rows = new BatchBuilder(types);
-            Arrays.stream(runs).forEach(run -> rows.append(run.rows().get()));
+            Arrays.stream(runs).forEach(run -> run.reader().accept(rows));
             return PartitionSorter.emitRows(
                 rows.getView(), RowSorter.sort(rows.getView(), keys), sink);
           };
@@ -145,25 +149,15 @@ public final class ExternalSorter {
 
     private CompletableFuture<Void> sortInMemory(int partitionCount) {
       PartitionedRun[] partitioned = new PartitionedRun[runs.length];
-      return createPartitioner(partitionCount)
-          .thenCompose(
-              partitioner ->
-                  runtime.runForEach(
-                      runs.length,
-                      index -> {
-                        Batch rows = runs[index].rows().get();
-                        PartitionedRun run =
-                            PartitionedRun.create(
-                                types, rows, partitioner.partitionRun(rows, index));
-                        partitioned[index] = run;
-                        runs[index] =
-                            new UnsortedRun(run::rows, rows.rowCount(), run.retainedBytes());
-                      }))
-          .thenCompose(
+      return partitionRuns(partitionCount, (index, rows, partitioning) -> {
+              partitioned[index] = PartitionedRun.create(rows, partitioning);
+              runs[index] = UnsortedRun.of(partitioned[index].rows(), runs[index].byteCount());
+            })
+.thenCompose(
               _ -> {
                 PartitionSorter sorter = new PartitionSorter(runtime, partitioned, types, keys);
                 if (!collector.tryReserve(
-                    sorter.estimateScratchBytes(order instanceof TotalOrder))) {
+                    sorter.estimateScratchBytes(byteCount / rowCount, order instanceof TotalOrder))) {
                   Arrays.fill(partitioned, null);
                   return sortOnDisk();
                 }
@@ -184,25 +178,22 @@ public final class ExternalSorter {
               Partitioning.PARTITION_COUNT);
       SpilledPartitions partitions = new SpilledPartitions(runtime.createSpillFile());
       AtomicLongArray rowCounts = new AtomicLongArray(partitionCount);
-      return createPartitioner(partitionCount)
-          .thenCompose(
-              partitioner ->
-                  runtime.runForEach(
-                      runs.length, index -> spillRun(index, partitioner, partitions, rowCounts)))
-          .thenRun(collector::close)
+      return partitionRuns(partitionCount, (index, rows, partitioning) -> {
+              runs[index] = RELEASED_RUN;
+              spillRun(rows, partitioning, partitions, rowCounts);
+            })
+.thenRun(collector::close)
           .thenCompose(_ -> sortPartitions(partitions, rowCounts).produce(sinks))
           .thenRun(partitions::close);
     }
 
-    private void spillRun(
-        int runIndex,
-        RunPartitioner partitioner,
-        SpilledPartitions partitions,
-        AtomicLongArray rowCounts) {
-      Batch rows = runs[runIndex].rows().get();
-      runs[runIndex] = RELEASED_RUN;
-      Partitioning partitioning = partitioner.partitionRun(rows, runIndex);
-      Gatherer[] gatherers = Gatherer.createArray(types.size());
+    private CompletableFuture<Void> partitionRuns(int partitionCount, RunConsumer consumer) {
+      return createPartitioner(partitionCount)
+          .thenCompose(partitioner -> UnsortedRun.readAll(runtime, runs, types, _ -> true, (rows, index) -> consumer.accept(index, rows, partitioner.partitionRun(rows, index))));
+    }
+
+    private void spillRun(Batch rows, Partitioning partitioning, SpilledPartitions partitions, AtomicLongArray rowCounts) {
+Gatherer[] gatherers = Gatherer.createArray(types.size());
       BatchCodec codec = new BatchCodec();
       for (int partition = 0; partition < partitioning.offsets().length - 1; partition++) {
         int end = partitioning.getEnd(partition);
@@ -248,7 +239,7 @@ public final class ExternalSorter {
 
     private CompletableFuture<? extends RunPartitioner> createPartitioner(int partitionCount) {
       if (!(order instanceof BucketOrder(var columns, int level))) {
-        return RangePartitioner.create(runtime, runs, keys, partitionCount);
+        return RangePartitioner.create(runtime, runs, types, keys, partitionCount);
       }
       List<Type> columnTypes = columns.stream().map(SortColumn::type).toList();
       int[] indexes = columns.stream().mapToInt(SortColumn::index).toArray();

@@ -43,15 +43,13 @@ final class PartitionSorter {
   }
 
   /** Returns the memory that sorting takes beside that of the runs. */
-  long estimateScratchBytes(boolean emitsInOrder) {
+  long estimateScratchBytes(long bytesPerRow, boolean emitsInOrder) {
     long[] sortedCounts = Arrays.stream(rowCounts).sorted().toArray();
     int concurrentCount = emitsInOrder ? getRoundLength() : runtime.getMaxDriverCount();
     long concurrentRowCount =
         Arrays.stream(sortedCounts).skip(Math.max(0, sortedCounts.length - concurrentCount)).sum();
-    long bytesPerRow =
-        Arrays.stream(runs).mapToLong(PartitionedRun::retainedBytes).sum()
-            / Arrays.stream(rowCounts).sum();
-    return concurrentRowCount
+    
+return concurrentRowCount
         * ((emitsInOrder ? 2 : 1) * bytesPerRow + RowSorter.SCRATCH_BYTES_PER_ROW);
   }
 

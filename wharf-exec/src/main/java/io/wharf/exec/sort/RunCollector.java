@@ -1,5 +1,6 @@
 package io.wharf.exec.sort;
 
+import io.wharf.vector.CompactBatch;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.TaskRuntime;
@@ -91,6 +92,7 @@ final class RunCollector {
     private BatchBuilder buffer = new BatchBuilder(types);
     private long residentRowCount;
     private long residentBytes;
+ private long expandedBytes;
     private long[] prefixes = {};
     private int[] selectedRows = {};
 
@@ -141,16 +143,17 @@ final class RunCollector {
       long rowCount = residentRowCount + buffer.getRowCount();
       return rowCount - rowLimit >= Math.max(rowLimit, MIN_ROWS_BETWEEN_TRUNCATIONS)
           && (residentRuns.isEmpty()
-              || ((rowLimit <= Batch.MAX_ROWS || residentBytes >= minTruncatedBytes)
+              || ((rowLimit <= Batch.MAX_ROWS || expandedBytes >= minTruncatedBytes)
                   && lease.tryResize(
-                      2 * residentBytes + RowSorter.SCRATCH_BYTES_PER_ROW * rowCount)));
+                      2 * expandedBytes + RowSorter.SCRATCH_BYTES_PER_ROW * rowCount)));
     }
 
     private void truncateRows() {
-      residentRuns.forEach(run -> buffer.append(run.rows().get()));
+      residentRuns.forEach(run -> run.reader().accept(buffer));
       residentRuns.clear();
       residentRowCount = 0;
       residentBytes = 0;
+ expandedBytes = 0;
       Batch rows = buffer.getView();
       int[] order = RowSorter.sort(rows, keys);
       buffer = new BatchBuilder(types);
@@ -166,14 +169,14 @@ final class RunCollector {
       long bytes = buffer.getUsedBytes();
       if (mustSpill || !lease.tryResize(residentBytes + bytes + buffer.getRetainedBytes())) {
         SpillFile.Block block = file.write(codec, rows);
-        runs.add(new UnsortedRun(() -> file.read(block), rows.rowCount(), bytes));
+        runs.add(new UnsortedRun(target -> target.append(file.read(block)), rows.rowCount(), bytes));
         spilledBytes.addAndGet(bytes);
       } else {
-        BatchBuilder copy = new BatchBuilder(types);
-        copy.append(rows);
-        residentRuns.add(new UnsortedRun(copy::getView, rows.rowCount(), bytes));
-        residentRowCount += rows.rowCount();
-        residentBytes += bytes;
+        CompactBatch copy = new CompactBatch(rows, Buffers.createRange(0, rows.rowCount()));
+ residentRuns.add(UnsortedRun.of(copy, bytes));
+residentRowCount += rows.rowCount();
+        residentBytes += copy.getRetainedBytes();
+ expandedBytes += bytes;
       }
       buffer.reset();
     }

@@ -1,7 +1,45 @@
 package io.wharf.exec.sort;
 
+import java.util.function.Consumer;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.exec.morsel.MorselSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.List;
+import io.wharf.type.Type;
+import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.vector.CompactBatch;
+import io.wharf.vector.BatchSource;
+import java.util.function.ObjIntConsumer;
 import io.wharf.vector.Batch;
 import java.util.function.Supplier;
 
-/** Rows in any order, in memory or spilled. {@code byteCount} is their size in memory. */
-record UnsortedRun(Supplier<Batch> rows, int rowCount, long byteCount) {}
+/**
+ * Rows in any order, in memory or spilled.
+ *
+ * @param reader appends the rows to its argument
+ * @param byteCount their size there
+ */
+record UnsortedRun(Consumer<BatchBuilder> reader, int rowCount, long byteCount) {
+  static UnsortedRun of(CompactBatch rows, long byteCount) {
+    return new UnsortedRun(target -> target.appendRange(rows, 0, rows.getRowCount()), rows.getRowCount(), byteCount);
+  }
+
+  /** Calls {@code action} in parallel with the rows and the index of each run that {@code isSelected}. */
+  static CompletableFuture<Void> readAll(TaskRuntime runtime, UnsortedRun[] runs, List<Type> types, IntPredicate isSelected, ObjIntConsumer<Batch> action) {
+    Supplier<BatchSource.Reader> readers =
+        () -> {
+          BatchBuilder buffer = new BatchBuilder(types);
+          return (index, _) -> {
+            if (isSelected.test(index)) {
+              runtime.checkpoint();
+              buffer.reset();
+              runs[index].reader().accept(buffer);
+              action.accept(buffer.getView(), index);
+            }
+            return true;
+          };
+        };
+    return runtime.run(new MorselSource(runs.length, readers), () -> _ -> true);
+  }
+}

@@ -1,5 +1,6 @@
 package io.wharf.exec.spill;
 
+import io.wharf.vector.CompactBatch;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
@@ -9,25 +10,22 @@ import java.util.List;
  * An immutable copy of rows, ordered by partition: those of partition p are [offsets[p], offsets[p
  * + 1]). A run is small enough to be partitioned within the CPU cache.
  */
-public record PartitionedRun(Batch rows, int[] offsets, long retainedBytes) {
+public record PartitionedRun(CompactBatch rows, int[] offsets) {
   private static final int MAX_ROW_COUNT = 1 << 15;
-  private static final int MAX_VALUE_COUNT = 1 << 17;
+ private static final int MAX_BYTES = Integer.getInteger("runBytes", 384 << 10);
 
-  /** Returns whether {@code buffer} should become a run before it takes another batch. */
+/** Returns whether {@code buffer} should become a run before it takes another batch. */
   public static boolean isFull(BatchBuilder buffer) {
+    // Wide rows still get several batches, so that a partition has more than a few of them.
     return buffer.getRowCount() > MAX_ROW_COUNT - Batch.MAX_ROWS
-        || (long) buffer.getRowCount() * buffer.getColumnCount() >= MAX_VALUE_COUNT
-        || buffer.getStringBytes() >= Batch.MAX_STRING_BYTES;
+        || buffer.getUsedBytes() >= (buffer.getRowCount() < 4 * Batch.MAX_ROWS ? 4L : 1L) * MAX_BYTES;
   }
 
-  public static PartitionedRun create(List<Type> types, Batch rows, Partitioning partitioning) {
-    BatchBuilder ordered = new BatchBuilder(types);
-    ordered.appendSelected(rows, partitioning.rows(), 0, rows.rowCount());
-    return new PartitionedRun(
-        ordered.getView(), partitioning.offsets(), ordered.getRetainedBytes());
+public static PartitionedRun create(Batch rows, Partitioning partitioning) {
+    return new PartitionedRun(new CompactBatch(rows, partitioning.rows()), partitioning.offsets());
   }
 
-  public int countRows(int partition) {
+public int countRows(int partition) {
     return offsets[partition + 1] - offsets[partition];
   }
 

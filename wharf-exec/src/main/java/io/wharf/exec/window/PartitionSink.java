@@ -67,7 +67,8 @@ final class PartitionSink implements BatchSink {
   public boolean accept(Batch batch) {
     int start = 0;
     if (spilled != null) {
-      while (start < batch.rowCount() && continuesPartition(batch, start)) {
+      start = continuesPartition(batch, batch.rowCount() - 1) ? batch.rowCount() : 0;
+ while (start < batch.rowCount() && continuesPartition(batch, start)) {
         start++;
       }
       spilled.appendRange(batch, 0, start);
@@ -120,8 +121,8 @@ final class PartitionSink implements BatchSink {
     Batch rows = buffer.getView();
     // Rows that filled the memory sooner leave no room for a chunk on each driver.
     isParallel = rows.rowCount() >= MIN_PARALLEL_ROW_COUNT;
-    spilled = new SpilledPartition(runtime, node.input().outputs());
-    spilled.appendRange(rows, 0, rows.rowCount());
+    spilled = new SpilledPartition(runtime, node.input().outputs(), budget.createLease());
+ spilled.appendRange(rows, 0, rows.rowCount());
     buffer = new BatchBuilder(types);
     buffer.appendRange(rows, 0, 1);
     lease.release();

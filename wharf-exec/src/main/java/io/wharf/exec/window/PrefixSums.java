@@ -1,5 +1,7 @@
 package io.wharf.exec.window;
 
+import io.wharf.type.TypeKind;
+import io.wharf.vector.Int128Column;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
@@ -100,6 +102,9 @@ final class PrefixSums {
 
   private void appendResults(WindowChunk.Frames frames, ColumnBuilder output) {
     Type type = call.output().type();
+    if (call.function() == AggregateFunction.SUM && type.kind() == TypeKind.DECIMAL && tryAppendNarrowSums(frames, output)) {
+      return;
+    }
     int[] starts = frames.starts();
     int[] ends = frames.ends();
     int inputScale = call.arguments().isEmpty() ? 0 : call.argumentTypes().getFirst().scale();
@@ -121,5 +126,30 @@ final class PrefixSums {
         Accumulators.appendExactResult(sum, type, output);
       }
     }
+  }
+
+/** Appends decimal sums, or nothing and returns false if one exceeds 64 bits. */
+  private boolean tryAppendNarrowSums(WindowChunk.Frames frames, ColumnBuilder output) {
+    int[] starts = frames.starts();
+    int[] ends = frames.ends();
+    long[] highs = new long[starts.length];
+    long[] lows = new long[starts.length];
+    boolean[] nulls = new boolean[starts.length];
+    long outer = outerSum.getLow();
+    long overflowSigns = outerSum.fitsLong() ? 0 : -1;
+    for (int row = 0; row < starts.length; row++) {
+      long included = sums[ends[row]];
+      long excluded = sums[starts[row]];
+      long inner = included - excluded;
+      long sum = inner + outer;
+      overflowSigns |= ((included ^ excluded) & (included ^ inner)) | ((inner ^ sum) & (outer ^ sum));
+      lows[row] = sum;
+      highs[row] = sum >> 63;
+      nulls[row] = counts[ends[row]] == counts[starts[row]];
+    }
+    if (overflowSigns >= 0) {
+      output.appendRange(new Int128Column(highs, lows, outerCount == 0 ? nulls : null), 0, lows.length);
+    }
+    return overflowSigns >= 0;
   }
 }

@@ -88,14 +88,15 @@ final class SlidingEvaluator {
    */
   int evaluate(int startBlock, int endBlock, int maxMargin, ChunkEmitter emitter, BatchSink sink) {
     int blockCount = partition.getBlockCount();
-    int margin = 1;
+    BatchBuilder rows = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
+ int margin = 1;
     long lastPeerIndex = 0;
     int target = startBlock;
     while (target < endBlock && margin <= maxMargin) {
       int targetEnd = Math.min(endBlock, target + Math.max(MIN_TARGET_BLOCK_COUNT, 2 * margin));
       int first = Math.max(0, target - margin);
       int last = Math.min(blockCount, targetEnd + margin);
-      WindowChunk chunk = new WindowChunk(readBlocks(first, last, emitter.rowLease), node);
+      WindowChunk chunk = new WindowChunk(readBlocks(first, last, rows, emitter.rowLease), node);
       int start = (target - first) * Batch.MAX_ROWS;
       int end = Math.min(chunk.rows.rowCount(), (targetEnd - first) * Batch.MAX_ROWS);
       IntPredicate isExact =
@@ -136,8 +137,8 @@ final class SlidingEvaluator {
             && node.ordering().isEmpty());
   }
 
-  private Batch readBlocks(int first, int last, MemoryBudget.Lease lease) {
-    BatchBuilder rows = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
+  private Batch readBlocks(int first, int last, BatchBuilder rows, MemoryBudget.Lease lease) {
+    rows.reset();
     for (int index = first; index < last; index++) {
       rows.append(partition.readBlock(index));
       lease.resize(WindowChunk.estimateBytes(rows, node));

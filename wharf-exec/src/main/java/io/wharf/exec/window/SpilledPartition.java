@@ -1,5 +1,8 @@
 package io.wharf.exec.window;
 
+import io.wharf.exec.spill.MemoryBudget;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.aggregate.CallInput;
@@ -17,20 +20,28 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The sorted rows of one partition on disk, in blocks of {@link Batch#MAX_ROWS} but the last. After
+ * The sorted rows of one partition, in encoded blocks of {@link Batch#MAX_ROWS} but the last. They go to disk once memory is refused. After
  * the last flush, threads may read it concurrently.
  */
 final class SpilledPartition {
-  private final TaskRuntime runtime;
+  /** Blocks take at most one in this many bytes of the task, because wide frames need the rest. */
+ private static final int MAX_RESIDENT_RATIO = 6;
+
+ private final TaskRuntime runtime;
   private final List<Variable> columns;
   private final SpillFile file;
   private final BatchCodec codec = new BatchCodec();
   private final BatchBuilder pendingRows;
-  private final List<SpillFile.Block> blocks = new ArrayList<>();
+  private final List<Supplier<byte[]>> blocks = new ArrayList<>();
+ private final MemoryBudget.Lease lease;
+ private final long maxResidentBytes;
+ private long residentBytes;
   private long rowCount;
 
-  SpilledPartition(TaskRuntime runtime, List<Variable> columns) {
-    this.runtime = runtime;
+  SpilledPartition(TaskRuntime runtime, List<Variable> columns, MemoryBudget.Lease lease) {
+ this.runtime = runtime;
+ this.lease = lease;
+ maxResidentBytes = runtime.getContext().getMemoryPool().getLimitBytes() / MAX_RESIDENT_RATIO;
     this.columns = columns;
     file = runtime.createSpillFile();
     pendingRows = new BatchBuilder(Expressions.getTypes(columns));
@@ -51,7 +62,14 @@ final class SpilledPartition {
   /** Writes the pending rows. After the last append, it makes all rows readable. */
   void flush() {
     if (pendingRows.getRowCount() > 0) {
-      blocks.add(file.write(codec, pendingRows.getView()));
+      byte[] encoded = codec.encode(pendingRows.getView());
+      if (residentBytes + encoded.length <= maxResidentBytes && lease.tryResize(residentBytes + encoded.length)) {
+        residentBytes += encoded.length;
+        blocks.add(() -> encoded);
+      } else {
+        SpillFile.Block block = file.appendBytes(ByteBuffer.wrap(encoded));
+        blocks.add(() -> file.readBytes(block));
+      }
       rowCount += pendingRows.getRowCount();
       pendingRows.reset();
     }
@@ -67,7 +85,7 @@ final class SpilledPartition {
 
   Batch readBlock(int index) {
     runtime.checkpoint();
-    return file.read(blocks.get(index));
+    return BatchCodec.decode(blocks.get(index).get());
   }
 
   /**
@@ -92,5 +110,6 @@ final class SpilledPartition {
 
   void close() {
     file.close();
+ lease.release();
   }
 }

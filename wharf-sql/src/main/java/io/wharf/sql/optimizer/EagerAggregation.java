@@ -1,5 +1,6 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.plan.Expressions.collectVariables;
 import static java.util.Objects.requireNonNull;
@@ -50,9 +51,12 @@ final class EagerAggregation {
 
   private final OptimizerContext context;
   private final Aggregate aggregate;
+  /** The joins from the aggregation down to {@code input}. All but the last are inner joins. */
+  private final List<Join> path;
+
   private final Join join;
 
-  /** The aggregation's input columns as expressions of the join's outputs. */
+/** The aggregation's input columns as expressions of the join's outputs. */
   private final Map<Variable, Expression> definitions;
 
   private final boolean isLeft;
@@ -62,14 +66,14 @@ final class EagerAggregation {
   /** Whether the join emits rows in which all of {@code inputColumns} are NULL. */
   private final boolean isNullExtended;
 
-  private EagerAggregation(
-      OptimizerContext context, Aggregate aggregate, Project project, boolean isLeft) {
+  private EagerAggregation(OptimizerContext context, Aggregate aggregate, Map<Variable, Expression> definitions, List<Join> path, boolean isLeft) {
     this.context = context;
     this.aggregate = aggregate;
+    this.definitions = definitions;
+    this.path = path;
     this.isLeft = isLeft;
-    join = (Join) project.input();
-    definitions = Plans.indexByVariable(project.assignments());
-    input = isLeft ? join.left() : join.right();
+    join = path.getLast();
+input = isLeft ? join.left() : join.right();
     inputColumns = new HashSet<>(input.outputs());
     isNullExtended =
         join.kind() == JoinKind.FULL || join.kind() == (isLeft ? JoinKind.RIGHT : JoinKind.LEFT);
@@ -110,20 +114,32 @@ final class EagerAggregation {
                           column.variable(),
                           ExpressionAnalysis.substitute(column.expression(), innerDefinitions))));
     }
-    if (Plans.hasExpression(used, ExpressionAnalysis::isVolatile)
-        || Plans.hasExpression(source, ExpressionAnalysis::isVolatile)) {
-      return aggregate;
-    }
-    for (boolean isLeft : new boolean[] {true, false}) {
-      EagerAggregation candidate = new EagerAggregation(context, aggregate, used, isLeft);
-      if (candidate.isApplicable() && candidate.isProfitable()) {
-        return candidate.createPlan();
-      }
-    }
-    return aggregate;
+    EagerAggregation chosen =
+        Plans.hasExpression(used, ExpressionAnalysis::isVolatile) ? null : findCandidate(context, aggregate, Plans.indexByVariable(used.assignments()), List.of((Join) source));
+    return chosen == null ? aggregate : chosen.createPlan();
   }
 
-  private static boolean isRenaming(Project project) {
+  /** Returns the lowest profitable input at or below the last join of {@code path}, or null. */
+  private static @Nullable EagerAggregation findCandidate(OptimizerContext context, Aggregate aggregate, Map<Variable, Expression> definitions, List<Join> path) {
+    Join join = path.getLast();
+    if (Plans.hasExpression(join, ExpressionAnalysis::isVolatile)) {
+      return null;
+    }
+    for (boolean isLeft : new boolean[] {true, false}) {
+      EagerAggregation candidate = new EagerAggregation(context, aggregate, definitions, path, isLeft);
+      if (!candidate.isApplicable()) {
+        continue;
+      }
+      EagerAggregation lower =
+          join.kind() == JoinKind.INNER && candidate.input instanceof Join next ? findCandidate(context, aggregate, definitions, concatenate(path, List.of(next))) : null;
+      if (lower != null || candidate.isProfitable()) {
+        return lower != null ? lower : candidate;
+      }
+    }
+    return null;
+  }
+
+private static boolean isRenaming(Project project) {
     return project.assignments().stream()
         .allMatch(column -> ExpressionAnalysis.isTrivial(column.expression()));
   }
@@ -171,8 +187,13 @@ final class EagerAggregation {
     double joinedCount = estimator.estimateRowCount(join);
     double groupCount = estimator.multiplyDistinctCounts(listInnerKeys());
     if (rowCount < MIN_ROW_COUNT
-        || joinedCount < MIN_JOINED_FRACTION * rowCount
-        || groupCount * MIN_ROWS_PER_GROUP > rowCount) {
+        || path.stream().anyMatch(above -> estimator.estimateRowCount(above) < MIN_JOINED_FRACTION * rowCount)) {
+      return false;
+    }
+    if (groupCount >= MIN_ROW_COUNT && groupsByKeyAndStrings()) {
+      return true;
+    }
+    if (groupCount * MIN_ROWS_PER_GROUP > rowCount) {
       return false;
     }
     // A shuffle shrinks only if each worker's partial step holds, and reduces, its groups.
@@ -184,8 +205,22 @@ final class EagerAggregation {
     return isNullExtended || joinedCount >= MIN_EXPENSIVE_FANOUT * rowCount || shrinksShuffle;
   }
 
+  /**
+   * Returns whether the groups are those of the join's key, with several strings of the other input. Only
+   * the narrow groups below the join are then exchanged.
+   */
+  private boolean groupsByKeyAndStrings() {
+    List<Expression> keys = mapAll(aggregate.keys(), this::getDefinition);
+    Expression.Comparison equality = ExpressionAnalysis.findEquality(join.condition(), input.outputs());
+    return equality != null
+        && listInnerKeys().equals(List.of(equality.left()))
+        && (keys.contains(equality.left()) || keys.contains(equality.right()))
+        && keys.stream().filter(key -> key.type().isString() && !ExpressionAnalysis.usesAny(key, inputColumns)).count() > 1;
+  }
+
   private List<Variable> listInnerKeys() {
-    Set<Variable> used = new HashSet<>(collectVariables(join.condition()));
+    Set<Variable> used = new HashSet<>();
+    path.forEach(above -> used.addAll(collectVariables(above.condition())));
     aggregate.keys().forEach(key -> used.addAll(collectVariables(getDefinition(key))));
     return input.outputs().stream().filter(used::contains).distinct().toList();
   }
@@ -228,8 +263,12 @@ final class EagerAggregation {
             isLeft ? join.right() : groups,
             join.condition(),
             join.mark());
-    return new Project(
-        new Aggregate(new Project(joined, outerInputs), aggregate.keys(), outerCalls, Step.SINGLE),
+    for (int index = path.size() - 2; index >= 0; index--) {
+      Join above = path.get(index);
+      boolean replacesLeft = above.left().equals(path.get(index + 1));
+      joined = Plans.createJoin(JoinKind.INNER, replacesLeft ? joined : above.left(), replacesLeft ? above.right() : joined, above.condition());
+    }
+    return new Project(new Aggregate(new Project(joined, outerInputs), aggregate.keys(), outerCalls, Step.SINGLE),
         results);
   }
 

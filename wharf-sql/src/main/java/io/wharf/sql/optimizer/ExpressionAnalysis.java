@@ -90,7 +90,7 @@ public final class ExpressionAnalysis {
         expression,
         node ->
             switch (node) {
-              case Call call -> !TOTAL_FUNCTIONS.contains(call.function()) && !isValidLike(call);
+              case Call call -> !TOTAL_FUNCTIONS.contains(call.function()) && !isValidLike(call) && !fitsResultType(call);
               case Cast cast -> !cast.type().equals(Type.TEXT) && !CastUnwrapper.isWidening(cast);
               case Fail _, Subquery _ -> true;
               case Variable _,
@@ -101,6 +101,14 @@ public final class ExpressionAnalysis {
                   Expression.Coalesce _ ->
                   false;
             });
+  }
+
+  /** The type of a decimal sum or product has room for every result, unless 38 digits limited it. */
+  private static boolean fitsResultType(Call call) {
+    return (call.function() == ScalarFunction.ADD || call.function() == ScalarFunction.SUBTRACT || call.function() == ScalarFunction.MULTIPLY)
+        && call.type().kind() == TypeKind.DECIMAL
+        && call.type().variant() == Type.Variant.DECLARED
+        && call.type().precision() < Type.MAX_DECIMAL_PRECISION;
   }
 
   private static boolean isValidLike(Call call) {

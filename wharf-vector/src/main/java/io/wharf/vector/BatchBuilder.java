@@ -14,8 +14,7 @@ public final class BatchBuilder {
     columns = types.stream().map(ColumnBuilder::new).toArray(ColumnBuilder[]::new);
   }
 
-  
-public int getRowCount() {
+  public int getRowCount() {
     return rowCount;
   }
 

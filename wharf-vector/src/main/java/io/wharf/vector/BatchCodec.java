@@ -6,6 +6,7 @@ import io.wharf.memory.HeapGuard;
 import io.wharf.type.PhysicalType;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +41,30 @@ public final class BatchCodec {
   private boolean keepsDictionaries;
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private long[] lengths = {};
-  private final List<long[]> longArrays = new ArrayList<>();
-  private final List<int[]> intArrays = new ArrayList<>();
-  private int takenLongArrayCount;
-  private int takenIntArrayCount;
+  private final ReusedArrays<long[]> longArrays = new ReusedArrays<>(long[]::new);
+  private final ReusedArrays<int[]> intArrays = new ReusedArrays<>(int[]::new);
+  private final ReusedArrays<double[]> doubleArrays = new ReusedArrays<>(double[]::new);
+
+  /** The arrays of one type that the last decoded batch uses. */
+  private static final class ReusedArrays<T> {
+    private final IntFunction<T> factory;
+    private final List<T> arrays = new ArrayList<>();
+    private int takenCount;
+
+    ReusedArrays(IntFunction<T> factory) {
+      this.factory = factory;
+    }
+
+    T take(int length) {
+      int index = takenCount++;
+      if (index == arrays.size()) {
+        arrays.add(factory.apply(length));
+      } else if (Array.getLength(arrays.get(index)) < length) {
+        arrays.set(index, factory.apply(Gatherer.roundCapacity(length)));
+      }
+      return arrays.get(index);
+    }
+  }
 
   /** Returns a codec that stores a small dictionary with each batch, instead of its strings. */
   public static BatchCodec createKeepingDictionaries() {
@@ -70,8 +92,7 @@ public final class BatchCodec {
         }
         case DoubleColumn doubles -> {
           scratch.put((byte) PhysicalType.DOUBLE.ordinal());
-          scratch.asDoubleBuffer().put(doubles.values(), 0, rowCount);
-          scratch.position(scratch.position() + rowCount * Double.BYTES);
+          writeDoubles(doubles.values(), rowCount);
         }
         case Int128Column wide -> {
           scratch.put((byte) PhysicalType.INT128.ordinal());
@@ -101,8 +122,9 @@ public final class BatchCodec {
    * the CPU cache.
    */
   public Batch decodeTransient(byte[] encoded) {
-    takenLongArrayCount = 0;
-    takenIntArrayCount = 0;
+    longArrays.takenCount = 0;
+    intArrays.takenCount = 0;
+    doubleArrays.takenCount = 0;
     ByteBuffer input = ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN);
     int rowCount = input.getInt();
     ColumnVector[] columns = new ColumnVector[input.getInt()];
@@ -116,12 +138,7 @@ public final class BatchCodec {
       columns[i] =
           switch (PHYSICAL_TYPES[tag]) {
             case LONG -> readLongs(encoded, input, rowCount, nulls);
-            case DOUBLE -> {
-              double[] values = new double[rowCount];
-              input.asDoubleBuffer().get(values);
-              input.position(input.position() + rowCount * Double.BYTES);
-              yield new DoubleColumn(values, nulls);
-            }
+            case DOUBLE -> new DoubleColumn(readDoubles(input, rowCount), nulls);
             case INT128 ->
                 new Int128Column(
                     readLongs(encoded, input, rowCount, null).values(),
@@ -173,7 +190,7 @@ public final class BatchCodec {
     byte[] data = new byte[offsets[size]];
     input.get(data);
     long[] wideCodes = readLongs(encoded, input, rowCount, null).values();
-    int[] codes = takeIntArray(rowCount);
+    int[] codes = intArrays.take(rowCount);
     for (int row = 0; row < rowCount; row++) {
       codes[row] = (int) wideCodes[row];
     }
@@ -276,24 +293,24 @@ public final class BatchCodec {
     scratch.position(start + width * rowCount);
   }
 
-  private long[] takeLongArray(int length) {
-    int index = takenLongArrayCount++;
-    if (index == longArrays.size()) {
-      longArrays.add(new long[length]);
-    } else if (longArrays.get(index).length < length) {
-      longArrays.set(index, new long[Gatherer.roundCapacity(length)]);
-    }
-    return longArrays.get(index);
+  /** Stores a constant, such as a percentile's fraction, once. */
+  private void writeDoubles(double[] values, int rowCount) {
+    boolean isConstant =
+        rowCount > 1 && Arrays.equals(values, 0, rowCount - 1, values, 1, rowCount);
+    int count = isConstant ? 1 : rowCount;
+    scratch.put((byte) (isConstant ? 1 : 0)).asDoubleBuffer().put(values, 0, count);
+    scratch.position(scratch.position() + count * Double.BYTES);
   }
 
-  private int[] takeIntArray(int length) {
-    int index = takenIntArrayCount++;
-    if (index == intArrays.size()) {
-      intArrays.add(new int[length]);
-    } else if (intArrays.get(index).length < length) {
-      intArrays.set(index, new int[Gatherer.roundCapacity(length)]);
+  private double[] readDoubles(ByteBuffer input, int rowCount) {
+    double[] values = doubleArrays.take(rowCount);
+    if (input.get() == 1) {
+      Arrays.fill(values, 0, rowCount, input.getDouble());
+    } else {
+      input.asDoubleBuffer().get(values, 0, rowCount);
+      input.position(input.position() + rowCount * Double.BYTES);
     }
-    return intArrays.get(index);
+    return values;
   }
 
   private LongColumn readLongs(
@@ -302,7 +319,7 @@ public final class BatchCodec {
     long maximum = input.getLong();
     int width = computeWidth(minimum, maximum);
     int start = input.position();
-    long[] values = takeLongArray(rowCount);
+    long[] values = longArrays.take(rowCount);
     switch (width) {
       case 0 -> Arrays.fill(values, 0, rowCount, minimum);
       case 1 -> {
@@ -345,8 +362,8 @@ public final class BatchCodec {
   private FlatBytesColumn readBytes(
       byte[] encoded, ByteBuffer input, int rowCount, boolean @Nullable [] nulls) {
     long[] lengths = readLongs(encoded, input, rowCount, null).values();
-    int[] starts = takeIntArray(rowCount);
-    int[] ends = takeIntArray(rowCount);
+    int[] starts = intArrays.take(rowCount);
+    int[] ends = intArrays.take(rowCount);
     int position = input.position();
     for (int row = 0; row < rowCount; row++) {
       starts[row] = position;

@@ -167,7 +167,12 @@ public final class ColumnBuilder {
   }
 
   /** Appends a range of integers. {@code highWords} is null unless they have 128 bits. */
-  void appendCompact(CompactLongs lowWords, @Nullable CompactLongs highWords, boolean @Nullable [] sourceNulls, int start, int count) {
+  void appendCompact(
+      CompactLongs lowWords,
+      @Nullable CompactLongs highWords,
+      boolean @Nullable [] sourceNulls,
+      int start,
+      int count) {
     reserveRows(count);
     lowWords.read(start, count, longs, rowCount);
     if (highWords != null) {
@@ -177,7 +182,8 @@ public final class ColumnBuilder {
   }
 
   /** Appends a range of strings, of which row i is {@code source[offsets[i], offsets[i + 1])}. */
-  void appendConsecutive(byte[] source, int[] offsets, boolean @Nullable [] sourceNulls, int start, int count) {
+  void appendConsecutive(
+      byte[] source, int[] offsets, boolean @Nullable [] sourceNulls, int start, int count) {
     int length = offsets[start + count] - offsets[start];
     reserveRows(count);
     reserveBytes(length);

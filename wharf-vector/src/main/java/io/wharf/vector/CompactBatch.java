@@ -1,8 +1,9 @@
 package io.wharf.vector;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.wharf.memory.HeapGuard;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An immutable copy of rows that an operator holds for later, from which any range can be read.
  * Narrow integers halve its memory traffic, and the collector's work with it.
@@ -16,11 +17,14 @@ public final class CompactBatch {
   }
 
   /** {@code highs} is null for values of 64 bits. */
-  private record Integers(CompactLongs lows, @Nullable CompactLongs highs, boolean @Nullable [] nulls) implements Column {}
+  private record Integers(
+      CompactLongs lows, @Nullable CompactLongs highs, boolean @Nullable [] nulls)
+      implements Column {}
 
   private record Doubles(double[] values, boolean @Nullable [] nulls) implements Column {}
 
-  private record Strings(byte[] data, int[] offsets, boolean @Nullable [] nulls) implements Column {}
+  private record Strings(byte[] data, int[] offsets, boolean @Nullable [] nulls)
+      implements Column {}
 
   /** Copies the rows of {@code batch} in the given {@code order}, which names each of them once. */
   public CompactBatch(Batch batch, int[] order) {
@@ -39,7 +43,8 @@ public final class CompactBatch {
       bytes += column.nulls() == null ? 0 : rowCount;
       bytes +=
           switch (column) {
-            case Integers(var lows, var highs, var _) -> lows.getRetainedBytes() + (highs == null ? 0 : highs.getRetainedBytes());
+            case Integers(var lows, var highs, var _) ->
+                lows.getRetainedBytes() + (highs == null ? 0 : highs.getRetainedBytes());
             case Doubles _ -> (long) Double.BYTES * rowCount;
             case Strings strings -> strings.data().length + (long) Integer.BYTES * rowCount;
           };
@@ -50,9 +55,12 @@ public final class CompactBatch {
   /** Appends rows [start, start + count) of the column at {@code columnIndex} to {@code target}. */
   void readColumn(int columnIndex, int start, int count, ColumnBuilder target) {
     switch (columns[columnIndex]) {
-      case Integers(var lows, var highs, var nulls) -> target.appendCompact(lows, highs, nulls, start, count);
-      case Doubles(var values, var nulls) -> target.appendRange(new DoubleColumn(values, nulls), start, count);
-      case Strings(var data, var offsets, var nulls) -> target.appendConsecutive(data, offsets, nulls, start, count);
+      case Integers(var lows, var highs, var nulls) ->
+          target.appendCompact(lows, highs, nulls, start, count);
+      case Doubles(var values, var nulls) ->
+          target.appendRange(new DoubleColumn(values, nulls), start, count);
+      case Strings(var data, var offsets, var nulls) ->
+          target.appendConsecutive(data, offsets, nulls, start, count);
     }
   }
 
@@ -64,8 +72,13 @@ public final class CompactBatch {
       Gatherer.gather(sourceNulls, order, 0, order.length, nulls, 0);
     }
     return switch (column) {
-      case LongColumn longs -> new Integers(CompactLongs.create(longs.values(), order), null, nulls);
-      case Int128Column wide -> new Integers(CompactLongs.create(wide.low(), order), CompactLongs.create(wide.high(), order), nulls);
+      case LongColumn longs ->
+          new Integers(CompactLongs.create(longs.values(), order), null, nulls);
+      case Int128Column wide ->
+          new Integers(
+              CompactLongs.create(wide.low(), order),
+              CompactLongs.create(wide.high(), order),
+              nulls);
       case DoubleColumn doubles -> {
         double[] values = new double[order.length];
         Gatherer.gather(doubles.values(), order, 0, order.length, values, 0);

@@ -1,6 +1,7 @@
 package io.wharf.vector;
 
 import java.util.Arrays;
+
 /** 64-bit values as offsets of 0, 2, 4 or 8 bytes from their minimum. Immutable. */
 sealed interface CompactLongs {
   long getRetainedBytes();

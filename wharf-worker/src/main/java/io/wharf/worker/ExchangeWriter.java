@@ -1,9 +1,9 @@
 package io.wharf.worker;
 
-import io.wharf.exec.pipeline.Selections;
 import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.expression.RowFilter;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.Selections;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expression;
@@ -39,7 +39,7 @@ final class ExchangeWriter implements BatchSink {
   private int[] selectedRows = {};
   private int[] partitionedRows = {};
   private long[] hashes = {};
- private int[] rowBuckets = {};
+  private int[] rowBuckets = {};
   private long rowCount;
 
   /** {@code pages} takes each page with the index of its bucket. */

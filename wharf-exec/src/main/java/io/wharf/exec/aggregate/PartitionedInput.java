@@ -21,7 +21,6 @@ import java.util.function.Consumer;
 final class PartitionedInput {
   static final int PARTITION_COUNT = 256;
 
-  
   private final List<Type> keyTypes;
   private final int[] keyIndexes;
   private final List<PartitionedRun> runs = new ArrayList<>();
@@ -31,7 +30,7 @@ final class PartitionedInput {
   private long rowCount;
 
   PartitionedInput(PlanNode.Aggregate node) {
-    
+
     keyTypes = Expressions.getTypes(node.keys());
     keyIndexes = Batches.findIndexes(node.keys(), node.input().outputs());
     pending = new BatchBuilder(Expressions.getTypes(node.input().outputs()));

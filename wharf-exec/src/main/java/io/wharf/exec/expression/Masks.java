@@ -63,7 +63,7 @@ final class Masks {
     return Selections.selectEqual(rows, rowCount, (int) expected, rows);
   }
 
-static void selectAllRows(int rowCount, int[] rows) {
+  static void selectAllRows(int rowCount, int[] rows) {
     for (int row = 0; row < rowCount; row++) {
       rows[row] = row;
     }

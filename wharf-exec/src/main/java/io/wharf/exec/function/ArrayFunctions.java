@@ -26,7 +26,8 @@ final class ArrayFunctions {
           (data, start, end) -> {
             parsedElements.parse(data, start, end);
             return parsedElements;
-          });
+          },
+          /* reusesResult= */ true);
 
   static void construct(Invocation call) {
     List<@Nullable String> elements = new ArrayList<>();

@@ -32,6 +32,9 @@ final class Invocation {
   private final Type[] argumentTypes;
   private final boolean[] constantFlags;
 
+  /** Null unless the argument is a constant that has been decoded. */
+  private final @Nullable String[] constantStrings;
+
   /** The entries of the string arguments are set for each batch. */
   private final ByteRanges[] byteRanges;
 
@@ -55,6 +58,7 @@ final class Invocation {
   Invocation(List<Expression> expressions, Type resultType, EvaluationContext context) {
     argumentTypes = new Type[expressions.size()];
     constantFlags = new boolean[expressions.size()];
+    constantStrings = new String[expressions.size()];
     byteRanges = new ByteRanges[expressions.size()];
     byteArrays = new byte[expressions.size()][];
     for (int index = 0; index < argumentTypes.length; index++) {
@@ -136,15 +140,6 @@ final class Invocation {
     return arguments[index].isNull(row);
   }
 
-  boolean hasNullArgument() {
-    for (ColumnVector argument : arguments) {
-      if (argument.isNull(row)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   long getLong(int index) {
     return ((LongColumn) arguments[index]).values()[row];
   }
@@ -209,7 +204,12 @@ final class Invocation {
   }
 
   String getString(int index) {
-    return Utf8.decode(getData(index), getStart(index), getEnd(index));
+    String text = constantStrings[index];
+    if (text == null) {
+      text = Utf8.decode(getData(index), getStart(index), getEnd(index));
+      constantStrings[index] = constantFlags[index] ? text : null;
+    }
+    return text;
   }
 
   /** Returns {@code defaultValue} if the call omits the argument. */

@@ -7,6 +7,7 @@ import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a function or cast to each row. A strict function never sees a NULL argument. Not
@@ -42,10 +43,7 @@ public final class RowKernel {
 
   /** Returns a result that is valid until the next call. */
   public ColumnVector apply(int rowCount, ColumnVector... arguments) {
-    boolean skipsNulls = false;
-    for (ColumnVector argument : arguments) {
-      skipsNulls |= strict && argument.nulls() != null;
-    }
+    boolean[] nulls = strict ? mergeNulls(rowCount, arguments) : null;
     invocation.startBatch(arguments);
     int checkpointInterval = Math.ceilDiv(rowCount, CHECKPOINTS_PER_BATCH);
     int checkpointRow = checkpointInterval;
@@ -58,12 +56,27 @@ public final class RowKernel {
         throw new BatchTooLargeException(row);
       }
       invocation.setRow(row);
-      if (skipsNulls && invocation.hasNullArgument()) {
+      if (nulls != null && nulls[row]) {
         invocation.returnNull();
       } else {
         function.apply(invocation);
       }
     }
     return invocation.getOutput().getView();
+  }
+
+  /** Flags the rows in which any argument is NULL, or returns null if there are none. */
+  private static boolean @Nullable [] mergeNulls(int rowCount, ColumnVector[] arguments) {
+    boolean[] merged = null;
+    for (ColumnVector argument : arguments) {
+      boolean[] nulls = argument.nulls();
+      if (nulls != null) {
+        merged = merged == null ? new boolean[rowCount] : merged;
+        for (int row = 0; row < rowCount; row++) {
+          merged[row] |= nulls[row];
+        }
+      }
+    }
+    return merged;
   }
 }

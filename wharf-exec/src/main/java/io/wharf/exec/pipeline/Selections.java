@@ -14,9 +14,9 @@ public final class Selections {
   private static final int[] LANE_INDEXES = Buffers.createRange(0, INTS.length());
 
   /** Up to this many passes of {@link #selectEqual} cost less than a counting sort. */
- public static final int MAX_PASS_COUNT = USES_VECTORS ? 12 : 3;
+  public static final int MAX_PASS_COUNT = USES_VECTORS ? 12 : 3;
 
- private Selections() {}
+  private Selections() {}
 
   /**
    * Stores in {@code rows} the indexes below {@code count} at which the non-negative {@code values}

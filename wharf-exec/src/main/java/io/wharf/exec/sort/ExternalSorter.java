@@ -149,15 +149,18 @@ public final class ExternalSorter {
 
     private CompletableFuture<Void> sortInMemory(int partitionCount) {
       PartitionedRun[] partitioned = new PartitionedRun[runs.length];
-      return partitionRuns(partitionCount, (index, rows, partitioning) -> {
-              partitioned[index] = PartitionedRun.create(rows, partitioning);
-              runs[index] = UnsortedRun.of(partitioned[index].rows(), runs[index].byteCount());
-            })
-.thenCompose(
+      return partitionRuns(
+              partitionCount,
+              (index, rows, partitioning) -> {
+                partitioned[index] = PartitionedRun.create(rows, partitioning);
+                runs[index] = UnsortedRun.of(partitioned[index].rows(), runs[index].byteCount());
+              })
+          .thenCompose(
               _ -> {
                 PartitionSorter sorter = new PartitionSorter(runtime, partitioned, types, keys);
                 if (!collector.tryReserve(
-                    sorter.estimateScratchBytes(byteCount / rowCount, order instanceof TotalOrder))) {
+                    sorter.estimateScratchBytes(
+                        byteCount / rowCount, order instanceof TotalOrder))) {
                   Arrays.fill(partitioned, null);
                   return sortOnDisk();
                 }
@@ -178,22 +181,36 @@ public final class ExternalSorter {
               Partitioning.PARTITION_COUNT);
       SpilledPartitions partitions = new SpilledPartitions(runtime.createSpillFile());
       AtomicLongArray rowCounts = new AtomicLongArray(partitionCount);
-      return partitionRuns(partitionCount, (index, rows, partitioning) -> {
-              runs[index] = RELEASED_RUN;
-              spillRun(rows, partitioning, partitions, rowCounts);
-            })
-.thenRun(collector::close)
+      return partitionRuns(
+              partitionCount,
+              (index, rows, partitioning) -> {
+                runs[index] = RELEASED_RUN;
+                spillRun(rows, partitioning, partitions, rowCounts);
+              })
+          .thenRun(collector::close)
           .thenCompose(_ -> sortPartitions(partitions, rowCounts).produce(sinks))
           .thenRun(partitions::close);
     }
 
     private CompletableFuture<Void> partitionRuns(int partitionCount, RunConsumer consumer) {
       return createPartitioner(partitionCount)
-          .thenCompose(partitioner -> UnsortedRun.readAll(runtime, runs, types, _ -> true, (rows, index) -> consumer.accept(index, rows, partitioner.partitionRun(rows, index))));
+          .thenCompose(
+              partitioner ->
+                  UnsortedRun.readAll(
+                      runtime,
+                      runs,
+                      types,
+                      _ -> true,
+                      (rows, index) ->
+                          consumer.accept(index, rows, partitioner.partitionRun(rows, index))));
     }
 
-    private void spillRun(Batch rows, Partitioning partitioning, SpilledPartitions partitions, AtomicLongArray rowCounts) {
-Gatherer[] gatherers = Gatherer.createArray(types.size());
+    private void spillRun(
+        Batch rows,
+        Partitioning partitioning,
+        SpilledPartitions partitions,
+        AtomicLongArray rowCounts) {
+      Gatherer[] gatherers = Gatherer.createArray(types.size());
       BatchCodec codec = new BatchCodec();
       for (int partition = 0; partition < partitioning.offsets().length - 1; partition++) {
         int end = partitioning.getEnd(partition);

@@ -48,8 +48,8 @@ final class PartitionSorter {
     int concurrentCount = emitsInOrder ? getRoundLength() : runtime.getMaxDriverCount();
     long concurrentRowCount =
         Arrays.stream(sortedCounts).skip(Math.max(0, sortedCounts.length - concurrentCount)).sum();
-    
-return concurrentRowCount
+
+    return concurrentRowCount
         * ((emitsInOrder ? 2 : 1) * bytesPerRow + RowSorter.SCRATCH_BYTES_PER_ROW);
   }
 

@@ -60,7 +60,11 @@ final class RangePartitioner implements RunPartitioner {
    * {@code maxRangeCount} ranges, none of which is empty.
    */
   static CompletableFuture<RangePartitioner> create(
-      TaskRuntime runtime, UnsortedRun[] runs, List<Type> types, List<SortColumn> keys, int maxRangeCount) {
+      TaskRuntime runtime,
+      UnsortedRun[] runs,
+      List<Type> types,
+      List<SortColumn> keys,
+      int maxRangeCount) {
     long rowCount = Arrays.stream(runs).mapToLong(UnsortedRun::rowCount).sum();
     long byteCount = Arrays.stream(runs).mapToLong(UnsortedRun::byteCount).sum();
     long stride =
@@ -85,9 +89,18 @@ final class RangePartitioner implements RunPartitioner {
     int[] keyIndexes = keys.stream().mapToInt(SortColumn::index).toArray();
     BatchBuilder[] samples = new BatchBuilder[runs.length];
     Arrays.setAll(samples, _ -> new BatchBuilder(keyTypes));
-    return UnsortedRun.readAll(runtime, runs, types, run -> offsets[run] < offsets[run + 1],
-       (batch, run) -> samples[run].appendSelected(batch.selectColumns(keyIndexes), rows, offsets[run], offsets[run + 1] - offsets[run]))
-.thenApply(
+    return UnsortedRun.readAll(
+            runtime,
+            runs,
+            types,
+            run -> offsets[run] < offsets[run + 1],
+            (batch, run) ->
+                samples[run].appendSelected(
+                    batch.selectColumns(keyIndexes),
+                    rows,
+                    offsets[run],
+                    offsets[run + 1] - offsets[run]))
+        .thenApply(
             _ -> {
               BatchBuilder sample = new BatchBuilder(keyTypes);
               Arrays.stream(samples).forEach(part -> sample.append(part.getView()));

@@ -1,6 +1,5 @@
 package io.wharf.exec.sort;
 
-import io.wharf.vector.CompactBatch;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.TaskRuntime;
@@ -12,6 +11,7 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.CompactBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -92,7 +92,7 @@ final class RunCollector {
     private BatchBuilder buffer = new BatchBuilder(types);
     private long residentRowCount;
     private long residentBytes;
- private long expandedBytes;
+    private long expandedBytes;
     private long[] prefixes = {};
     private int[] selectedRows = {};
 
@@ -153,7 +153,7 @@ final class RunCollector {
       residentRuns.clear();
       residentRowCount = 0;
       residentBytes = 0;
- expandedBytes = 0;
+      expandedBytes = 0;
       Batch rows = buffer.getView();
       int[] order = RowSorter.sort(rows, keys);
       buffer = new BatchBuilder(types);
@@ -169,14 +169,15 @@ final class RunCollector {
       long bytes = buffer.getUsedBytes();
       if (mustSpill || !lease.tryResize(residentBytes + bytes + buffer.getRetainedBytes())) {
         SpillFile.Block block = file.write(codec, rows);
-        runs.add(new UnsortedRun(target -> target.append(file.read(block)), rows.rowCount(), bytes));
+        runs.add(
+            new UnsortedRun(target -> target.append(file.read(block)), rows.rowCount(), bytes));
         spilledBytes.addAndGet(bytes);
       } else {
         CompactBatch copy = new CompactBatch(rows, Buffers.createRange(0, rows.rowCount()));
- residentRuns.add(UnsortedRun.of(copy, bytes));
-residentRowCount += rows.rowCount();
+        residentRuns.add(UnsortedRun.of(copy, bytes));
+        residentRowCount += rows.rowCount();
         residentBytes += copy.getRetainedBytes();
- expandedBytes += bytes;
+        expandedBytes += bytes;
       }
       buffer.reset();
     }

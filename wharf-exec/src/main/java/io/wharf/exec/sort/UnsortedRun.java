@@ -1,17 +1,17 @@
 package io.wharf.exec.sort;
 
-import java.util.function.Consumer;
-import io.wharf.vector.BatchBuilder;
 import io.wharf.exec.morsel.MorselSource;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
-import java.util.List;
-import io.wharf.type.Type;
 import io.wharf.exec.pipeline.TaskRuntime;
-import io.wharf.vector.CompactBatch;
-import io.wharf.vector.BatchSource;
-import java.util.function.ObjIntConsumer;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchSource;
+import io.wharf.vector.CompactBatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -22,11 +22,20 @@ import java.util.function.Supplier;
  */
 record UnsortedRun(Consumer<BatchBuilder> reader, int rowCount, long byteCount) {
   static UnsortedRun of(CompactBatch rows, long byteCount) {
-    return new UnsortedRun(target -> target.appendRange(rows, 0, rows.getRowCount()), rows.getRowCount(), byteCount);
+    return new UnsortedRun(
+        target -> target.appendRange(rows, 0, rows.getRowCount()), rows.getRowCount(), byteCount);
   }
 
-  /** Calls {@code action} in parallel with the rows and the index of each run that {@code isSelected}. */
-  static CompletableFuture<Void> readAll(TaskRuntime runtime, UnsortedRun[] runs, List<Type> types, IntPredicate isSelected, ObjIntConsumer<Batch> action) {
+  /**
+   * Calls {@code action} in parallel with the rows and the index of each run that {@code
+   * isSelected}.
+   */
+  static CompletableFuture<Void> readAll(
+      TaskRuntime runtime,
+      UnsortedRun[] runs,
+      List<Type> types,
+      IntPredicate isSelected,
+      ObjIntConsumer<Batch> action) {
     Supplier<BatchSource.Reader> readers =
         () -> {
           BatchBuilder buffer = new BatchBuilder(types);

@@ -1,10 +1,8 @@
 package io.wharf.exec.spill;
 
-import io.wharf.vector.CompactBatch;
-import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
-import java.util.List;
+import io.wharf.vector.CompactBatch;
 
 /**
  * An immutable copy of rows, ordered by partition: those of partition p are [offsets[p], offsets[p
@@ -12,20 +10,21 @@ import java.util.List;
  */
 public record PartitionedRun(CompactBatch rows, int[] offsets) {
   private static final int MAX_ROW_COUNT = 1 << 15;
- private static final int MAX_BYTES = Integer.getInteger("runBytes", 384 << 10);
+  private static final int MAX_BYTES = Integer.getInteger("runBytes", 384 << 10);
 
-/** Returns whether {@code buffer} should become a run before it takes another batch. */
+  /** Returns whether {@code buffer} should become a run before it takes another batch. */
   public static boolean isFull(BatchBuilder buffer) {
     // Wide rows still get several batches, so that a partition has more than a few of them.
     return buffer.getRowCount() > MAX_ROW_COUNT - Batch.MAX_ROWS
-        || buffer.getUsedBytes() >= (buffer.getRowCount() < 4 * Batch.MAX_ROWS ? 4L : 1L) * MAX_BYTES;
+        || buffer.getUsedBytes()
+            >= (buffer.getRowCount() < 4 * Batch.MAX_ROWS ? 4L : 1L) * MAX_BYTES;
   }
 
-public static PartitionedRun create(Batch rows, Partitioning partitioning) {
+  public static PartitionedRun create(Batch rows, Partitioning partitioning) {
     return new PartitionedRun(new CompactBatch(rows, partitioning.rows()), partitioning.offsets());
   }
 
-public int countRows(int partition) {
+  public int countRows(int partition) {
     return offsets[partition + 1] - offsets[partition];
   }
 

@@ -68,7 +68,7 @@ final class PartitionSink implements BatchSink {
     int start = 0;
     if (spilled != null) {
       start = continuesPartition(batch, batch.rowCount() - 1) ? batch.rowCount() : 0;
- while (start < batch.rowCount() && continuesPartition(batch, start)) {
+      while (start < batch.rowCount() && continuesPartition(batch, start)) {
         start++;
       }
       spilled.appendRange(batch, 0, start);
@@ -122,7 +122,7 @@ final class PartitionSink implements BatchSink {
     // Rows that filled the memory sooner leave no room for a chunk on each driver.
     isParallel = rows.rowCount() >= MIN_PARALLEL_ROW_COUNT;
     spilled = new SpilledPartition(runtime, node.input().outputs(), budget.createLease());
- spilled.appendRange(rows, 0, rows.rowCount());
+    spilled.appendRange(rows, 0, rows.rowCount());
     buffer = new BatchBuilder(types);
     buffer.appendRange(rows, 0, 1);
     lease.release();

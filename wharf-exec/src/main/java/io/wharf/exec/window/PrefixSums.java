@@ -1,17 +1,17 @@
 package io.wharf.exec.window;
 
-import io.wharf.type.TypeKind;
-import io.wharf.vector.Int128Column;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 
 /**
@@ -102,7 +102,9 @@ final class PrefixSums {
 
   private void appendResults(WindowChunk.Frames frames, ColumnBuilder output) {
     Type type = call.output().type();
-    if (call.function() == AggregateFunction.SUM && type.kind() == TypeKind.DECIMAL && tryAppendNarrowSums(frames, output)) {
+    if (call.function() == AggregateFunction.SUM
+        && type.kind() == TypeKind.DECIMAL
+        && tryAppendNarrowSums(frames, output)) {
       return;
     }
     int[] starts = frames.starts();
@@ -128,7 +130,7 @@ final class PrefixSums {
     }
   }
 
-/** Appends decimal sums, or nothing and returns false if one exceeds 64 bits. */
+  /** Appends decimal sums, or nothing and returns false if one exceeds 64 bits. */
   private boolean tryAppendNarrowSums(WindowChunk.Frames frames, ColumnBuilder output) {
     int[] starts = frames.starts();
     int[] ends = frames.ends();
@@ -142,13 +144,15 @@ final class PrefixSums {
       long excluded = sums[starts[row]];
       long inner = included - excluded;
       long sum = inner + outer;
-      overflowSigns |= ((included ^ excluded) & (included ^ inner)) | ((inner ^ sum) & (outer ^ sum));
+      overflowSigns |=
+          ((included ^ excluded) & (included ^ inner)) | ((inner ^ sum) & (outer ^ sum));
       lows[row] = sum;
       highs[row] = sum >> 63;
       nulls[row] = counts[ends[row]] == counts[starts[row]];
     }
     if (overflowSigns >= 0) {
-      output.appendRange(new Int128Column(highs, lows, outerCount == 0 ? nulls : null), 0, lows.length);
+      output.appendRange(
+          new Int128Column(highs, lows, outerCount == 0 ? nulls : null), 0, lows.length);
     }
     return overflowSigns >= 0;
   }

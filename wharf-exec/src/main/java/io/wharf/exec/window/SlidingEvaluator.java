@@ -89,7 +89,7 @@ final class SlidingEvaluator {
   int evaluate(int startBlock, int endBlock, int maxMargin, ChunkEmitter emitter, BatchSink sink) {
     int blockCount = partition.getBlockCount();
     BatchBuilder rows = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
- int margin = 1;
+    int margin = 1;
     long lastPeerIndex = 0;
     int target = startBlock;
     while (target < endBlock && margin <= maxMargin) {

@@ -1,13 +1,11 @@
 package io.wharf.exec.window;
 
-import io.wharf.exec.spill.MemoryBudget;
-import java.nio.ByteBuffer;
-import java.util.function.Supplier;
 import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.aggregate.CallInput;
 import io.wharf.exec.aggregate.GroupIds;
 import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expressions;
@@ -16,32 +14,34 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.ColumnBuilder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
- * The sorted rows of one partition, in encoded blocks of {@link Batch#MAX_ROWS} but the last. They go to disk once memory is refused. After
- * the last flush, threads may read it concurrently.
+ * The sorted rows of one partition, in encoded blocks of {@link Batch#MAX_ROWS} but the last. They
+ * go to disk once memory is refused. After the last flush, threads may read it concurrently.
  */
 final class SpilledPartition {
   /** Blocks take at most one in this many bytes of the task, because wide frames need the rest. */
- private static final int MAX_RESIDENT_RATIO = 6;
+  private static final int MAX_RESIDENT_RATIO = 6;
 
- private final TaskRuntime runtime;
+  private final TaskRuntime runtime;
   private final List<Variable> columns;
   private final SpillFile file;
   private final BatchCodec codec = new BatchCodec();
   private final BatchBuilder pendingRows;
   private final List<Supplier<byte[]>> blocks = new ArrayList<>();
- private final MemoryBudget.Lease lease;
- private final long maxResidentBytes;
- private long residentBytes;
+  private final MemoryBudget.Lease lease;
+  private final long maxResidentBytes;
+  private long residentBytes;
   private long rowCount;
 
   SpilledPartition(TaskRuntime runtime, List<Variable> columns, MemoryBudget.Lease lease) {
- this.runtime = runtime;
- this.lease = lease;
- maxResidentBytes = runtime.getContext().getMemoryPool().getLimitBytes() / MAX_RESIDENT_RATIO;
+    this.runtime = runtime;
+    this.lease = lease;
+    maxResidentBytes = runtime.getContext().getMemoryPool().getLimitBytes() / MAX_RESIDENT_RATIO;
     this.columns = columns;
     file = runtime.createSpillFile();
     pendingRows = new BatchBuilder(Expressions.getTypes(columns));
@@ -63,7 +63,8 @@ final class SpilledPartition {
   void flush() {
     if (pendingRows.getRowCount() > 0) {
       byte[] encoded = codec.encode(pendingRows.getView());
-      if (residentBytes + encoded.length <= maxResidentBytes && lease.tryResize(residentBytes + encoded.length)) {
+      if (residentBytes + encoded.length <= maxResidentBytes
+          && lease.tryResize(residentBytes + encoded.length)) {
         residentBytes += encoded.length;
         blocks.add(() -> encoded);
       } else {
@@ -110,6 +111,6 @@ final class SpilledPartition {
 
   void close() {
     file.close();
- lease.release();
+    lease.release();
   }
 }

@@ -25,7 +25,8 @@ import java.util.Objects;
 
 /**
  * Rewrites aggregates into forms that distribute and cache better: an average becomes a sum and a
- * count, equal calls are computed once, and a lone DISTINCT argument becomes a grouping step.
+ * count, equal calls are computed once, and a lone DISTINCT argument or mode becomes a grouping
+ * step.
  */
 final class AggregateRewriter {
   private static final Type COUNT_AS_DECIMAL = Type.decimal(Type.MAX_LONG_DECIMAL_PRECISION, 0);
@@ -56,7 +57,55 @@ final class AggregateRewriter {
                   ? splitAverage(call)
                   : addCall(call.output(), call.function(), call)));
     }
-    return new Project(groupDistinctArguments(aggregate.keys()), results);
+    boolean isLoneMode =
+        calls.size() == 1
+            && calls.getFirst().function() == AggregateFunction.MODE
+            && calls.getFirst().filter() == null
+            && !calls.getFirst().distinct();
+    return new Project(
+        isLoneMode ? countModeValues(aggregate.keys()) : groupDistinctArguments(aggregate.keys()),
+        results);
+  }
+
+  /**
+   * Counts have a partial step. NULL is counted as 0, so it is the result only if there is no
+   * value.
+   */
+  private PlanNode countModeValues(List<Variable> keys) {
+    AggregateCall mode = calls.getFirst();
+    Variable count = context.allocate("count", Type.BIGINT);
+    PlanNode counts =
+        new Aggregate(
+            input,
+            concatenate(keys, mode.arguments()).stream().distinct().toList(),
+            List.of(
+                new AggregateCall(
+                    count,
+                    AggregateFunction.COUNT,
+                    mode.arguments(),
+                    mode.argumentTypes(),
+                    false,
+                    null,
+                    List.of())),
+            Step.SINGLE);
+    List<SortKey> ordering =
+        List.of(
+            new SortKey(count, true, false),
+            new SortKey(
+                mode.arguments().getFirst(), mode.ordering().getFirst().descending(), false));
+    return new Aggregate(
+        counts,
+        keys,
+        List.of(
+            new AggregateCall(
+                mode.output(),
+                AggregateFunction.FIRST_ELEMENT,
+                mode.arguments(),
+                mode.argumentTypes(),
+                false,
+                null,
+                ordering)),
+        Step.SINGLE);
   }
 
   private static boolean isSplittableAverage(AggregateCall call) {

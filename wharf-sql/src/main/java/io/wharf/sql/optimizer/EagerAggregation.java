@@ -51,12 +51,13 @@ final class EagerAggregation {
 
   private final OptimizerContext context;
   private final Aggregate aggregate;
+
   /** The joins from the aggregation down to {@code input}. All but the last are inner joins. */
   private final List<Join> path;
 
   private final Join join;
 
-/** The aggregation's input columns as expressions of the join's outputs. */
+  /** The aggregation's input columns as expressions of the join's outputs. */
   private final Map<Variable, Expression> definitions;
 
   private final boolean isLeft;
@@ -66,14 +67,19 @@ final class EagerAggregation {
   /** Whether the join emits rows in which all of {@code inputColumns} are NULL. */
   private final boolean isNullExtended;
 
-  private EagerAggregation(OptimizerContext context, Aggregate aggregate, Map<Variable, Expression> definitions, List<Join> path, boolean isLeft) {
+  private EagerAggregation(
+      OptimizerContext context,
+      Aggregate aggregate,
+      Map<Variable, Expression> definitions,
+      List<Join> path,
+      boolean isLeft) {
     this.context = context;
     this.aggregate = aggregate;
     this.definitions = definitions;
     this.path = path;
     this.isLeft = isLeft;
     join = path.getLast();
-input = isLeft ? join.left() : join.right();
+    input = isLeft ? join.left() : join.right();
     inputColumns = new HashSet<>(input.outputs());
     isNullExtended =
         join.kind() == JoinKind.FULL || join.kind() == (isLeft ? JoinKind.RIGHT : JoinKind.LEFT);
@@ -115,23 +121,36 @@ input = isLeft ? join.left() : join.right();
                           ExpressionAnalysis.substitute(column.expression(), innerDefinitions))));
     }
     EagerAggregation chosen =
-        Plans.hasExpression(used, ExpressionAnalysis::isVolatile) ? null : findCandidate(context, aggregate, Plans.indexByVariable(used.assignments()), List.of((Join) source));
+        Plans.hasExpression(used, ExpressionAnalysis::isVolatile)
+            ? null
+            : findCandidate(
+                context,
+                aggregate,
+                Plans.indexByVariable(used.assignments()),
+                List.of((Join) source));
     return chosen == null ? aggregate : chosen.createPlan();
   }
 
   /** Returns the lowest profitable input at or below the last join of {@code path}, or null. */
-  private static @Nullable EagerAggregation findCandidate(OptimizerContext context, Aggregate aggregate, Map<Variable, Expression> definitions, List<Join> path) {
+  private static @Nullable EagerAggregation findCandidate(
+      OptimizerContext context,
+      Aggregate aggregate,
+      Map<Variable, Expression> definitions,
+      List<Join> path) {
     Join join = path.getLast();
     if (Plans.hasExpression(join, ExpressionAnalysis::isVolatile)) {
       return null;
     }
     for (boolean isLeft : new boolean[] {true, false}) {
-      EagerAggregation candidate = new EagerAggregation(context, aggregate, definitions, path, isLeft);
+      EagerAggregation candidate =
+          new EagerAggregation(context, aggregate, definitions, path, isLeft);
       if (!candidate.isApplicable()) {
         continue;
       }
       EagerAggregation lower =
-          join.kind() == JoinKind.INNER && candidate.input instanceof Join next ? findCandidate(context, aggregate, definitions, concatenate(path, List.of(next))) : null;
+          join.kind() == JoinKind.INNER && candidate.input instanceof Join next
+              ? findCandidate(context, aggregate, definitions, concatenate(path, List.of(next)))
+              : null;
       if (lower != null || candidate.isProfitable()) {
         return lower != null ? lower : candidate;
       }
@@ -139,7 +158,7 @@ input = isLeft ? join.left() : join.right();
     return null;
   }
 
-private static boolean isRenaming(Project project) {
+  private static boolean isRenaming(Project project) {
     return project.assignments().stream()
         .allMatch(column -> ExpressionAnalysis.isTrivial(column.expression()));
   }
@@ -187,7 +206,9 @@ private static boolean isRenaming(Project project) {
     double joinedCount = estimator.estimateRowCount(join);
     double groupCount = estimator.multiplyDistinctCounts(listInnerKeys());
     if (rowCount < MIN_ROW_COUNT
-        || path.stream().anyMatch(above -> estimator.estimateRowCount(above) < MIN_JOINED_FRACTION * rowCount)) {
+        || path.stream()
+            .anyMatch(
+                above -> estimator.estimateRowCount(above) < MIN_JOINED_FRACTION * rowCount)) {
       return false;
     }
     if (groupCount >= MIN_ROW_COUNT && groupsByKeyAndStrings()) {
@@ -206,16 +227,21 @@ private static boolean isRenaming(Project project) {
   }
 
   /**
-   * Returns whether the groups are those of the join's key, with several strings of the other input. Only
-   * the narrow groups below the join are then exchanged.
+   * Returns whether the groups are those of the join's key, with several strings of the other
+   * input. Only the narrow groups below the join are then exchanged.
    */
   private boolean groupsByKeyAndStrings() {
     List<Expression> keys = mapAll(aggregate.keys(), this::getDefinition);
-    Expression.Comparison equality = ExpressionAnalysis.findEquality(join.condition(), input.outputs());
+    Expression.Comparison equality =
+        ExpressionAnalysis.findEquality(join.condition(), input.outputs());
     return equality != null
         && listInnerKeys().equals(List.of(equality.left()))
         && (keys.contains(equality.left()) || keys.contains(equality.right()))
-        && keys.stream().filter(key -> key.type().isString() && !ExpressionAnalysis.usesAny(key, inputColumns)).count() > 1;
+        && keys.stream()
+                .filter(
+                    key -> key.type().isString() && !ExpressionAnalysis.usesAny(key, inputColumns))
+                .count()
+            > 1;
   }
 
   private List<Variable> listInnerKeys() {
@@ -266,9 +292,15 @@ private static boolean isRenaming(Project project) {
     for (int index = path.size() - 2; index >= 0; index--) {
       Join above = path.get(index);
       boolean replacesLeft = above.left().equals(path.get(index + 1));
-      joined = Plans.createJoin(JoinKind.INNER, replacesLeft ? joined : above.left(), replacesLeft ? above.right() : joined, above.condition());
+      joined =
+          Plans.createJoin(
+              JoinKind.INNER,
+              replacesLeft ? joined : above.left(),
+              replacesLeft ? above.right() : joined,
+              above.condition());
     }
-    return new Project(new Aggregate(new Project(joined, outerInputs), aggregate.keys(), outerCalls, Step.SINGLE),
+    return new Project(
+        new Aggregate(new Project(joined, outerInputs), aggregate.keys(), outerCalls, Step.SINGLE),
         results);
   }
 

@@ -90,7 +90,10 @@ public final class ExpressionAnalysis {
         expression,
         node ->
             switch (node) {
-              case Call call -> !TOTAL_FUNCTIONS.contains(call.function()) && !isValidLike(call) && !fitsResultType(call);
+              case Call call ->
+                  !TOTAL_FUNCTIONS.contains(call.function())
+                      && !isValidLike(call)
+                      && !fitsResultType(call);
               case Cast cast -> !cast.type().equals(Type.TEXT) && !CastUnwrapper.isWidening(cast);
               case Fail _, Subquery _ -> true;
               case Variable _,
@@ -103,9 +106,13 @@ public final class ExpressionAnalysis {
             });
   }
 
-  /** The type of a decimal sum or product has room for every result, unless 38 digits limited it. */
+  /**
+   * The type of a decimal sum or product has room for every result, unless 38 digits limited it.
+   */
   private static boolean fitsResultType(Call call) {
-    return (call.function() == ScalarFunction.ADD || call.function() == ScalarFunction.SUBTRACT || call.function() == ScalarFunction.MULTIPLY)
+    return (call.function() == ScalarFunction.ADD
+            || call.function() == ScalarFunction.SUBTRACT
+            || call.function() == ScalarFunction.MULTIPLY)
         && call.type().kind() == TypeKind.DECIMAL
         && call.type().variant() == Type.Variant.DECLARED
         && call.type().precision() < Type.MAX_DECIMAL_PRECISION;

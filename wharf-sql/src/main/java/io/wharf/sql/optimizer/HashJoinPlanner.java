@@ -98,17 +98,25 @@ final class HashJoinPlanner {
    */
   private boolean avoidsShuffle(PlanNode table, PlanNode other) {
     CardinalityEstimator estimator = context.getEstimator();
-    return !isReplicable(other) && isCachedBuild(table, estimator.estimateRowCount(other), estimator);
+    return !isReplicable(other)
+        && isCachedBuild(table, estimator.estimateRowCount(other), estimator);
   }
 
-  /** Returns whether workers should keep all of {@code table} for probes of {@code probeRowCount} rows. */
-  static boolean isCachedBuild(PlanNode table, double probeRowCount, CardinalityEstimator estimator) {
+  /**
+   * Returns whether workers should keep all of {@code table} for probes of {@code probeRowCount}
+   * rows.
+   */
+  static boolean isCachedBuild(
+      PlanNode table, double probeRowCount, CardinalityEstimator estimator) {
     return table instanceof Scan scan
         && scan.filter().equals(Expression.TRUE)
-        && estimator.estimateRowCount(scan) <= Math.min(Plans.MAX_REPLICATED_ROW_COUNT, MAX_REPLICATED_ROWS_PER_PROBE_ROW * probeRowCount / estimator.getWorkerCount());
+        && estimator.estimateRowCount(scan)
+            <= Math.min(
+                Plans.MAX_REPLICATED_ROW_COUNT,
+                MAX_REPLICATED_ROWS_PER_PROBE_ROW * probeRowCount / estimator.getWorkerCount());
   }
 
-private boolean isReplicable(PlanNode node) {
+  private boolean isReplicable(PlanNode node) {
     return node instanceof Scan scan
         && context.getEstimator().estimateScannedRowCount(scan) <= Plans.MAX_REPLICATED_ROW_COUNT;
   }

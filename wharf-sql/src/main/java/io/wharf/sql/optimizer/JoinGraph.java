@@ -124,8 +124,13 @@ final class JoinGraph {
         hashable |= isKey;
       }
     }
-    double joinCost = !hashable ? pairCount : left.rowCount() < right.rowCount() ? estimateHashJoinCost(left, right) : estimateHashJoinCost(right, left);
-return new Tree(
+    double joinCost =
+        !hashable
+            ? pairCount
+            : left.rowCount() < right.rowCount()
+                ? estimateHashJoinCost(left, right)
+                : estimateHashJoinCost(right, left);
+    return new Tree(
         united,
         List.of(left, right),
         Math.max(1, rowCount),
@@ -136,12 +141,17 @@ return new Tree(
   /** A build side that is a join has wider rows, and is exchanged before it is indexed. */
   private double estimateHashJoinCost(Tree smaller, Tree larger) {
     boolean probesCachedTable =
-        larger.inputs().isEmpty() && HashJoinPlanner.isCachedBuild(relations.get(larger.relations().nextSetBit(0)), smaller.rowCount(), estimator);
-    double costPerRow = probesCachedTable ? PROBE_COST : BUILD_COST + JOINED_RELATION_COST * (smaller.relations().cardinality() - 1);
+        larger.inputs().isEmpty()
+            && HashJoinPlanner.isCachedBuild(
+                relations.get(larger.relations().nextSetBit(0)), smaller.rowCount(), estimator);
+    double costPerRow =
+        probesCachedTable
+            ? PROBE_COST
+            : BUILD_COST + JOINED_RELATION_COST * (smaller.relations().cardinality() - 1);
     return costPerRow * smaller.rowCount() + PROBE_COST * larger.rowCount();
   }
 
-/**
+  /**
    * Returns the plan of {@code tree}, which covers all relations, with the outputs of the original.
    */
   PlanNode createPlan(Tree tree) {

@@ -1,5 +1,13 @@
 package io.wharf.iceberg;
 
+import org.apache.iceberg.Schema;
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import io.wharf.type.DateTimes;
+import io.wharf.schema.PartitionSpecs;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.adopt.TableImporter;
@@ -49,7 +57,9 @@ import org.apache.iceberg.types.Types;
  */
 public final class IcebergImporter implements TableImporter {
   private static final int MAX_FORMAT_VERSION = 3;
-  private static final int HOURS_PER_DAY = 24;
+private static final Pattern BUCKET_TRANSFORM = Pattern.compile("bucket\\[(\\d+)]");
+private static final Set<String> OTHER_TRANSFORMS = Set.of("identity", "hour", "day", "month", "year");
+  
 
   @Override
   public SourceTable readTable(
@@ -71,7 +81,7 @@ public final class IcebergImporter implements TableImporter {
         plan.forEach(tasks::add);
       }
       TableDefinition table =
-          convertDefinition(metadata, target, choosePartitioning(metadata, tasks));
+          convertDefinition(metadata, target, convertSpecs(metadata, tasks));
       // An equality delete may name a column that has been dropped since.
       List<Integer> defaultedFieldIds =
           metadata.schemas().stream()
@@ -81,7 +91,7 @@ public final class IcebergImporter implements TableImporter {
               .distinct()
               .toList();
       return new SourceTable(
-          table, tasks.stream().map(task -> convertFile(table, task, defaultedFieldIds)).toList());
+          table, tasks.stream().map(task -> convertFile(table, metadata.schema(), task, defaultedFieldIds)).toList());
     } catch (IOException | RuntimeException e) {
       WharfException failure = WharfException.from(e);
       throw new WharfException(
@@ -95,7 +105,7 @@ public final class IcebergImporter implements TableImporter {
   }
 
   private static TableDefinition convertDefinition(
-      TableMetadata metadata, TableDefinition target, List<PartitionField> partitioning) {
+      TableMetadata metadata, TableDefinition target, PartitionSpecs specs) {
     List<Field> fields =
         metadata.schema().columns().stream().map(IcebergImporter::convertField).toList();
     Map<String, Integer> fieldIdsByName = new HashMap<>();
@@ -117,8 +127,7 @@ public final class IcebergImporter implements TableImporter {
             target.name(),
             0,
             fields,
-            metadata.lastColumnId(),
-            partitioning,
+            metadata.lastColumnId(), specs,
             List.of(),
             List.of(),
             Map.of()),
@@ -141,83 +150,57 @@ public final class IcebergImporter implements TableImporter {
         IcebergTypes.streamDescendants(column).map(Types.NestedField::fieldId).toList());
   }
 
-  /** Returns the current partition fields that Wharf supports and that every live file has. */
-  private static List<PartitionField> choosePartitioning(
-      TableMetadata metadata, List<FileScanTask> tasks) {
-    Set<PartitionField> fields = new LinkedHashSet<>(convertSpec(metadata.spec()).keySet());
-    tasks.stream()
-        .map(FileScanTask::spec)
-        .distinct()
-        .forEach(spec -> fields.retainAll(convertSpec(spec).keySet()));
-    return List.copyOf(fields);
-  }
+  /** Returns the current spec and those of the live files. */
+private static PartitionSpecs convertSpecs(TableMetadata metadata, List<FileScanTask> tasks) {
+ return new PartitionSpecs(Stream.concat(Stream.of(metadata.spec()), tasks.stream().map(FileScanTask::spec)).distinct().map(spec -> List.copyOf(convertSpec(spec, metadata.schema()).keySet())).distinct().toList(), 0);
+}
 
-  /** Returns the index in {@code spec} of each field that has an equivalent. Hours become days. */
-  private static Map<PartitionField, Integer> convertSpec(PartitionSpec spec) {
-    Map<PartitionField, Integer> indexes = new LinkedHashMap<>();
-    for (int i = 0; i < spec.fields().size(); i++) {
-      Transform transform =
-          switch (spec.fields().get(i).transform().toString()) {
-            case "identity" -> Transform.IDENTITY;
-            case "hour", "day" -> Transform.DAY;
-            case "month" -> Transform.MONTH;
-            case "year" -> Transform.YEAR;
-            default -> null;
-          };
-      if (transform != null) {
-        indexes.put(new PartitionField(spec.fields().get(i).sourceId(), transform), i);
-      }
-    }
-    return indexes;
+/** Returns the index in {@code spec} of each field that has an equivalent, on a top-level column of {@code schema}. */
+private static Map<PartitionField, Integer> convertSpec(PartitionSpec spec, Schema schema) {
+ Map<PartitionField, Integer> indexes = new LinkedHashMap<>();
+ for (int i = 0; i < spec.fields().size(); i++) {
+  int fieldId = spec.fields().get(i).sourceId();
+  String name = spec.fields().get(i).transform().toString();
+  if (schema.asStruct().field(fieldId) == null) { continue; }
+  Matcher bucket = BUCKET_TRANSFORM.matcher(name);
+  if (bucket.matches()) {
+   indexes.put(new PartitionField(fieldId, Transform.BUCKET, Integer.parseInt(bucket.group(1))), i);
+  } else if (OTHER_TRANSFORMS.contains(name)) {
+   indexes.put(new PartitionField(fieldId, Transform.valueOf(name.toUpperCase(Locale.ROOT)), 0), i);
   }
+ }
+ return indexes; }
 
   private static SourceFile convertFile(
-      TableDefinition table, FileScanTask task, List<Integer> defaultedFieldIds) {
-    Map<PartitionField, Value> values = new HashMap<>();
-    Map<Integer, Value> constants = new HashMap<>();
-    convertSpec(task.spec())
-        .forEach(
-            (partition, index) -> {
-              Object stored = task.file().partition().get(index, Object.class);
-              if (partition.transform() != Transform.IDENTITY) {
-                values.put(
-                    partition,
-                    stored == null
-                        ? Value.NULL
-                        : Value.of(
-                            findFirstDate(
-                                task.spec().fields().get(index).transform().toString(),
-                                (Integer) stored)));
-              } else if (table.fields().stream()
-                  .anyMatch(field -> field.id() == partition.fieldId())) {
-                Value value =
-                    IcebergTypes.importValue(table.getField(partition.fieldId()).type(), stored);
-                values.put(partition, value);
-                constants.put(partition.fieldId(), value);
-              }
-            });
-    return new SourceFile(
+      TableDefinition table, Schema schema, FileScanTask task, List<Integer> defaultedFieldIds) {
+    Map<PartitionField, Integer> indexes = convertSpec(task.spec(), schema);
+List<Value> values = new ArrayList<>();
+Map<Integer, Value> constants = new HashMap<>();
+indexes.forEach((partition, index) -> {
+ values.add(convertPartitionValue(partition.transform(), table.getField(partition.fieldId()).type(), task.file().partition().get(index, Object.class)));
+ if (partition.transform() == Transform.IDENTITY) { constants.put(partition.fieldId(), values.getLast()); }
+});
+return new SourceFile(
         locateFile(task.file(), FileFormat.PARQUET),
         constants,
         Set.copyOf(constants.keySet()),
         new SourceFile.IcebergEntry(
             task.file().location(),
-            table.partitioning().stream()
-                .map(partition -> requireNonNull(values.get(partition)))
-                .toList(),
+            table.partitionSpecs().specs().indexOf(List.copyOf(indexes.keySet())), values,
             defaultedFieldIds,
             task.deletes().stream().map(IcebergImporter::convertDeletes).toList()));
   }
 
-  /** Returns the first day of the period that starts {@code ordinal} periods after 1970 began. */
-  private static long findFirstDate(String period, int ordinal) {
-    return switch (period) {
-      case "hour" -> Math.floorDiv(ordinal, HOURS_PER_DAY);
-      case "month" -> LocalDate.EPOCH.plusMonths(ordinal).toEpochDay();
-      case "year" -> LocalDate.EPOCH.plusYears(ordinal).toEpochDay();
-      default -> ordinal;
-    };
-  }
+  /** Iceberg counts periods from 1970. */
+private static Value convertPartitionValue(Transform transform, Type type, @Nullable Object stored) {
+ if (stored == null) { return Value.NULL; }
+ return switch (transform) {
+  case IDENTITY -> IcebergTypes.importValue(type, stored);
+  case HOUR -> Value.of((Integer) stored * DateTimes.MICROSECONDS_PER_HOUR);
+  case DAY, BUCKET -> Value.of((Integer) stored);
+  case MONTH -> Value.of(LocalDate.EPOCH.plusMonths((Integer) stored).toEpochDay());
+  case YEAR -> Value.of(LocalDate.EPOCH.plusYears((Integer) stored).toEpochDay());
+ }; }
 
   private static SourceFile.Deletes convertDeletes(DeleteFile file) {
     if (file.format() == FileFormat.PUFFIN) {

@@ -53,7 +53,8 @@ record ManifestEncoder(
   /** A stored manifest, and the objects that only it needs. */
   record StoredManifest(ManifestFile description, List<String> objectNames) {}
 
-  StoredManifest writeManifest(ManifestContent content, List<FileVersion> files) {
+  /** All {@code files} have one partition spec. */
+StoredManifest writeManifest(ManifestContent content, List<FileVersion> files) {
     try {
       return content == ManifestContent.DATA
           ? writeDataManifest(files)
@@ -63,11 +64,11 @@ record ManifestEncoder(
     }
   }
 
-  private StoredManifest writeDataManifest(List<FileVersion> files) throws IOException {
+  private StoredManifest writeDataManifest(List<FileVersion> files) throws IOException { PublishedSpec partitioning = schema.getSpec(files.getFirst().file());
     String name = directory.createName("-data.avro");
     InMemoryOutputFile buffer = directory.createBuffer(name);
-    var writer = ManifestFiles.write(FORMAT_VERSION, schema.spec, buffer, sequence);
-    DataFiles.Builder entry = DataFiles.builder(schema.spec).withFormat(FileFormat.PARQUET);
+    var writer = ManifestFiles.write(FORMAT_VERSION, partitioning.spec, buffer, sequence);
+    DataFiles.Builder entry = DataFiles.builder(partitioning.spec).withFormat(FileFormat.PARQUET);
     try (writer) {
       for (FileVersion version : files) {
         DataFile file = version.file();
@@ -81,7 +82,7 @@ record ManifestEncoder(
         entry
             .withPath(directory.getUri(file.objectName()))
             .withFileSizeInBytes(file.byteSize())
-            .withPartition(schema.convertPartition(file))
+            .withPartition(partitioning.convertPartition(file))
             .withMetrics(schema.convertStatistics(file, !erasedFileIds.contains(file.id())))
             .withFirstRowId(version.firstRowId());
         writer.existing(
@@ -95,7 +96,7 @@ record ManifestEncoder(
   /**
    * The manifest has its own Puffin file, because PyIceberg applies every vector in such a file.
    */
-  private StoredManifest writeDeleteManifest(List<FileVersion> files) throws IOException {
+  private StoredManifest writeDeleteManifest(List<FileVersion> files) throws IOException { PublishedSpec partitioning = schema.getSpec(files.getFirst().file());
     String puffinName = directory.createName(".puffin");
     boolean readsStore = files.stream().anyMatch(file -> !file.deleted().storedVectors().isEmpty());
     List<PuffinFiles.Entry> entries =
@@ -110,9 +111,9 @@ record ManifestEncoder(
     String name = directory.createName("-deletes.avro");
     InMemoryOutputFile buffer = directory.createBuffer(name);
     ManifestWriter<DeleteFile> writer =
-        ManifestFiles.writeDeleteManifest(FORMAT_VERSION, schema.spec, buffer, sequence);
+        ManifestFiles.writeDeleteManifest(FORMAT_VERSION, partitioning.spec, buffer, sequence);
     FileMetadata.Builder entry =
-        FileMetadata.deleteFileBuilder(schema.spec)
+        FileMetadata.deleteFileBuilder(partitioning.spec)
             .ofPositionDeletes()
             .withFormat(FileFormat.PUFFIN)
             .withPath(directory.getUri(puffinName))
@@ -121,7 +122,7 @@ record ManifestEncoder(
       for (int i = 0; i < files.size(); i++) {
         DeletionVectorReference vector = puffin.references().get(i);
         entry
-            .withPartition(schema.convertPartition(files.get(i).file()))
+            .withPartition(partitioning.convertPartition(files.get(i).file()))
             .withReferencedDataFile(entries.get(i).dataFileName())
             .withRecordCount(vector.cardinality())
             .withContentOffset(vector.offset())

@@ -1,5 +1,6 @@
 package io.wharf.iceberg;
 
+import java.util.stream.IntStream;
 import static io.wharf.schema.NameMapping.NO_FIELD;
 import static io.wharf.schema.NameMapping.getFieldIdsByName;
 import static java.util.Objects.requireNonNull;
@@ -40,48 +41,21 @@ import org.apache.iceberg.types.Conversions;
 final class PublishedSchema {
   final TableDefinition table;
   final Schema schema;
-  final PartitionSpec spec;
-
-  /** A copy shares its Avro schema, which a new instance would derive and print again. */
-  private final PartitionData emptyPartition;
+  
+/** By spec id. */
+final List<PublishedSpec> specs;
 
   private final Map<Integer, Type> typesByFieldId = new HashMap<>();
 
-  /** For each field of {@code spec}, its index in the table's partitioning. */
-  private final List<Integer> partitionIndexes = new ArrayList<>();
+  
 
   PublishedSchema(TableDefinition table) {
     this.table = table;
     table.fields().forEach(field -> typesByFieldId.put(field.id(), field.type()));
-    schema = new Schema(table.fields().stream().map(IcebergTypes::exportField).toList());
-    PartitionSpec.Builder builder = PartitionSpec.builderFor(schema);
-    // Iceberg allows one period for each column.
-    Set<Integer> periodicFieldIds = new HashSet<>();
-    for (int i = 0; i < table.partitioning().size(); i++) {
-      PartitionField partition = table.partitioning().get(i);
-      if (partition.transform() == Transform.IDENTITY
-          || periodicFieldIds.add(partition.fieldId())) {
-        addPartitionField(builder, partition);
-        partitionIndexes.add(i);
-      }
-    }
-    spec = builder.build();
-    emptyPartition = new PartitionData(spec.partitionType());
-  }
+schema = new Schema(table.schemaVersion(), table.fields().stream().map(IcebergTypes::exportField).toList());
+specs = IntStream.range(0, table.partitionSpecs().specs().size()).mapToObj(specId -> new PublishedSpec(table, schema, specId)).toList(); }
 
-  private void addPartitionField(PartitionSpec.Builder builder, PartitionField partition) {
-    String columnName = table.getField(partition.fieldId()).name();
-    String name = columnName + "_" + partition.transform().name().toLowerCase(Locale.ROOT);
-    while (table.findField(name) != null) {
-      name += "_";
-    }
-    switch (partition.transform()) {
-      case IDENTITY -> builder.identity(columnName);
-      case DAY -> builder.day(columnName, name);
-      case MONTH -> builder.month(columnName, name);
-      case YEAR -> builder.year(columnName, name);
-    }
-  }
+PublishedSpec getSpec(DataFile file) { return specs.get(file.partitionSpecId()); }
 
   /**
    * Returns the value of {@code schema.name-mapping.default}, for adopted files without field ids.
@@ -110,43 +84,9 @@ final class PublishedSchema {
     return NameMappingParser.toJson(NameMapping.of(MappedFields.of(fields)));
   }
 
-  PartitionData convertPartition(DataFile file) {
-    PartitionData data = emptyPartition.copy();
-    for (int i = 0; i < partitionIndexes.size(); i++) {
-      PartitionField partition = table.partitioning().get(partitionIndexes.get(i));
-      Value value = file.partitionValues().get(partitionIndexes.get(i));
-      if (partition.transform() != Transform.IDENTITY
-          && value instanceof Value.LongValue(long firstDay)) {
-        ChronoUnit unit = ChronoUnit.valueOf(partition.transform().name() + "S");
-        data.set(i, Math.toIntExact(unit.between(LocalDate.EPOCH, LocalDate.ofEpochDay(firstDay))));
-      } else {
-        data.set(i, IcebergTypes.exportValue(table.getField(partition.fieldId()).type(), value));
-      }
-    }
-    return data;
-  }
-
-  /** Orders files by partition, so that a manifest covers few partitions. */
-  int comparePartitions(DataFile left, DataFile right) {
-    for (int i = 0; i < table.partitioning().size(); i++) {
-      PartitionField partition = table.partitioning().get(i);
-      Value leftValue = left.partitionValues().get(i);
-      Value rightValue = right.partitionValues().get(i);
-      int order =
-          leftValue.isNull() || rightValue.isNull()
-              ? Boolean.compare(leftValue.isNull(), rightValue.isNull())
-              : Ordering.compare(
-                  partition.transform() == Transform.IDENTITY
-                      ? requireNonNull(typesByFieldId.get(partition.fieldId()))
-                      : Type.DATE,
-                  leftValue,
-                  rightValue);
-      if (order != 0) {
-        return order;
-      }
-    }
-    return 0;
-  }
+  /** Orders files by spec and partition, so that a manifest covers few partitions. */
+int comparePartitions(DataFile left, DataFile right) {
+ return left.partitionSpecId() == right.partitionSpecId() ? getSpec(left).comparePartitions(left, right) : Integer.compare(left.partitionSpecId(), right.partitionSpecId()); }
 
   Metrics convertStatistics(DataFile file, boolean includesBounds) {
     Map<Integer, Long> valueCounts = new HashMap<>();

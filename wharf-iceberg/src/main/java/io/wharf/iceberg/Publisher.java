@@ -1,5 +1,11 @@
 package io.wharf.iceberg;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.PartitionSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -166,7 +172,7 @@ final class Publisher {
   }
 
   private String formatMetadata(
-      Snapshot snapshot, TableState table, PublishedSchema schema, String listName) {
+      Snapshot snapshot, TableState table, PublishedSchema schema, String listName) throws IOException {
     TableDefinition definition = table.getDefinition();
     ObjectNode snapshotJson =
         JsonNodeFactory.instance
@@ -185,7 +191,7 @@ final class Publisher {
     if (!NameMapping.getFieldIdsByName(definition).isEmpty()) {
       properties.put(TableProperties.DEFAULT_NAME_MAPPING, schema.formatNameMapping());
     }
-    return TableMetadataParser.toJson(
+    String json = TableMetadataParser.toJson(
         TableMetadata.buildFromEmpty(ManifestEncoder.FORMAT_VERSION)
             .assignUUID(
                 UUID.nameUUIDFromBytes(
@@ -193,12 +199,21 @@ final class Publisher {
                     .toString())
             .setLocation(directory.getUri(PublicationLease.getLocation(definition.id())))
             .setCurrentSchema(schema.schema, definition.lastFieldId())
-            .setDefaultPartitionSpec(schema.spec)
+            .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
             .setDefaultSortOrder(SortOrder.unsorted())
             .setProperties(properties)
             .setBranchSnapshot(
                 SnapshotParser.fromJson(snapshotJson.toString()), SnapshotRef.MAIN_BRANCH)
             .build());
+// The builder renumbers schemas and specs, whose ids must be the same in every publication.
+ObjectMapper mapper = JsonUtil.mapper();
+ObjectNode metadata = (ObjectNode) mapper.readTree(json);
+metadata.put("current-schema-id", schema.schema.schemaId()).put("default-spec-id", definition.partitionSpecs().currentId())
+ .put("last-partition-id", schema.specs.stream().mapToInt(published -> published.spec.fields().stream().mapToInt(field -> field.fieldId()).max().orElse(0)).reduce(metadata.get("last-partition-id").asInt(), Math::max));
+metadata.putArray("schemas").add(mapper.readTree(SchemaParser.toJson(schema.schema)));
+ArrayNode specs = metadata.putArray("partition-specs");
+for (PublishedSpec published : schema.specs) { specs.add(mapper.readTree(PartitionSpecParser.toJson(published.spec))); }
+return metadata.toString();
   }
 
   private static long getRetentionMillis(TableState table) {

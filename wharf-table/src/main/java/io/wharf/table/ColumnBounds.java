@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnBounds {
   private static final Value NAN = new Value.DoubleValue(Double.NaN);
 
-  final int fieldId;
+  final BoundsSource source;
 
   /** Empty if the slots are chunks. A free slot is null. */
   private final @Nullable DataFile[] files;
@@ -41,13 +41,13 @@ final class ColumnBounds {
    */
   private @Nullable ColumnStatistics sharedRange;
 
-  private ColumnBounds(int fieldId, @Nullable DataFile[] files) {
-    this.fieldId = fieldId;
+  private ColumnBounds(BoundsSource source, @Nullable DataFile[] files) {
+    this.source = source;
     this.files = files;
   }
 
   static ColumnBounds ofFiles(KeyRanges column, @Nullable DataFile[] files) {
-    ColumnBounds bounds = new ColumnBounds(column.fieldId(), files);
+    ColumnBounds bounds = new ColumnBounds(column.source(), files);
     Type type = column.domain().type();
     List<ColumnStatistics> ranges = new ArrayList<>(files.length);
     for (int slot = 0; slot < files.length; slot++) {
@@ -55,7 +55,7 @@ final class ColumnBounds {
       if (file == null) {
         continue;
       }
-      ColumnStatistics statistics = PackedStatistics.find(file.statistics(), column.fieldId());
+      ColumnStatistics statistics = column.source().findStatistics(file);
       if (statistics == null) {
         bounds.unknownMask |= 1L << slot;
         continue;
@@ -75,8 +75,8 @@ final class ColumnBounds {
     return bounds;
   }
 
-  static ColumnBounds ofChunks(int fieldId, List<ColumnBounds> chunks) {
-    ColumnBounds bounds = new ColumnBounds(fieldId, new DataFile[0]);
+  static ColumnBounds ofChunks(BoundsSource source, List<ColumnBounds> chunks) {
+    ColumnBounds bounds = new ColumnBounds(source, new DataFile[0]);
     for (int slot = 0; slot < chunks.size(); slot++) {
       ColumnBounds chunk = chunks.get(slot);
       bounds.unknownMask |= (chunk.unknownMask != 0 ? 1L : 0L) << slot;
@@ -160,7 +160,7 @@ final class ColumnBounds {
     return ranges
         .domain()
         .mayOverlap(
-            requireNonNull(PackedStatistics.find(file.statistics(), ranges.fieldId())),
+            requireNonNull(ranges.source().findStatistics(file)),
             file.rowCount());
   }
 }

@@ -182,12 +182,12 @@ final class FileIndex {
         : chunk.firstDeleteMillis[slot % CHUNK_SLOTS];
   }
 
-  List<FileVersion> prune(Map<Integer, Domain> domains) {
-    return listFiles(filterChunks(domains));
+  List<FileVersion> prune(List<KeyRanges> filters) {
+    return listFiles(filterChunks(filters));
   }
 
-  Map<Long, Integer> countCoveredFiles(Map<Integer, Domain> domains) {
-    long[] masks = filterChunks(domains);
+  Map<Long, Integer> countCoveredFiles(List<KeyRanges> filters) {
+    long[] masks = filterChunks(filters);
     Map<Long, Integer> counts = new HashMap<>();
     for (int i = 0; i < masks.length; i++) {
       for (long mask = masks[i] == 0 ? 0 : masks[i] & chunks[i].coveredMask; mask != 0; ) {
@@ -200,8 +200,8 @@ final class FileIndex {
   }
 
   List<FileVersion> pruneByIndexes(
-      Map<Integer, Domain> domains, Set<Long> probedIndexIds, Collection<Long> candidateFileIds) {
-    long[] masks = filterChunks(domains);
+      List<KeyRanges> filters, Set<Long> probedIndexIds, Collection<Long> candidateFileIds) {
+    long[] masks = filterChunks(filters);
     long[] keptMasks = masks.clone();
     for (int i = 0; i < masks.length; i++) {
       for (long mask = masks[i] == 0 ? 0 : masks[i] & chunks[i].coveredMask; mask != 0; ) {
@@ -226,8 +226,8 @@ final class FileIndex {
    * Returns the live rows of the files that {@link #prune} returns. It reads no file of a chunk
    * that matches whole.
    */
-  long countLiveRows(Map<Integer, Domain> domains) {
-    long[] masks = filterChunks(domains);
+  long countLiveRows(List<KeyRanges> filters) {
+    long[] masks = filterChunks(filters);
     long rowCount = 0;
     for (int i = 0; i < masks.length; i++) {
       if (masks[i] != 0 && masks[i] == chunks[i].occupiedMask) {
@@ -246,10 +246,9 @@ final class FileIndex {
     return (int) slots.findValue(fileId, -1);
   }
 
-  /** Returns for each chunk the slots whose files may match all {@code domains}. */
-  private long[] filterChunks(Map<Integer, Domain> domains) {
-    List<KeyRanges> filters = new ArrayList<>(domains.size());
-    domains.forEach((fieldId, domain) -> filters.add(KeyRanges.of(fieldId, domain)));
+  /** Returns for each chunk the slots whose files may match all {@code filters}. */
+  private long[] filterChunks(List<KeyRanges> filters) {
+    
     long[] masks = new long[chunks.length];
     for (int first = 0; first < chunks.length; first += GROUP_CHUNKS) {
       long allChunks = -1L >>> -Math.min(GROUP_CHUNKS, chunks.length - first);
@@ -282,7 +281,7 @@ final class FileIndex {
     /** Fills freed slots, so that they do not retain their last version. */
     private static final FileVersion VACANT =
         new FileVersion(
-            new DataFile(0, "", 0, 0, List.of(), List.of(), List.of(), null),
+            new DataFile(0, "", 0, 0, 0, List.of(), List.of(), List.of(), null),
             0,
             0,
             DeletionVector.EMPTY,

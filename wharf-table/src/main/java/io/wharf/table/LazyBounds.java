@@ -29,7 +29,7 @@ final class LazyBounds {
     return new LazyBounds(
         column ->
             ColumnBounds.ofChunks(
-                column.fieldId(), chunks.stream().map(chunk -> chunk.getColumn(column)).toList()));
+                column.source(), chunks.stream().map(chunk -> chunk.getColumn(column)).toList()));
   }
 
   /** Returns the slots of {@code candidates} that may match all {@code filters}. */
@@ -44,7 +44,7 @@ final class LazyBounds {
   private ColumnBounds getColumn(KeyRanges column) {
     ColumnBounds[] known = columns;
     for (ColumnBounds bounds : known) {
-      if (bounds.fieldId == column.fieldId()) {
+      if (bounds.source.equals(column.source())) {
         return bounds;
       }
     }

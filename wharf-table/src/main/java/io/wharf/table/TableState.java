@@ -84,7 +84,7 @@ public final class TableState {
   }
 
   public List<FileVersion> getFiles() {
-    return files.prune(Map.of());
+    return files.prune(List.of());
   }
 
   /**
@@ -92,12 +92,14 @@ public final class TableState {
    * The elements are those that the index holds, so the cost is one reference for each.
    */
   public List<FileVersion> prune(Map<Integer, Domain> domains) {
-    return files.prune(domains);
+    return files.prune(listFilters(domains));
   }
 
-  /** Returns the live rows of the files that {@link #prune} keeps. */
+  private List<KeyRanges> listFilters(Map<Integer, Domain> domains) { return KeyRanges.listFilters(domains, definition.partitionSpecs()); }
+
+/** Returns the live rows of the files that {@link #prune} keeps. */
   public long countLiveRows(Map<Integer, Domain> domains) {
-    return domains.isEmpty() ? getLiveRowCount() : files.countLiveRows(domains);
+    return domains.isEmpty() ? getLiveRowCount() : files.countLiveRows(listFilters(domains));
   }
 
   /** Returns null if the file is not live. */
@@ -162,7 +164,7 @@ public final class TableState {
    * An index that covers none is absent.
    */
   public Map<Long, Integer> countCoveredFiles(Map<Integer, Domain> domains) {
-    return files.countCoveredFiles(domains);
+    return files.countCoveredFiles(listFilters(domains));
   }
 
   /**
@@ -179,12 +181,12 @@ public final class TableState {
                     listUntrustedFiles().stream().map(version -> version.file().id()))
                 .toList()
             : candidateFileIds;
-    return files.pruneByIndexes(domains, probedIndexIds, keptFileIds);
+    return files.pruneByIndexes(listFilters(domains), probedIndexIds, keptFileIds);
   }
 
   /** Returns the files that no spanning index covers. */
   public List<FileVersion> listUncoveredFiles() {
-    return files.pruneByIndexes(Map.of(), files.spanningIndexes.keySet(), List.of());
+    return files.pruneByIndexes(List.of(), files.spanningIndexes.keySet(), List.of());
   }
 
   TableState replaceIndexes(Change.ReplaceIndexes change) {

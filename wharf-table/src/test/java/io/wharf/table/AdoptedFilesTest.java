@@ -27,7 +27,7 @@ class AdoptedFilesTest {
             101,
             "/lake/a.parquet",
             1,
-            1,
+            1, 0,
             List.of(),
             List.of(),
             List.of(),
@@ -68,9 +68,9 @@ class AdoptedFilesTest {
     List<DataFile> files =
         List.of(
             new DataFile(
-                101, "/lake/live.parquet", 1, 1, List.of(), List.of(), List.of(), adoption),
+                101, "/lake/live.parquet", 1, 1, 0, List.of(), List.of(), List.of(), adoption),
             new DataFile(
-                102, "/lake/emptied.parquet", 1, 1, List.of(), List.of(), List.of(), adoption));
+                102, "/lake/emptied.parquet", 1, 1, 0, List.of(), List.of(), List.of(), adoption));
     node.commitOrThrow(
         node.prepareChanges(
             new Change.WriteRows(TestNode.TABLE_ID, 1, files, Map.of()),

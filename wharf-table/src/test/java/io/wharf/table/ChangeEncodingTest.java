@@ -118,7 +118,7 @@ class ChangeEncodingTest {
                     8,
                     "f",
                     3,
-                    40,
+                    40, 0,
                     List.of(Value.of(5)),
                     List.of(ColumnStatistics.ofConstant(1, Value.of(5), 3)),
                     List.of(),

@@ -59,7 +59,7 @@ class DistinctSketchesTest {
         new ColumnStatistics(FIELD_ID, Value.of(0), Value.of(1), 0, 0, sketch);
     long id = nextFileId++;
     DataFile file =
-        new DataFile(id, "file" + id, 1, 1, List.of(), List.of(column), List.of(), null);
+        new DataFile(id, "file" + id, 1, 1, 0, List.of(), List.of(column), List.of(), null);
     node.commitOrThrow(
         node.prepareChanges(new Change.WriteRows(TestNode.TABLE_ID, 1, List.of(file), Map.of())));
   }

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.schema.PartitionSpecs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.TableDefinition;
@@ -74,8 +75,7 @@ class ErasureRetentionTest {
             "t" + id,
             1,
             List.of(TableKeys.KEY_HASH),
-            1,
-            List.of(),
+            1, PartitionSpecs.UNPARTITIONED,
             List.of(),
             List.of(),
             Map.of()));

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.schema.PartitionSpecs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.Field;
@@ -93,7 +94,7 @@ class FileIndexTest {
       for (int id = files.size() + 1; added.size() < fileCount; id++) {
         List<ColumnStatistics> statistics =
             List.of(new ColumnStatistics(1, formatKey(id), formatKey(id + 100), 0, 0, null));
-        added.add(new DataFile(id, "f", ROW_COUNT, 1, List.of(), statistics, List.of(), null));
+        added.add(new DataFile(id, "f", ROW_COUNT, 1, 0, List.of(), statistics, List.of(), null));
       }
       files.addAll(added);
       snapshot = snapshot.overlay(List.of(new Change.WriteRows(1, 1, added, Map.of())));
@@ -119,8 +120,7 @@ class FileIndexTest {
             "t",
             1,
             List.of(new Field(1, "x", type, true, null, List.of())),
-            1,
-            List.of(),
+            1, PartitionSpecs.UNPARTITIONED,
             List.of(),
             List.of(),
             Map.of());
@@ -146,7 +146,7 @@ class FileIndexTest {
         fileId,
         "f",
         ROW_COUNT,
-        1,
+        1, 0,
         List.of(),
         random.nextInt(10) == 0 ? List.of() : List.of(statistics),
         List.of(),

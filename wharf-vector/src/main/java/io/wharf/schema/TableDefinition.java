@@ -19,7 +19,7 @@ public record TableDefinition(
     int schemaVersion,
     List<Field> fields,
     int lastFieldId,
-    List<PartitionField> partitioning,
+    PartitionSpecs partitionSpecs,
     List<Integer> sortFieldIds,
     List<Integer> indexFieldIds,
     Map<String, String> properties) {
@@ -33,7 +33,10 @@ public record TableDefinition(
     return schemaName.startsWith(TEMPORARY_SCHEMA_PREFIX);
   }
 
-  public Field getField(int fieldId) {
+  /** Returns the partitioning of new rows. Existing files may have another. */
+public List<PartitionField> partitioning() { return partitionSpecs.getSpec(partitionSpecs.currentId()); }
+
+public Field getField(int fieldId) {
     for (Field field : fields) {
       if (field.id() == fieldId) {
         return field;
@@ -62,8 +65,7 @@ public record TableDefinition(
         name,
         schemaVersion + 1,
         fields,
-        lastFieldId,
-        partitioning,
+        lastFieldId, partitionSpecs,
         sortFieldIds,
         indexFieldIds,
         newProperties);

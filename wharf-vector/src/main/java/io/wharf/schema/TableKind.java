@@ -64,8 +64,7 @@ public enum TableKind {
         namePrefix + ownerId,
         1,
         List.of(field),
-        field.id(),
-        List.of(),
+        field.id(), PartitionSpecs.UNPARTITIONED,
         fieldIds,
         this == KEY_TOMBSTONES ? fieldIds : List.of(),
         Map.of());

@@ -102,7 +102,7 @@ final class CompactionPolicy {
   private static Collection<List<FileVersion>> listPartitions(TableState table) {
     return table.getFiles().stream()
         .sorted(Comparator.comparingInt(FileVersion::getLiveRowCount))
-        .collect(Collectors.groupingBy(version -> version.file().partitionValues()))
+        .collect(Collectors.groupingBy(version -> version.file().getPartitionKey()))
         .values();
   }
 

@@ -204,7 +204,7 @@ final class ChangeLog {
               recordWrite(
                   table,
                   FileChange.splitWrite(
-                      write, fileId -> requireNonNull(commit.markedFiles().get(fileId))),
+                      write, table.partitioning, fileId -> requireNonNull(commit.markedFiles().get(fileId))),
                   sequence);
             }
           }

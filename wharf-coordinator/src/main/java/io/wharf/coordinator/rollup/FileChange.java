@@ -25,7 +25,7 @@ import org.roaringbitmap.RoaringBitmap;
 record FileChange(DataFile file, @Nullable DeletionVector positionDeletes) {
   /** Divides {@code write} by partition. {@code markedFiles} finds a file by its id. */
   static Map<ChangeKey, List<FileChange>> splitWrite(
-      Change.WriteRows write, LongFunction<DataFile> markedFiles) {
+      Change.WriteRows write, RollupPartitioning partitioning, LongFunction<DataFile> markedFiles) {
     List<FileChange> changes = new ArrayList<>();
     write.addedFiles().forEach(file -> changes.add(new FileChange(file, null)));
     write
@@ -37,7 +37,7 @@ record FileChange(DataFile file, @Nullable DeletionVector positionDeletes) {
         write.addedFiles().stream().mapToLong(DataFile::id).min().orElse(ChangeKey.NO_FILE);
     Map<ChangeKey, List<FileChange>> changesByKey = new LinkedHashMap<>();
     changes.stream()
-        .collect(Collectors.groupingBy(change -> change.file().partitionValues()))
+        .collect(Collectors.groupingBy(change -> partitioning.getValues(change.file())))
         .forEach(
             (values, files) -> {
               Map<Long, DeletionVector> positionDeletes = new HashMap<>();

@@ -51,7 +51,7 @@ final class Partition implements ScanFilter.StatisticsSource {
     this.values = values;
     this.logStartSequence = table.startSequence;
     for (int index = 0; index < values.size(); index++) {
-      PartitionField field = table.definition.partitioning().get(index);
+      PartitionField field = table.partitioning.fields.get(index);
       ColumnStatistics bounds =
           computeBounds(
               field, table.definition.getField(field.fieldId()).type(), values.get(index));
@@ -133,7 +133,7 @@ final class Partition implements ScanFilter.StatisticsSource {
           case IDENTITY -> Period.ZERO;
           case DAY -> Period.ofDays(1);
           case MONTH -> Period.ofMonths(1);
-          case YEAR -> Period.ofYears(1);
+          case YEAR -> Period.ofYears(1); case HOUR, BUCKET -> throw new IllegalArgumentException("rollups do not use " + field);
         };
     if (period.isZero() || value.isNull()) {
       return ColumnStatistics.ofConstant(field.fieldId(), value, 1);

@@ -197,8 +197,7 @@ final class RollupFiller {
             .stream()
             .toList();
     Map<List<Value>, GroupStates> results =
-        runner.scanFiles(
-            rollup.table.definition,
+        runner.scanFiles(rollup.table,
             sample,
             PlanNode.Scan.CURRENT_VERSION,
             StateRunner.MAX_AGGREGATOR_BYTES);

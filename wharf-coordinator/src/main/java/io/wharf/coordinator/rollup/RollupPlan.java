@@ -111,8 +111,8 @@ record RollupPlan(PlanNode.Aggregate aggregate, PlanNode.Aggregate extended, Pla
   }
 
   /** Returns whether no group spans two partitions of {@code table}. */
-  boolean groupsByPartition(TableDefinition table) {
-    return table.partitioning().stream().allMatch(field -> findGroupKey(field) != null);
+  boolean groupsByPartition(TrackedTable table) {
+    return table.partitioning.fields.stream().allMatch(field -> findGroupKey(field) != null);
   }
 
   /**
@@ -163,14 +163,14 @@ record RollupPlan(PlanNode.Aggregate aggregate, PlanNode.Aggregate extended, Pla
   }
 
   /** Returns the plan whose tags are the partition values, and whose scan reads {@code version}. */
-  Tagged planPartitions(TableDefinition table, ScanVersion version) {
+  Tagged planPartitions(TrackedTable table, ScanVersion version) {
     ScanExtender extender =
         new ScanExtender(scan.withVersion(version), ScanExtender.FIRST_VARIABLE_ID);
     List<Variable> tags = new ArrayList<>();
-    for (PartitionField partition : table.partitioning()) {
+    for (PartitionField partition : table.partitioning.fields) {
       Variable tag = findGroupKey(partition);
       if (tag == null) {
-        Variable column = extender.addColumn(table.getField(partition.fieldId()));
+        Variable column = extender.addColumn(table.definition.getField(partition.fieldId()));
         tag = extender.addTag(PartitionTransforms.applyTransform(partition, column));
       }
       tags.add(tag);

@@ -53,7 +53,7 @@ record RollupSelection(
     long tableId = plan.scan().tableId();
     long sequence = statement.snapshot().getSequence();
     TrackedTable table = log.trackTable(tableId, sequence);
-    if (table == null || hasAmbiguousPartitions(table.definition)) {
+    if (table == null || hasAmbiguousPartitions(table)) {
       return null;
     }
     List<Long> joinedVersions = log.findJoinedVersions(plan, sequence);
@@ -102,9 +102,9 @@ record RollupSelection(
   }
 
   /** Values such as 0 and -0 are one group, but may be the values of two partitions. */
-  private static boolean hasAmbiguousPartitions(TableDefinition table) {
-    return table.partitioning().stream()
-        .anyMatch(field -> table.getField(field.fieldId()).type().hasUnequalEquivalents());
+  private static boolean hasAmbiguousPartitions(TrackedTable table) {
+    return table.partitioning.fields.stream()
+        .anyMatch(field -> table.definition.getField(field.fieldId()).type().hasUnequalEquivalents());
   }
 
   /**
@@ -114,7 +114,7 @@ record RollupSelection(
    */
   void offerKeys(RollupStore store, HotRollups hotRollups, LongSummaryStatistics taskBytes) {
     long scanBytes =
-        plan.groupsByPartition(table.definition)
+        plan.groupsByPartition(table)
             ? taskBytes.getSum() / partitionCount
             : taskBytes.getMax() * Math.min(taskBytes.getCount(), filesPerPartition);
     if (taskBytes.getCount() > 0 && scanBytes <= MAX_SCAN_BYTES) {

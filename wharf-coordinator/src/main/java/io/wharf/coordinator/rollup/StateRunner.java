@@ -102,12 +102,13 @@ final class StateRunner {
 
   /** Returns the states of each of {@code partitions}, or null if they cannot be cached. */
   @Nullable List<GroupStates> scanPartitions(List<Partition> partitions) {
-    Set<List<Value>> selected = new HashSet<>(Partition.listValues(partitions));
+    TrackedTable table = partitions.getFirst().table;
+Set<List<Value>> selected = new HashSet<>(Partition.listValues(partitions));
     Map<List<Value>, GroupStates> states =
         scanFiles(
-            partitions.getFirst().table.definition,
+            table,
             listFiles().stream()
-                .filter(version -> selected.contains(version.file().partitionValues()))
+                .filter(version -> selected.contains(table.partitioning.getValues(version.file())))
                 .toList(),
             PlanNode.Scan.CURRENT_VERSION,
             MAX_AGGREGATOR_BYTES);
@@ -119,7 +120,7 @@ final class StateRunner {
 
   /** Returns the states of {@code files} by partition values, or null if they cannot be cached. */
   @Nullable Map<List<Value>, GroupStates> scanFiles(
-      TableDefinition table, List<FileVersion> files, ScanVersion version, long maxBytes) {
+      TrackedTable table, List<FileVersion> files, ScanVersion version, long maxBytes) {
     if (files.isEmpty()) {
       return Map.of();
     }
@@ -135,7 +136,7 @@ final class StateRunner {
             maxBytes);
     // The metadata of an imported table may misstate the partition of a file.
     if (groups == null
-        || !new HashSet<>(Lists.mapAll(files, file -> file.file().partitionValues()))
+        || !new HashSet<>(Lists.mapAll(files, file -> table.partitioning.getValues(file.file())))
             .containsAll(groups.keySet())) {
       return null;
     }

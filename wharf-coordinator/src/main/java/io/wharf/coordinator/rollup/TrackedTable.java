@@ -32,6 +32,7 @@ final class TrackedTable {
   private static final Duration FIELD_IDLE_TIMEOUT = Duration.ofSeconds(45);
 
   final TableDefinition definition;
+final RollupPartitioning partitioning;
   final long startSequence;
   final long creationNanos;
   private final Map<List<Value>, Partition> partitions = new ConcurrentHashMap<>();
@@ -48,7 +49,7 @@ final class TrackedTable {
   TrackedTable(TableState state, long startSequence, long creationNanos) {
     this.creationNanos = creationNanos;
     this.lastUseNanos = creationNanos;
-    this.definition = state.getDefinition();
+    this.definition = state.getDefinition(); this.partitioning = new RollupPartitioning(definition);
     this.startSequence = startSequence;
     this.unlistedState = state;
   }
@@ -68,10 +69,10 @@ final class TrackedTable {
   @Nullable Partition addPartition(DataFile file) {
     if (partitions.size() >= MAX_PARTITION_COUNT) {
       hasTooManyPartitions = true;
-      return partitions.get(file.partitionValues());
+      return partitions.get(partitioning.getValues(file));
     }
     return partitions.computeIfAbsent(
-        file.partitionValues(), values -> new Partition(this, values));
+        partitioning.getValues(file), values -> new Partition(this, values));
   }
 
   int getPartitionCount() {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.schema.Field;
@@ -46,8 +47,7 @@ final class TestCluster implements AutoCloseable {
           "t",
           1,
           List.of(new Field(1, "key", Type.BIGINT, false, null, List.of())),
-          1,
-          List.of(),
+          1, PartitionSpecs.UNPARTITIONED,
           List.of(),
           List.of(),
           Map.of());
@@ -275,7 +275,7 @@ final class TestCluster implements AutoCloseable {
         fileId,
         fileId + ".parquet",
         keys.length,
-        1,
+        1, 0,
         List.of(),
         List.of(statistics),
         List.of(),

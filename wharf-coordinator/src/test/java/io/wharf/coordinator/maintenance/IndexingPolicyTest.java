@@ -1,5 +1,6 @@
 package io.wharf.coordinator.maintenance;
 
+import io.wharf.schema.PartitionSpecs;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,8 +46,7 @@ class IndexingPolicyTest {
                 "t",
                 0,
                 List.of(new Field(1, "key", Type.BIGINT, false, null, List.of())),
-                1,
-                List.of(),
+                1, PartitionSpecs.UNPARTITIONED,
                 List.of(),
                 FIELD_IDS,
                 Map.of())));
@@ -67,7 +67,7 @@ class IndexingPolicyTest {
         Stream.generate(
                 () ->
                     new DataFile(
-                        ++lastId, "", rowCount, 0, List.of(), List.of(), indexedFieldIds, null))
+                        ++lastId, "", rowCount, 0, 0, List.of(), List.of(), indexedFieldIds, null))
             .limit(fileCount)
             .toList();
     commit(new Change.WriteRows(TABLE_ID, 0, files, Map.of()));

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.rollup;
 
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
@@ -29,7 +30,7 @@ final class SimulatedTables {
 
   static final TableDefinition EVENTS =
       createTable(
-          1, "events", List.of(new PartitionField(DAY.id(), PartitionField.Transform.IDENTITY)));
+          1, "events", List.of(new PartitionField(DAY.id(), PartitionField.Transform.IDENTITY, 0)));
   static final TableDefinition KINDS = createTable(2, "kinds", List.of());
 
   private static final int LARGE_ROW_COUNT = 17_000;
@@ -44,8 +45,7 @@ final class SimulatedTables {
         name,
         1,
         List.of(DAY, KIND, AMOUNT),
-        AMOUNT.id(),
-        partitioning,
+        AMOUNT.id(), PartitionSpecs.of(partitioning),
         List.of(),
         List.of(),
         Map.of());
@@ -105,6 +105,6 @@ final class SimulatedTables {
   private static DataFile createFile(EventLoop loop, int rowCount, List<Value> partitionValues) {
     long id = loop.getRandom().nextLong(Long.MAX_VALUE / 2);
     return new DataFile(
-        id, id + ".parquet", rowCount, rowCount, partitionValues, List.of(), List.of(), null);
+        id, id + ".parquet", rowCount, rowCount,partitionSpecId, partitionValues, List.of(), List.of(), null);
   }
 }

@@ -54,7 +54,7 @@ final class ColumnMatcher {
     return constantFieldIds.contains(fieldId)
         && table
             .partitioning()
-            .contains(new PartitionField(fieldId, PartitionField.Transform.IDENTITY));
+            .contains(new PartitionField(fieldId, PartitionField.Transform.IDENTITY, 0));
   }
 
   /** Matches by name, and refuses a file that Iceberg readers of the table would read otherwise. */

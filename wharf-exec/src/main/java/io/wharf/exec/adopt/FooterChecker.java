@@ -94,7 +94,7 @@ final class FooterChecker {
         DataFile.createId(),
         source.file().location(),
         (int) footer.getRowCount(),
-        source.file().size(),
+        source.file().size(),getPartitionSpecId(),
         partitionValues,
         table.fields().stream()
             .map(
@@ -111,7 +111,9 @@ final class FooterChecker {
             listAdoptedColumns().stream().anyMatch(ParquetColumn::hasNonIcebergType)));
   }
 
-  private ColumnStatistics checkField(Field field) {
+  private int getPartitionSpecId() { return source.entry() != null ? source.entry().partitionSpecId() : table.partitionSpecs().currentId(); }
+
+private ColumnStatistics checkField(Field field) {
     int columnIndex = fieldIds.indexOf(field.id());
     ColumnStatistics statistics;
     if (columnIndex < 0) {
@@ -182,9 +184,8 @@ final class FooterChecker {
     if (value == null || value.isNull()) {
       return Value.NULL;
     }
-    if (!table
-        .partitioning()
-        .contains(new PartitionField(field.id(), PartitionField.Transform.IDENTITY))) {
+    if (!table.partitionSpecs().getSpec(getPartitionSpecId())
+        .contains(new PartitionField(field.id(), PartitionField.Transform.IDENTITY, 0))) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
           "only its directory or partition has the value of column \"%s\", so the table must be partitioned by that column",
@@ -209,8 +210,7 @@ final class FooterChecker {
           field.name());
     }
     Value value = partition.applyTransform(field.type(), statistics.minimum());
-    if (statistics.nullCount() > 0
-        || !value.equals(partition.applyTransform(field.type(), statistics.maximum()))) {
+    if (statistics.nullCount() > 0 || (partition.transform() == PartitionField.Transform.BUCKET && !statistics.minimum().equals(statistics.maximum())) || !value.equals(partition.applyTransform(field.type(), statistics.maximum()))) {
       throw WharfException.format(
           SqlState.INVALID_TABLE_DEFINITION,
           "its rows belong to several partitions of column \"%s\": use a coarser partitioning, or COPY",

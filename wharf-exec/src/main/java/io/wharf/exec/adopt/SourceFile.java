@@ -23,13 +23,13 @@ public record SourceFile(
    * What an Iceberg table records about the file.
    *
    * @param path the location as the table's position deletes spell it
-   * @param partitionValues one for each partition field of the Wharf table
+   * @param partitionValues one for each field of the Wharf table's spec {@code partitionSpecId}
    * @param defaultedFieldIds the fields with an {@code initial-default}
    * @param deletes those that apply to the file
    */
   public record IcebergEntry(
       String path,
-      List<Value> partitionValues,
+      int partitionSpecId, List<Value> partitionValues,
       List<Integer> defaultedFieldIds,
       List<Deletes> deletes) {}
 

@@ -178,7 +178,7 @@ public final class FileBundle {
             id,
             first.objectName(),
             getRowCount(),
-            0,
+            0,first.partitionSpecId(),
             first.partitionValues(),
             statistics,
             List.of(),

@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import io.wharf.schema.PartitionField;
 import ch.obermuhlner.math.big.BigDecimalMath;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
@@ -139,6 +140,7 @@ final class RowFunctions {
       case CHR -> EncodingFunctions::convertCodePoint;
       case MD5 -> EncodingFunctions.createDigest("MD5");
       case KEYED_HASH -> EncodingFunctions.createKeyedHash();
+case PARTITION_BUCKET -> call -> call.returnLong(PartitionField.computeBucket(call.getType(0), call.getColumn(0).getValue(call.getRow()), call.getInt(1)));
       case SHA256 -> EncodingFunctions.createDigest("SHA-256");
       case TO_HEX ->
           call ->

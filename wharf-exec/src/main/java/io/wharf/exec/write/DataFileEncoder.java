@@ -32,7 +32,7 @@ final class DataFileEncoder implements AutoCloseable {
 
   private final TableDefinition table;
   private final List<Field> fields;
-  private final List<Value> partitionValues;
+  private final DataFile.PartitionKey partition;
   private final int rowsPerFile;
   private final WriteContext context;
   private final List<Field> indexedFields;
@@ -57,12 +57,12 @@ final class DataFileEncoder implements AutoCloseable {
   DataFileEncoder(
       TableDefinition table,
       List<Field> fields,
-      List<Value> partitionValues,
+      DataFile.PartitionKey partition,
       int rowsPerFile,
       WriteContext context) {
     this.table = table;
     this.fields = fields;
-    this.partitionValues = partitionValues;
+    this.partition = partition;
     this.rowsPerFile = rowsPerFile;
     this.context = context;
     this.indexedFields = table.indexFieldIds().stream().map(table::getField).toList();
@@ -191,8 +191,7 @@ final class DataFileEncoder implements AutoCloseable {
             DataFile.createId(),
             name,
             written.rowCount(),
-            written.byteSize(),
-            partitionValues,
+            written.byteSize(),partition.specId(), partition.values(),
             written.statistics(),
             indexParts.isEmpty() ? List.of() : table.indexFieldIds(),
             null));

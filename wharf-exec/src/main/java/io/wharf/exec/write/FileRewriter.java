@@ -86,7 +86,7 @@ public final class FileRewriter {
     MemoryPool pool = context.task().getMemoryPool();
     try (DataFileEncoder encoder =
             new DataFileEncoder(
-                table, fields, getPartitionValues(inputs), computeRowsPerFile(inputs), context);
+                table, fields, getPartitionKey(inputs), computeRowsPerFile(inputs), context);
         MemoryReservation reservation = pool.createReservation();
         MemoryReservation indexReservation = pool.createReservation()) {
       int[] sourceRanks = null;
@@ -169,17 +169,16 @@ public final class FileRewriter {
     return name;
   }
 
-  private static List<Value> getPartitionValues(List<FileVersion> inputs) {
-    List<Value> values = inputs.getFirst().file().partitionValues();
+  private static DataFile.PartitionKey getPartitionKey(List<FileVersion> inputs) { DataFile.PartitionKey key = inputs.getFirst().file().getPartitionKey();
     for (FileVersion input : inputs) {
       if (input.firstRowId() == FileVersion.UNASSIGNED
-          || !input.file().partitionValues().equals(values)) {
+          || !input.file().getPartitionKey().equals(key)) {
         throw new IllegalArgumentException(
             "input %s is not a committed file of partition %s"
-                .formatted(input.file().objectName(), values));
+                .formatted(input.file().objectName(), key));
       }
     }
-    return values;
+    return key;
   }
 
   /** Divides the rows evenly, so that no output is small enough to be compacted again. */

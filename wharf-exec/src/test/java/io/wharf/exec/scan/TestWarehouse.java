@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import io.wharf.schema.PartitionSpecs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.StoreReader;
@@ -68,10 +69,9 @@ public final class TestWarehouse extends SingleTaskContext {
         "t",
         1,
         fields,
-        fields.size(),
-        partitionIds.stream()
-            .map(id -> new PartitionField(id, PartitionField.Transform.IDENTITY))
-            .toList(),
+        fields.size(), PartitionSpecs.of(partitionIds.stream()
+            .map(id -> new PartitionField(id, PartitionField.Transform.IDENTITY, 0))
+            .toList()),
         sortIds,
         indexIds,
         Map.of(TableProperty.TARGET_FILE_ROWS.name(), Integer.toString(targetFileRows)));

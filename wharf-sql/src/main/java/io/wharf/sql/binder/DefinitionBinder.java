@@ -307,12 +307,7 @@ final class DefinitionBinder {
       }
     }
     TableDefinition table = definition.build();
-    if (!table.partitioning().equals(previous.partitioning())) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "the partitioning of table \"%s\" cannot be changed",
-          previous.name());
-    }
+    
     List<Integer> uniqueKey = Lists.mapAll(TableKeys.getUniqueKey(table), Field::id);
     boolean addsKey =
         !uniqueKey.isEmpty()

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.schema.PartitionField;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.resolution.CastContext;
@@ -14,13 +15,15 @@ import java.util.Locale;
 public final class PartitionTransforms {
   private PartitionTransforms() {}
 
-  /** A time transform gives the first date of the period of {@code column}, in UTC. */
+  /** Returns the expression form of {@link PartitionField#applyTransform}. */
   public static Expression applyTransform(PartitionField partition, Expression column) {
     Expression value = column;
     if (partition.transform() == PartitionField.Transform.IDENTITY) {
       return value;
     }
-    if (value.type().kind() == TypeKind.TIMESTAMPTZ) {
+    if (partition.transform() == PartitionField.Transform.BUCKET) {
+return new Expression.Call(ScalarFunction.PARTITION_BUCKET, List.of(value, PlanBuilders.createInteger(partition.bucketCount())), Type.INTEGER); }
+if (value.type().kind() == TypeKind.TIMESTAMPTZ) {
       value =
           FunctionCatalog.resolveFunction(
               "timezone", List.of(PlanBuilders.createText("UTC"), value));
@@ -33,6 +36,6 @@ public final class PartitionTransforms {
               "date_trunc",
               List.of(unit, Coercions.coerce(value, Type.TIMESTAMP, CastContext.IMPLICIT)));
     }
-    return Coercions.coerce(value, Type.DATE, CastContext.ASSIGNMENT);
+    return Coercions.coerce(value, partition.getResultType(column.type()), CastContext.ASSIGNMENT);
   }
 }

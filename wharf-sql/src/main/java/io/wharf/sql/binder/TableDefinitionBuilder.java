@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.PartitionSpecs;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -62,7 +63,7 @@ final class TableDefinitionBuilder {
   TableDefinitionBuilder(long tableId, String schemaName, String name) {
     this(
         new TableDefinition(
-            tableId, schemaName, name, 0, List.of(), 0, List.of(), List.of(), List.of(), Map.of()));
+            tableId, schemaName, name, 0, List.of(), 0, PartitionSpecs.UNPARTITIONED, List.of(), List.of(), Map.of()));
   }
 
   TableDefinition build() {
@@ -72,8 +73,7 @@ final class TableDefinitionBuilder {
         name,
         previous.schemaVersion() + 1,
         List.copyOf(fields),
-        lastFieldId,
-        partitioning,
+        lastFieldId, previous.fields().isEmpty() ? PartitionSpecs.of(partitioning) : previous.partitionSpecs().withCurrent(partitioning),
         sortFieldIds,
         indexFieldIds,
         Map.copyOf(properties));
@@ -264,12 +264,11 @@ final class TableDefinitionBuilder {
 
   private PartitionField resolvePartitionField(Expr entry) {
     if (!(entry instanceof Expr.FunctionCall call)) {
-      return new PartitionField(resolveFieldId(entry), Transform.IDENTITY);
+      return new PartitionField(resolveFieldId(entry), Transform.IDENTITY, 0);
     }
-    if (!call.name().matches("day|month|year") || call.arguments().size() != 1) {
-      throw new WharfException(
-          SqlState.INVALID_PARAMETER_VALUE, "expected day(column), month(column) or year(column)");
-    }
+    if (call.name().equals("bucket") && call.arguments().size() == 2) { return resolveBucket(call.arguments()); }
+if (!call.name().matches("hour|day|month|year") || call.arguments().size() != 1) {
+throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "expected hour(column), day(column), month(column), year(column) or bucket(column, count)"); }
     Field field = build().getField(resolveFieldId(call.arguments().getFirst()));
     if (!PERIODIC_KINDS.contains(field.type().kind())) {
       throw WharfException.format(
@@ -278,6 +277,21 @@ final class TableDefinitionBuilder {
           field.name(),
           field.type());
     }
-    return new PartitionField(field.id(), Transform.valueOf(call.name().toUpperCase(Locale.ROOT)));
+    if (call.name().equals("hour") && field.type().kind() == TypeKind.DATE) {
+throw WharfException.format(SqlState.DATATYPE_MISMATCH, "column \"%s\" is of type date, not a timestamp", field.name()); }
+return new PartitionField(field.id(), Transform.valueOf(call.name().toUpperCase(Locale.ROOT)), 0);
   }
+
+/** Accepts Trino's order of the arguments, and Spark's, in which the count is first. */
+private PartitionField resolveBucket(List<Expr> arguments) {
+ List<Expr> ordered = arguments.getFirst() instanceof Expr.ColumnReference ? arguments : arguments.reversed();
+ Field field = build().getField(resolveFieldId(ordered.getFirst()));
+ if (!PartitionField.supportsBuckets(field.type())) {
+  throw WharfException.format(SqlState.DATATYPE_MISMATCH, "column \"%s\" is of type %s, which has no bucket transform", field.name(), field.type());
+ }
+ if (!(ordered.getLast() instanceof Expr.Literal count) || count.kind() != Expr.LiteralKind.NUMBER || !count.text().matches("[1-9][0-9]{0,8}")) {
+  throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the bucket count must be an integer from 1 to 999999999");
+ }
+ return new PartitionField(field.id(), Transform.BUCKET, Integer.parseInt(count.text()));
+}
 }

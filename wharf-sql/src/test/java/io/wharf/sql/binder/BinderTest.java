@@ -35,8 +35,8 @@ class BinderTest {
     TableDefinition table = session.getTable("t");
     assertThat(table.partitioning())
         .containsExactly(
-            new PartitionField(3, PartitionField.Transform.IDENTITY),
-            new PartitionField(4, PartitionField.Transform.MONTH));
+            new PartitionField(3, PartitionField.Transform.IDENTITY, 0),
+            new PartitionField(4, PartitionField.Transform.MONTH, 0));
     assertThat(table.sortFieldIds()).containsExactly(1);
     assertThat(table.indexFieldIds()).containsExactly(1, 3);
     assertThat(table.getProperty(TableProperty.AUTO_COMPACTION)).isFalse();

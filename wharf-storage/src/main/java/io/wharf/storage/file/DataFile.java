@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * An immutable Parquet file of a table.
  *
  * @param id a random positive number chosen by the writer, and never reused
- * @param partitionValues one for each partition field of the table
+ * @param partitionSpecId the partitioning of the table that the file was written with
+ * @param partitionValues one for each field of that partitioning
  * @param indexedFieldIds the columns that the file's key index covers
  * @param adoption null if Wharf wrote the file; otherwise {@code objectName} is an absolute
  *     location
@@ -29,8 +30,7 @@ public record DataFile(
     long id,
     String objectName,
     int rowCount,
-    long byteSize,
-    List<Value> partitionValues,
+    long byteSize, int partitionSpecId, List<Value> partitionValues,
     List<ColumnStatistics> statistics,
     List<Integer> indexedFieldIds,
     @Nullable Adoption adoption) {
@@ -39,12 +39,17 @@ public record DataFile(
 
   private static final SecureRandom ID_GENERATOR = new SecureRandom();
 
-  /** Describes a file that Wharf wrote. */
+  /** Files with equal keys may be merged. */
+public record PartitionKey(int specId, List<Value> values) {}
+
+public PartitionKey getPartitionKey() { return new PartitionKey(partitionSpecId, partitionValues); }
+
+/** Describes a file that Wharf wrote. */
   public DataFile withoutDistinctSketches() {
     List<ColumnStatistics> bounds =
         statistics.stream().map(column -> column.withDistinctSketch(null)).toList();
     return new DataFile(
-        id, objectName, rowCount, byteSize, partitionValues, bounds, indexedFieldIds, adoption);
+        id, objectName, rowCount, byteSize,partitionSpecId, partitionValues, bounds, indexedFieldIds, adoption);
   }
 
   public DataFile withId(long newId) {
@@ -52,7 +57,7 @@ public record DataFile(
         newId,
         objectName,
         rowCount,
-        byteSize,
+        byteSize,partitionSpecId,
         partitionValues,
         statistics,
         indexedFieldIds,
@@ -69,7 +74,7 @@ public record DataFile(
         id,
         objectName,
         rowCount,
-        byteSize,
+        byteSize,partitionSpecId,
         partitionValues,
         newStatistics,
         indexedFieldIds,
@@ -94,9 +99,10 @@ public record DataFile(
     if (adoption != null || partitionValues.isEmpty()) {
       return hasTrustedStatistics();
     }
-    for (ColumnStatistics column : statistics) {
-      for (int index = 0; index < table.partitioning().size(); index++) {
-        PartitionField partition = table.partitioning().get(index);
+    List<PartitionField> spec = table.partitionSpecs().getSpec(partitionSpecId);
+for (ColumnStatistics column : statistics) {
+      for (int index = 0; index < spec.size(); index++) {
+        PartitionField partition = spec.get(index);
         if (partition.fieldId() == column.fieldId()
             && contradictsPartition(
                 column,
@@ -115,7 +121,7 @@ public record DataFile(
     if (column.nullCount() >= 0 && column.nullCount() != (expected.isNull() ? rowCount : 0)) {
       return true;
     }
-    if (expected.isNull() || column.minimum().isNull() || column.maximum().isNull()) {
+    if (partition.transform() == PartitionField.Transform.BUCKET || expected.isNull() || column.minimum().isNull() || column.maximum().isNull()) {
       return false;
     }
     if (expected instanceof Value.LongValue) {

@@ -37,7 +37,7 @@ class KeyIndexTest {
         1,
         "data/1/1-ab.parquet",
         rowCount,
-        0,
+        0, 0,
         List.of(),
         List.of(),
         fields.stream().map(Field::id).toList(),

@@ -1,5 +1,7 @@
 package io.wharf.table.format;
 
+import java.util.stream.Stream;
+import io.wharf.schema.PartitionSpecs;
 import static io.wharf.table.format.ValueCodec.convertAll;
 
 import com.google.protobuf.ByteString;
@@ -19,7 +21,7 @@ import java.util.stream.Collectors;
 public final class DefinitionCodec {
   private DefinitionCodec() {}
 
-  public static Stored.TableDefinition encodeTable(TableDefinition table) {
+  public static Stored.TableDefinition encodeTable(TableDefinition table) { List<Stored.PartitionSpec> specs = convertAll(table.partitionSpecs().specs(), DefinitionCodec::encodeSpec);
     return Stored.TableDefinition.newBuilder()
         .setId(table.id())
         .setSchemaName(table.schemaName())
@@ -27,14 +29,7 @@ public final class DefinitionCodec {
         .setSchemaVersion(table.schemaVersion())
         .addAllFields(convertAll(table.fields(), DefinitionCodec::encodeField))
         .setLastFieldId(table.lastFieldId())
-        .addAllPartitioning(
-            convertAll(
-                table.partitioning(),
-                field ->
-                    Stored.PartitionField.newBuilder()
-                        .setFieldId(field.fieldId())
-                        .setTransform(field.transform().name())
-                        .build()))
+        .addAllPartitioning(specs.getFirst().getFieldsList()).addAllLaterPartitionSpecs(specs.subList(1, specs.size())).setCurrentPartitionSpecId(table.partitionSpecs().currentId())
         .addAllSortFieldIds(table.sortFieldIds())
         .addAllIndexFieldIds(table.indexFieldIds())
         .putAllProperties(new TreeMap<>(table.properties()))
@@ -57,13 +52,7 @@ public final class DefinitionCodec {
                     field.getNullable(),
                     field.hasDefaultExpression() ? field.getDefaultExpression() : null,
                     List.copyOf(field.getNestedIdsList()))),
-        table.getLastFieldId(),
-        convertAll(
-            table.getPartitioningList(),
-            field ->
-                new PartitionField(
-                    field.getFieldId(), PartitionField.Transform.valueOf(field.getTransform()))),
-        List.copyOf(table.getSortFieldIdsList()),
+        table.getLastFieldId(), decodeSpecs(table), List.copyOf(table.getSortFieldIdsList()),
         List.copyOf(table.getIndexFieldIdsList()),
         Map.copyOf(table.getPropertiesMap()));
   }
@@ -130,7 +119,19 @@ public final class DefinitionCodec {
         reservation.getAdmitsNewRows());
   }
 
-  private static Stored.Field encodeField(Field field) {
+  private static Stored.PartitionSpec encodeSpec(List<PartitionField> spec) {
+ return Stored.PartitionSpec.newBuilder().addAllFields(convertAll(spec, field -> Stored.PartitionField.newBuilder().setFieldId(field.fieldId()).setTransform(field.transform().name()).setBucketCount(field.bucketCount()).build())).build();
+}
+
+private static PartitionSpecs decodeSpecs(Stored.TableDefinition table) {
+ return new PartitionSpecs(Stream.concat(Stream.of(table.getPartitioningList()), table.getLaterPartitionSpecsList().stream().map(Stored.PartitionSpec::getFieldsList)).map(fields -> convertAll(fields, DefinitionCodec::decodePartitionField)).toList(), table.getCurrentPartitionSpecId());
+}
+
+private static PartitionField decodePartitionField(Stored.PartitionField field) {
+ return new PartitionField(field.getFieldId(), PartitionField.Transform.valueOf(field.getTransform()), field.getBucketCount());
+}
+
+private static Stored.Field encodeField(Field field) {
     Stored.Field.Builder stored =
         Stored.Field.newBuilder()
             .setId(field.id())

@@ -115,7 +115,7 @@ class BoundedHistoryTest {
                         id,
                         ObjectNames.create(TABLE_ID, 0, ObjectNames.Kind.PARQUET),
                         ROWS_PER_FILE,
-                        1,
+                        1, 0,
                         List.of(),
                         List.of(),
                         List.of(),

@@ -1,5 +1,6 @@
 package io.wharf.table.testing;
 
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
@@ -57,8 +58,7 @@ public final class FakeEngine implements PredicateEvaluator {
         List.of(
             new Field(Row.ID_FIELD, "id", Type.BIGINT, false, null, List.of()),
             new Field(Row.VALUE_FIELD, "v", Type.BIGINT, true, "0", List.of())),
-        Row.VALUE_FIELD,
-        List.of(),
+        Row.VALUE_FIELD, PartitionSpecs.UNPARTITIONED,
         List.of(),
         List.of(Row.ID_FIELD),
         Map.of("target_file_rows", "1000"));
@@ -186,7 +186,7 @@ public final class FakeEngine implements PredicateEvaluator {
         environment.random().nextLong(1, Long.MAX_VALUE),
         putObject(snapshot, tableId, ObjectNames.Kind.PARQUET, content.array()),
         rows.size(),
-        content.capacity(),
+        content.capacity(), 0,
         List.of(),
         statistics,
         List.of(),

@@ -1,0 +1,113 @@
+package io.wharf.iceberg;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionData;
+import java.util.Set;
+import java.util.Locale;
+import java.util.List;
+import java.util.HashSet;
+import java.util.ArrayList;
+import java.time.temporal.ChronoUnit;
+import java.time.LocalDate;
+import io.wharf.vector.Ordering;
+import io.wharf.type.Value;
+import io.wharf.type.Type;
+import io.wharf.type.DateTimes;
+import io.wharf.storage.file.DataFile;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.PartitionField.Transform;
+import io.wharf.schema.PartitionField;
+
+/** One partitioning of a table in Iceberg's terms, under the same spec id. Immutable. */
+final class PublishedSpec {
+  private static final int FIRST_PARTITION_FIELD_ID = 1000;
+
+  final PartitionSpec spec;
+
+  /** A copy shares its Avro schema, which a new instance would derive and print again. */
+  private final PartitionData emptyPartition;
+
+  /** A field of {@code spec}, with its index in a file's partition values and the type of those. */
+  private record Component(Transform transform, int index, Type type) {}
+
+  private final List<Component> components = new ArrayList<>();
+
+  /** Omits the fields of dropped columns. Equal fields of different specs have one field id. */
+  PublishedSpec(TableDefinition table, Schema schema, int specId) {
+    List<PartitionField> allFields = table.partitionSpecs().specs().stream().flatMap(List::stream).distinct().toList();
+    List<PartitionField> fields = table.partitionSpecs().getSpec(specId);
+    // The library's builder cannot assign field ids.
+    ObjectNode specJson = JsonNodeFactory.instance.objectNode().put("spec-id", specId);
+    ArrayNode fieldsJson = specJson.putArray("fields");
+    // Iceberg allows one period for each column.
+    Set<Integer> periodicFieldIds = new HashSet<>();
+    for (int index = 0; index < fields.size(); index++) {
+      PartitionField field = fields.get(index);
+      if (schema.findField(field.fieldId()) != null && (field.transform() == Transform.IDENTITY || field.transform() == Transform.BUCKET || periodicFieldIds.add(field.fieldId()))) {
+        fieldsJson.addObject()
+            .put("source-id", field.fieldId())
+            .put("field-id", FIRST_PARTITION_FIELD_ID + allFields.indexOf(field))
+            .put("name", createName(table, field))
+            .put("transform", getTransformName(field) + (field.bucketCount() > 0 ? "[" + field.bucketCount() + "]" : ""));
+        components.add(new Component(field.transform(), index, field.getResultType(table.getField(field.fieldId()).type())));
+      }
+    }
+    spec = PartitionSpecParser.fromJson(schema, specJson.toString());
+    emptyPartition = new PartitionData(spec.partitionType());
+  }
+
+  private static String getTransformName(PartitionField field) {
+    return field.transform().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String createName(TableDefinition table, PartitionField field) {
+    String name = table.getField(field.fieldId()).name();
+    if (field.transform() != Transform.IDENTITY) {
+      name += "_" + getTransformName(field) + (field.bucketCount() > 0 ? "_" + field.bucketCount() : "");
+      while (table.findField(name) != null) {
+        name += "_";
+      }
+    }
+    return name;
+  }
+
+  PartitionData convertPartition(DataFile file) {
+    PartitionData data = emptyPartition.copy();
+    for (int i = 0; i < components.size(); i++) {
+      Component component = components.get(i);
+      Value value = file.partitionValues().get(component.index());
+      if (!value.isNull()) {
+        data.set(i, switch (component.transform()) {
+          case IDENTITY, BUCKET, DAY -> IcebergTypes.exportValue(component.type(), value);
+          case HOUR -> (int) Math.floorDiv(((Value.LongValue) value).value(), DateTimes.MICROSECONDS_PER_HOUR);
+          case MONTH -> countPeriods(ChronoUnit.MONTHS, value);
+          case YEAR -> countPeriods(ChronoUnit.YEARS, value);
+        });
+      }
+    }
+    return data;
+  }
+
+  private static int countPeriods(ChronoUnit unit, Value firstDay) {
+    return Math.toIntExact(unit.between(LocalDate.EPOCH, LocalDate.ofEpochDay(((Value.LongValue) firstDay).value())));
+  }
+
+  int comparePartitions(DataFile left, DataFile right) {
+    for (Component component : components) {
+      Value leftValue = left.partitionValues().get(component.index());
+      Value rightValue = right.partitionValues().get(component.index());
+      int order = leftValue.isNull() || rightValue.isNull()
+              ? Boolean.compare(leftValue.isNull(), rightValue.isNull())
+              : Ordering.compare(component.type(), leftValue, rightValue);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+}

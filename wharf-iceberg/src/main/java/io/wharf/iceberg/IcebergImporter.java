@@ -146,7 +146,7 @@ private static final Set<String> OTHER_TRANSFORMS = Set.of("identity", "hour", "
             ? null
             : "'"
                 + new TextCodec(ZoneOffset.UTC).format(type, writeDefault).replace("'", "''")
-                + "'",
+                + "'", IcebergTypes.importValue(type, column.initialDefault()),
         IcebergTypes.streamDescendants(column).map(Types.NestedField::fieldId).toList());
   }
 

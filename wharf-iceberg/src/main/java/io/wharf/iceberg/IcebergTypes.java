@@ -1,5 +1,7 @@
 package io.wharf.iceberg;
 
+import java.util.Objects;
+import org.apache.iceberg.expressions.Expressions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -35,7 +37,7 @@ final class IcebergTypes {
             .withId(field.id())
             .withName(field.name())
             .isOptional(field.nullable());
-    if (children.isEmpty()) {
+    if (children.isEmpty()) { if (!field.initialDefault().isNull()) { builder.withInitialDefault(Expressions.lit(Objects.requireNonNull(exportValue(field.type(), field.initialDefault())))); }
       return builder.ofType(exportType(field.type())).build();
     }
     Types.NestedField first = children.getFirst();
@@ -131,7 +133,7 @@ final class IcebergTypes {
           Float.valueOf((float) number);
       case Value.DoubleValue(double number) -> Double.valueOf(number);
       case Value.BytesValue(byte[] bytes) ->
-          type.isString() ? new String(bytes, UTF_8) : ByteBuffer.wrap(bytes);
+          type.isString() || type.isJson() ? new String(bytes, UTF_8) : ByteBuffer.wrap(bytes);
       case Value.Int128Value(long high, long low) ->
           type.kind() == TypeKind.UUID
               ? new UUID(high, low)

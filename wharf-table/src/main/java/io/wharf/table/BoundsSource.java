@@ -15,7 +15,7 @@ sealed interface BoundsSource {
   record Column(int fieldId, PhysicalType physicalType) implements BoundsSource {
     @Override
     public @Nullable ColumnStatistics findStatistics(DataFile file) {
-      return PackedStatistics.find(file.statistics(), fieldId);
+      return PackedStatistics.find(file, fieldId, physicalType);
     }
   }
 

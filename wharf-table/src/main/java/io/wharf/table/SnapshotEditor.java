@@ -389,7 +389,7 @@ public final class SnapshotEditor {
           table.definition.schemaVersion());
     }
     namespace = namespace.removeTable(table.definition).addTable(definition);
-    putTable(new TableState(definition, table.files, table.nextRowId, table.columnStatistics));
+    putTable(table.withDefinition(definition));
     addTombstoneTables(definition);
     if (TableKeys.findEraseKey(table.definition) == null
         && TableKeys.findEraseKey(definition) != null) {

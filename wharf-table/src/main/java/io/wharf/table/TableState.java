@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.schema.Field;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.TableDefinition;
@@ -63,7 +64,12 @@ public final class TableState {
     return definition;
   }
 
-  public int getFileCount() {
+  TableState withDefinition(TableDefinition next) {
+ Map<Integer, ColumnStatistics> statistics = new HashMap<>(columnStatistics);
+ for (Field field : next.fields()) { statistics.computeIfPresent(field.id(), (_, column) -> column.convertTo(field.type().getPhysicalType())); }
+ return new TableState(next, files, nextRowId, statistics); }
+
+public int getFileCount() {
     return files.getFileCount();
   }
 

@@ -70,4 +70,12 @@ public Field getField(int fieldId) {
         indexFieldIds,
         newProperties);
   }
+
+/** Returns this version without its NOT NULL constraints, for scans of rows that may violate them. */
+public TableDefinition withNullableFields() {
+ return new TableDefinition(id, schemaName, name, schemaVersion, fields.stream().map(field -> field.withNullable(true)).toList(), lastFieldId, partitionSpecs, sortFieldIds, indexFieldIds, properties); }
+
+/** Returns the first definition of a new table that has this one's name, columns and options. */
+public TableDefinition copyWithId(long newId) {
+ return new TableDefinition(newId, schemaName, name, 1, fields, lastFieldId, PartitionSpecs.of(partitioning()), sortFieldIds, indexFieldIds, properties); }
 }

@@ -1,5 +1,6 @@
 package io.wharf.schema;
 
+import io.wharf.type.Value;
 import io.wharf.type.Type;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ public enum TableKind {
         switch (this) {
           case USER -> throw new IllegalStateException("a user's table has no fixed definition");
           case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
-          case ROW_TOMBSTONES -> new Field(1, "row_id", Type.BIGINT, false, null, List.of());
+          case ROW_TOMBSTONES -> new Field(1, "row_id", Type.BIGINT, false, null, Value.NULL, List.of());
         };
     List<Integer> fieldIds = List.of(field.id());
     return new TableDefinition(

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.rollup;
 
+import io.wharf.schema.Field;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.exec.scan.ScanFilter;
 import io.wharf.schema.PartitionField;
@@ -63,9 +64,9 @@ final class Partition implements ScanFilter.StatisticsSource {
 
   /** Describes a column of any one row that the partition can have; null if nothing is known. */
   @Override
-  public @Nullable ColumnStatistics findStatistics(int fieldId) {
+  public @Nullable ColumnStatistics findStatistics(Field field) {
     for (ColumnStatistics column : statistics) {
-      if (column.fieldId() == fieldId) {
+      if (column.fieldId() == field.id()) {
         return column;
       }
     }

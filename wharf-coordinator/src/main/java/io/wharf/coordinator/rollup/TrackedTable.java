@@ -106,7 +106,8 @@ final RollupPartitioning partitioning;
 
   void retainFields(List<Field> fields, long nowNanos) {
     lastUseNanos = nowNanos;
-    fields.forEach(field -> lastUseNanosByField.put(field, nowNanos));
+    // Another coordinator may announce a field with the type of another schema version.
+fields.stream().filter(field -> definition.fields().stream().noneMatch(own -> own.id() == field.id() && !own.type().equals(field.type()))).forEach(field -> lastUseNanosByField.put(field, nowNanos));
   }
 
   boolean isIdle(long nowNanos) {

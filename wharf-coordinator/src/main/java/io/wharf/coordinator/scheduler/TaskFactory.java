@@ -202,7 +202,7 @@ final class TaskFactory {
         remaining.removeIf(
             version -> {
               ColumnStatistics statistics =
-                  PackedStatistics.find(version.file().statistics(), column.field().id());
+                  PackedStatistics.find(version.file(), column.field());
               return statistics != null
                   && !keys.mayOverlap(keyIndex, statistics, version.file().rowCount());
             });

@@ -56,7 +56,8 @@ public final class DefinitionRunner {
   Results runAlterTable(StatementScope scope, BoundStatement.AlterTable alter) {
     List<Change> changes = List.of(new Change.AlterTable(alter.table()));
     scope.transactions().requireWritable("ALTER TABLE");
-    if (alter.uniqueCheck() != null) {
+    scope.transactions().getTransaction().record(keyConstraints.checkNotNull(scope.withChanges(changes), alter.previous(), alter.table()), List.of());
+if (alter.uniqueCheck() != null) {
       scope
           .transactions()
           .getTransaction()

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.schema.TableKeys;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Execution;
@@ -87,7 +88,16 @@ public final class EraseRunner {
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
 
-  private long copyTombstones(StatementScope scope, BoundStatement.CopyErasures copy) {
+  /** Copies the rows and the key tombstones of a dropped table. */
+Results restoreDropped(StatementScope scope, BoundStatement.RestoreDropped restore) {
+ scope.transactions().requireWritable("RESTORE");
+ long rowCount = runPart(scope, restore.creation());
+ if (TableKeys.findEraseKey(restore.source()) != null) {
+  long _ = runPart(scope.refreshSnapshot(), EraseSteps.bindRestoredTombstones(restore, scope.binding()));
+  recordChange(scope, new Change.Erase(restore.getTable().id(), 0)); }
+ return Results.ofWrite(new WriteResult("RESTORE " + rowCount, rowCount)); }
+
+private long copyTombstones(StatementScope scope, BoundStatement.CopyErasures copy) {
     return runPart(scope, EraseSteps.bindCopiedTombstones(copy, scope.binding()));
   }
 

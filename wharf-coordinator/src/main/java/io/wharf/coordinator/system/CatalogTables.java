@@ -1,5 +1,6 @@
 package io.wharf.coordinator.system;
 
+import io.wharf.type.Value;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -119,7 +120,7 @@ final class CatalogTables {
                 Column.ofBigint("row_count", RelationRow::rowCount),
                 Column.ofText("owner", row -> row.ownership().ownerName()),
                 Column.ofBigint("owner_oid", row -> row.ownership().ownerId()),
-                Column.ofText("access_list", row -> row.ownership().accessList()))),
+                Column.ofText("access_list", row -> row.ownership().accessList()), Column.ofText("options", row -> row.relation() instanceof Catalog.Table(TableDefinition table) ? TableOptions.formatArray(table) : null))),
         new SystemTable<>(
             "system.columns",
             this::listColumns,
@@ -267,7 +268,7 @@ final class CatalogTables {
 
   private static List<Field> toFields(List<ResultColumn> columns) {
     return columns.stream()
-        .map(column -> new Field(0, column.name(), column.type(), true, null, List.of()))
+        .map(column -> new Field(0, column.name(), column.type(), true, null, Value.NULL, List.of()))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.maintenance;
 
+import io.wharf.type.Value;
 import io.wharf.schema.PartitionSpecs;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,7 +46,7 @@ class IndexingPolicyTest {
                 "public",
                 "t",
                 0,
-                List.of(new Field(1, "key", Type.BIGINT, false, null, List.of())),
+                List.of(new Field(1, "key", Type.BIGINT, false, null, Value.NULL, List.of())),
                 1, PartitionSpecs.UNPARTITIONED,
                 List.of(),
                 FIELD_IDS,

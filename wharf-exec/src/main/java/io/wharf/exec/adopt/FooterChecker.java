@@ -124,14 +124,7 @@ private ColumnStatistics checkField(Field field) {
       statistics = footer.computeStatistics(column, field.id());
       if (column.needsWidening(field.type())) {
         widenedColumnIndexes.add(columnIndex);
-        statistics =
-            new ColumnStatistics(
-                field.id(),
-                widenBound(statistics.minimum()),
-                widenBound(statistics.maximum()),
-                statistics.nullCount(),
-                0,
-                null);
+        statistics = statistics.convertTo(field.type().getPhysicalType());
       }
       if (source.entry() == null && source.partitionFieldIds().contains(field.id())) {
         requireDirectoryValue(field, statistics);
@@ -149,11 +142,7 @@ private ColumnStatistics checkField(Field field) {
     return statistics;
   }
 
-  private static Value widenBound(Value bound) {
-    return bound instanceof Value.LongValue(long value)
-        ? new Value.Int128Value(value >> 63, value)
-        : bound;
-  }
+  
 
   /** Spark reads the directory's value of a column that the file also has, so both must agree. */
   private void requireDirectoryValue(Field field, ColumnStatistics statistics) {
@@ -173,17 +162,7 @@ private ColumnStatistics checkField(Field field) {
   /** Iceberg has a constant for each file only in a partition column. */
   private Value resolveConstant(Field field) {
     Value value = source.constants().get(field.id());
-    if (value == null
-        && source.entry() != null
-        && source.entry().defaultedFieldIds().contains(field.id())) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "it lacks column \"%s\", and an initial-default is not supported",
-          field.name());
-    }
-    if (value == null || value.isNull()) {
-      return Value.NULL;
-    }
+    if (value == null || (value.isNull() && field.initialDefault().isNull())) { return field.initialDefault(); }
     if (!table.partitionSpecs().getSpec(getPartitionSpecId())
         .contains(new PartitionField(field.id(), PartitionField.Transform.IDENTITY, 0))) {
       throw WharfException.format(

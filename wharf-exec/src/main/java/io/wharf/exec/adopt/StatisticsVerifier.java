@@ -62,7 +62,7 @@ public final class StatisticsVerifier {
               field.type(),
               column == null
                   ? ColumnStatistics.ofConstant(
-                      field.id(), file.getConstant(field.id()), file.rowCount())
+                      field.id(), file.getConstant(field), file.rowCount())
                   : footer.computeStatistics(column, field.id())));
     }
     return file.withVerification(

@@ -1,5 +1,6 @@
 package io.wharf.exec.cache;
 
+import io.wharf.type.TypeKind;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -82,7 +83,8 @@ public record CachedFile(
   }
 
   static void requireRepresentation(Type storedType, Field field) {
-    if (storedType.getPhysicalType() != field.type().getPhysicalType()
+    boolean areDecimals = storedType.kind() == TypeKind.DECIMAL && field.type().kind() == TypeKind.DECIMAL;
+if ((!areDecimals && storedType.getPhysicalType() != field.type().getPhysicalType())
         || (!storedType.isNested() && storedType.scale() != field.type().scale())) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,

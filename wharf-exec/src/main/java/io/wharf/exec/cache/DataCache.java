@@ -1,5 +1,6 @@
 package io.wharf.exec.cache;
 
+import io.wharf.type.PhysicalType;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
@@ -84,8 +85,9 @@ public final class DataCache implements ManagedCache {
           .build();
 
   /** Identifies one column of the segment that starts at {@code firstPosition}. */
-  public record ColumnKey(long fileId, int firstPosition, int fieldId)
-      implements ByteBoundedCache.Key<PackedColumn> {
+  public record ColumnKey(long fileId, int firstPosition, int fieldId, PhysicalType physicalType) implements ByteBoundedCache.Key<PackedColumn> {
+public static ColumnKey of(long fileId, int firstPosition, Field field) { return new ColumnKey(fileId, firstPosition, field.id(), field.type().getPhysicalType()); }
+
     @Override
     public boolean belongsToFile(LongPredicate isLive) {
       return isLive.test(fileId);
@@ -278,7 +280,7 @@ public final class DataCache implements ManagedCache {
       List<Field> fields,
       Supplier<List<Field>> hotFields,
       LongAdder storeBytes) {
-    Function<Field, ColumnKey> toKey = field -> bundle.getColumnKey(field.id());
+    Function<Field, ColumnKey> toKey = bundle::getColumnKey;
     Map<Field, PackedColumn> loaded = new HashMap<>();
     List<PackedColumn> columns = new ArrayList<>();
     for (Field field : fields) {
@@ -348,13 +350,13 @@ public final class DataCache implements ManagedCache {
   }
 
   /** Returns the cached bytes of one field of a file. The call does not count as a use. */
-  public long measureColumn(DataFile dataFile, int fieldId) {
+  public long measureColumn(DataFile dataFile, Field field) {
     long fileId = dataFile.id();
     CachedFile file = cache.peek(new FileKey(fileId, dataFile.hasTrustedStatistics()));
     long byteCount = 0;
     if (file != null) {
       for (CachedFile.Segment segment : file.segments()) {
-        PackedColumn column = cache.peek(new ColumnKey(fileId, segment.firstPosition(), fieldId));
+        PackedColumn column = cache.peek(ColumnKey.of(fileId, segment.firstPosition(), field));
         byteCount += column == null ? 0 : column.getRetainedBytes();
       }
     }

@@ -50,7 +50,7 @@ public final class DiskColumns {
                   + " "
                   + key.firstPosition()
                   + " "
-                  + key.fieldId()
+                  + key.fieldId() + " " + key.physicalType()
                   + " "
                   + ColumnCodec.FORMAT_VERSION);
       this.storedBytes = (int) entry.findGapStart(0, Integer.MAX_VALUE);

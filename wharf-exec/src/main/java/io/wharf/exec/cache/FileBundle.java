@@ -68,10 +68,10 @@ public final class FileBundle {
   /** The position of each file's row 0, and then the row count. */
   private final int[] firstPositions;
 
-  private final Map<Integer, Optional<ColumnStatistics>> statisticsByFieldId =
+  private final Map<DataCache.ColumnKey, Optional<ColumnStatistics>> statisticsByColumn =
       new ConcurrentHashMap<>();
 
-  private final Set<Integer> loadedFieldIds = ConcurrentHashMap.newKeySet();
+  private final Set<DataCache.ColumnKey> loadedColumns = ConcurrentHashMap.newKeySet();
 
   /** The scans since the last that listed all files. */
   final AtomicInteger partialScanCount = new AtomicInteger();
@@ -121,7 +121,7 @@ public final class FileBundle {
   }
 
   private Optional<ColumnStatistics> findStatistics(Field field) {
-    return statisticsByFieldId.computeIfAbsent(field.id(), _ -> uniteStatistics(field));
+    return statisticsByColumn.computeIfAbsent(getColumnKey(field), _ -> uniteStatistics(field));
   }
 
   List<DataFile> getFiles() {
@@ -132,13 +132,13 @@ public final class FileBundle {
     return index < fileIds.length && fileIds[index] == fileId;
   }
 
-  DataCache.ColumnKey getColumnKey(int fieldId) {
-    return new DataCache.ColumnKey(id, 0, fieldId);
+  DataCache.ColumnKey getColumnKey(Field field) {
+    return DataCache.ColumnKey.of(id, 0, field);
   }
 
   /** Returns the keys of the columns that may be cached. */
   List<DataCache.ColumnKey> listColumnKeys() {
-    return loadedFieldIds.stream().map(this::getColumnKey).toList();
+    return List.copyOf(loadedColumns);
   }
 
   int getRowCount() {
@@ -200,7 +200,7 @@ public final class FileBundle {
       if (isTooLarge(field)) {
         throw new ColumnTooLargeException(field);
       }
-      loadedFieldIds.add(field.id());
+      loadedColumns.add(getColumnKey(field));
     }
     long[] stringBytes = new long[fields.size()];
     ColumnReader reader = new ColumnReader();
@@ -213,7 +213,7 @@ public final class FileBundle {
           Field field = fields.get(i);
           ColumnChunk chunk = layout.findChunk(segment, field);
           if (chunk == null) {
-            columns.get(i).appendCopies(file.getConstant(field.id()), segment.rowCount());
+            columns.get(i).appendCopies(file.getConstant(field), segment.rowCount());
           } else {
             stringBytes[i] += segment.firstRow() == 0 ? chunk.getStringBytes() : 0;
             if (stringBytes[i] > CachedFile.MAX_SEGMENT_STRING_BYTES) {
@@ -255,7 +255,7 @@ public final class FileBundle {
   private Optional<ColumnStatistics> uniteStatistics(Field field) {
     StatisticsUnion union = new StatisticsUnion(field.type(), field.id());
     for (DataFile file : files) {
-      ColumnStatistics statistics = PackedStatistics.find(file.statistics(), field.id());
+      ColumnStatistics statistics = PackedStatistics.find(file, field);
       if (statistics == null) {
         return Optional.empty();
       }

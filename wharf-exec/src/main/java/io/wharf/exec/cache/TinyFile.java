@@ -1,5 +1,6 @@
 package io.wharf.exec.cache;
 
+import io.wharf.vector.DecimalWidths;
 import io.wharf.schema.Field;
 import io.wharf.schema.NameMapping;
 import io.wharf.storage.RangeReader;
@@ -24,14 +25,16 @@ public final class TinyFile {
   private static final int COLUMN_OVERHEAD_BYTES = 100;
   private static final int MAX_STRING_BYTES = 128 << 10;
 
-  private final int[] fieldIds;
+  private final int rowCount;
+private final int[] fieldIds;
   private final Type[] types;
   private final ColumnVector[] columns;
   private final long retainedBytes;
   private final boolean isDecoded;
 
   TinyFile(CachedFile file, RangeReader input) {
-    List<ParquetColumn> storedColumns = file.footer().getColumns();
+    rowCount = Math.toIntExact(file.footer().getRowCount());
+List<ParquetColumn> storedColumns = file.footer().getColumns();
     isDecoded =
         file.footer().getRowGroups().stream().mapToLong(group -> group.getStringBytes()).sum()
                 <= MAX_STRING_BYTES
@@ -82,7 +85,7 @@ public final class TinyFile {
     for (int i = 0; i < fieldIds.length; i++) {
       if (fieldIds[i] == field.id()) {
         CachedFile.requireRepresentation(types[i], field);
-        return columns[i];
+        return DecimalWidths.convertColumn(columns[i], rowCount, field.type().getPhysicalType());
       }
     }
     return null;

@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Functions that build text from values of any type, and quote it for SQL. */
-final class FormatFunctions {
+public final class FormatFunctions {
   private static final Pattern SPECIFIER =
       Pattern.compile(
           "%(?:(?<position>\\d{1,9})\\$)?(?<leftAligned>-*)(?<width>\\d{0,9})(?<type>.?)",
@@ -128,7 +128,7 @@ final class FormatFunctions {
     };
   }
 
-  static String quoteIdentifier(String name) {
+  public static String quoteIdentifier(String name) {
     return PLAIN_IDENTIFIER.matcher(name).matches() && !QUOTED_KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';

@@ -125,6 +125,6 @@ final class BundleColumns implements ScanColumns {
 
   private @Nullable ColumnStatistics findStatistics(int columnIndex) {
     return PackedStatistics.find(
-        description.statistics(), scan.filter.getFields().get(columnIndex).id());
+        description, scan.filter.getFields().get(columnIndex));
   }
 }

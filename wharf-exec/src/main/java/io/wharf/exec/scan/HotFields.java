@@ -10,14 +10,15 @@ import java.util.List;
 final class HotFields {
   static final Duration RETENTION = Duration.ofMinutes(10);
 
-  private final Cache<Field, Boolean> fields =
+  /** By id, so that an altered field replaces its former definition. */
+private final Cache<Integer, Field> fields =
       Caffeine.newBuilder().expireAfterWrite(RETENTION).executor(Runnable::run).build();
 
   void addField(Field field) {
-    fields.put(field, true);
+    fields.put(field.id(), field);
   }
 
   List<Field> listFields() {
-    return List.copyOf(fields.asMap().keySet());
+    return List.copyOf(fields.asMap().values());
   }
 }

@@ -55,13 +55,13 @@ final class RankThreshold {
 
   /** Returns a lower bound of the ranks in {@code file}. */
   long computeLeastRank(DataFile file) {
-    ColumnStatistics statistics = PackedStatistics.findAndRetain(file, field.id());
+    ColumnStatistics statistics = PackedStatistics.findAndRetain(file, field);
     return statistics == null ? Long.MIN_VALUE : computeLeastRank(statistics, file.rowCount());
   }
 
   /** Returns whether all values of {@code first} precede those of {@code second}. */
   boolean precedes(DataFile first, DataFile second) {
-    ColumnStatistics statistics = PackedStatistics.findAndRetain(first, field.id());
+    ColumnStatistics statistics = PackedStatistics.findAndRetain(first, field);
     return statistics != null
         && computeRank(inversion == 0 ? statistics.maximum() : statistics.minimum(), Long.MAX_VALUE)
             < computeLeastRank(second);

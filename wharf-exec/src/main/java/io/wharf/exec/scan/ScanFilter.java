@@ -37,7 +37,7 @@ public final class ScanFilter {
   /** Describes a set of rows. */
   public interface StatisticsSource {
     /** Returns null if nothing is known about the field. */
-    @Nullable ColumnStatistics findStatistics(int fieldId);
+    @Nullable ColumnStatistics findStatistics(Field field);
   }
 
   /** A condition that every output row satisfies. */
@@ -168,14 +168,14 @@ public final class ScanFilter {
    * Returns false only if no row of {@code file} is output. A field without statistics is unknown.
    */
   boolean mayMatch(DataFile file) {
-    return mayMatch(fieldId -> PackedStatistics.findAndRetain(file, fieldId), file.rowCount());
+    return mayMatch(field -> PackedStatistics.findAndRetain(file, field), file.rowCount());
   }
 
   /** Returns false only if none of the {@code rowCount} rows of {@code source} is output. */
   public boolean mayMatch(StatisticsSource source, long rowCount) {
     for (Restriction restriction : restrictions) {
       ColumnStatistics statistics =
-          source.findStatistics(fields.get(restriction.columnIndex()).id());
+          source.findStatistics(fields.get(restriction.columnIndex()));
       if (statistics != null && !restriction.mayMatch(statistics, rowCount)) {
         return false;
       }
@@ -185,7 +185,7 @@ public final class ScanFilter {
 
   List<Expression> listUnprovenConjuncts(DataFile file) {
     return listUnprovenConjuncts(
-        fieldId -> PackedStatistics.findAndRetain(file, fieldId), file.rowCount());
+        field -> PackedStatistics.findAndRetain(file, field), file.rowCount());
   }
 
   /** Returns the conjuncts that may fail for one of the {@code rowCount} rows of {@code source}. */
@@ -196,7 +196,7 @@ public final class ScanFilter {
         predicates.add(residual.predicate());
       } else if (conjunct instanceof DomainConjunct exact) {
         ColumnStatistics statistics =
-            source.findStatistics(fields.get(exact.columnIndexes()[0]).id());
+            source.findStatistics(fields.get(exact.columnIndexes()[0]));
         if (statistics == null || !covers(exact.domain(), statistics, rowCount)) {
           predicates.add(exact.predicate());
         }
@@ -326,7 +326,7 @@ public final class ScanFilter {
       }
       keys[i] = KeyIndex.toKey(variable.type(), range.low());
     }
-    indexProbes.add(new IndexProbe(fields.get(columnIndex).id(), keys));
+    indexProbes.add(IndexProbe.of(fields.get(columnIndex), keys));
   }
 
   private void addKeyConjunct(int[] columnIndexes, KeySet keys, boolean exact) {
@@ -337,7 +337,7 @@ public final class ScanFilter {
       }
     }
     if (columnIndexes.length == 1 && keys.getSize() <= MAX_INDEX_KEYS) {
-      indexProbes.add(new IndexProbe(fields.get(columnIndexes[0]).id(), keys.getIndexKeys()));
+      indexProbes.add(IndexProbe.of(fields.get(columnIndexes[0]), keys.getIndexKeys()));
     }
   }
 }

@@ -134,7 +134,7 @@ public final class ScanService {
   public Map<Field, Long> measureCachedFields(long tableId, DataFile file) {
     Map<Field, Long> byteCounts = new HashMap<>();
     for (Field field : getHotFields(tableId)) {
-      long byteCount = cache.measureColumn(file, field.id());
+      long byteCount = cache.measureColumn(file, field);
       if (byteCount > 0) {
         byteCounts.put(field, byteCount);
       }
@@ -174,7 +174,7 @@ public final class ScanService {
           MorselScheduler.yieldIfPreempted();
           PackedColumn _ =
               cache.getColumn(
-                  new DataCache.ColumnKey(file.id(), segment.firstPosition(), field.id()),
+                  DataCache.ColumnKey.of(file.id(), segment.firstPosition(), field),
                   () -> workspace.getDecoders().decodeSegment(input, segment, chunk, field));
         }
       }

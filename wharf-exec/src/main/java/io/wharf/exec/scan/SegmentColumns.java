@@ -48,8 +48,8 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     this.cursors = new ColumnCursor[scan.filter.getFields().size()];
   }
 
-  DataCache.ColumnKey getKey(int fieldId) {
-    return new DataCache.ColumnKey(version.file().id(), segment.firstPosition(), fieldId);
+  DataCache.ColumnKey getKey(Field field) {
+    return DataCache.ColumnKey.of(version.file().id(), segment.firstPosition(), field);
   }
 
   @Override
@@ -113,9 +113,8 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     Field field = scan.filter.getFields().get(columnIndex);
     ColumnChunk chunk = file.findChunk(segment, field);
     return chunk != null
-        ? chunk.getStatistics()
-        : ColumnStatistics.ofConstant(
-            field.id(), version.file().getConstant(field.id()), segment.rowGroup().getRowCount());
+        ? chunk.getStatistics().convertTo(field.type().getPhysicalType()) : ColumnStatistics.ofConstant(
+            field.id(), version.file().getConstant(field), segment.rowGroup().getRowCount());
   }
 
   private ColumnCursor openCursor(int columnIndex) {
@@ -133,13 +132,13 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
               new StoredColumn(this, columnIndex, field, chunk), inherited);
     }
     if (chunk == null) {
-      return switch (version.file().getConstant(field.id())) {
+      return switch (version.file().getConstant(field)) {
         case Value.NullValue() -> ColumnCursor.Absent.of(field.type().getPhysicalType());
         case Value.LongValue(long value) -> new ColumnCursor.Linear(value, 0, buffers);
         case Value value -> new ColumnCursor.Repeated(value, new ColumnBuilder(field.type()));
       };
     }
-    return chunk.getStatistics().isConstantLong()
+    return chunk.getStatistics().convertTo(field.type().getPhysicalType()).isConstantLong()
         ? new ColumnCursor.Linear(
             ((Value.LongValue) chunk.getStatistics().minimum()).value(), 0, buffers)
         : new StoredColumn(this, columnIndex, field, chunk);

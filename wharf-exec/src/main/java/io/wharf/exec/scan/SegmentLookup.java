@@ -27,7 +27,7 @@ final class SegmentLookup {
     for (IndexProbe probe : columns.scan.filter.getIndexProbes()) {
       BlockFilter filter =
           probe.keys().length <= BlockFilter.MAX_KEY_COUNT
-              ? columns.scan.cache.findBlockFilter(columns.getKey(probe.fieldId()))
+              ? columns.scan.cache.findBlockFilter(columns.getKey(probe.field()))
               : null;
       if (filter != null) {
         filter.retainBlocks(probe.keys(), columns.workspace.mask);
@@ -55,7 +55,7 @@ final class SegmentLookup {
       return;
     }
     PackedColumn column = stored.prepare(scannedCount);
-    DataCache.ColumnKey key = columns.getKey(field.id());
+    DataCache.ColumnKey key = columns.getKey(field);
     if (column != null
         && needsFilter(column)
         && scan.cache.recordLookup(key)

@@ -51,7 +51,7 @@ final class StoredColumn implements ColumnCursor {
     this.columnIndex = columnIndex;
     this.field = field;
     this.chunk = chunk;
-    this.key = owner.getKey(field.id());
+    this.key = owner.getKey(field);
     this.packed = owner.scan.cache.findColumn(key);
   }
 
@@ -80,7 +80,7 @@ final class StoredColumn implements ColumnCursor {
       int endRow = startRow + pages.getRowCount(page);
       if (endRow > 0
           && startRow < owner.segment.rowCount()
-          && !restriction.mayMatch(pages.getStatistics(page), pages.getRowCount(page))) {
+          && !restriction.mayMatch(pages.getStatistics(page).convertTo(field.type().getPhysicalType()), pages.getRowCount(page))) {
         mask.removeRange(startRow, endRow);
       }
     }

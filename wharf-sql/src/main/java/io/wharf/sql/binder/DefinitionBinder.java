@@ -300,7 +300,9 @@ final class DefinitionBinder {
         case Definition.RenameColumn(String columnName, String newName) ->
             definition.renameColumn(columnName, newName);
         case Definition.DropNotNull(String columnName) -> definition.dropNotNull(columnName);
-        case Definition.SetDefault change ->
+        case Definition.SetNotNull(String columnName) -> definition.setNotNull(columnName);
+case Definition.SetType change -> { Field field = definition.resolveField(change.columnName()); definition.widenType(field, ColumnEvolution.resolveWiderType(field, change)); }
+case Definition.SetDefault change ->
             setDefault(definition, change.columnName(), change.defaultValue());
         case Definition.SetOptions(Map<String, String> options) ->
             options.forEach(definition::setOption);
@@ -336,14 +338,11 @@ final class DefinitionBinder {
         commandTag);
   }
 
-  private static void addColumnToExistingRows(
+  private void addColumnToExistingRows(
       TableDefinitionBuilder definition, Definition.ColumnDefinition column) {
-    definition.addColumn(column.name(), TypeResolver.resolveType(column.type()), true);
-    if (!column.nullable() || column.defaultValue() != null) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "added column \"%s\" cannot have NOT NULL or DEFAULT, because it is NULL in existing rows",
-          column.name());
-    }
+    definition.addColumn(column.name(), TypeResolver.resolveType(column.type()), column.nullable());
+if (column.defaultValue() != null) { setDefault(definition, column.name(), column.defaultValue());
+ Field field = definition.resolveField(column.name());
+ definition.setInitialDefault(field, ColumnEvolution.evaluateInitialDefault(field, column.defaultValue().expression(), state)); }
   }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.type.Value;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -141,7 +142,7 @@ final class EraseBinder {
           type);
     }
     return TargetColumns.convertValue(
-        key, new Field(field.id(), field.name(), getKeyType(field), true, null, List.of()), state);
+        key, new Field(field.id(), field.name(), getKeyType(field), true, null, Value.NULL, List.of()), state);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
@@ -24,7 +26,7 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
 
-/** Builds the queries that enforce {@code unique_key} and {@code erase_key}. */
+/** Builds the queries that enforce {@code unique_key}, {@code erase_key} and a new NOT NULL constraint. */
 public final class KeyLookups {
   private KeyLookups() {}
 
@@ -37,7 +39,19 @@ public final class KeyLookups {
         new BindState(context, new ParameterTypes(List.of())));
   }
 
-  /** Returns the query for the tombstones of the keys of files that were added without a plan. */
+  /** Returns for each field that {@code table} makes NOT NULL the query for one row in which it is NULL. */
+public static Map<Field, KeyLookup> findNulls(TableDefinition previous, TableDefinition table, BindContext context) {
+ Map<Field, KeyLookup> lookups = new LinkedHashMap<>();
+ for (Field field : ColumnEvolution.listUncheckedFields(previous, table)) {
+  BindState state = new BindState(context, new ParameterTypes(List.of()));
+  PlanNode.Scan scan = RelationBinder.createScan(table.withNullableFields(), PlanNode.Scan.CURRENT_VERSION, List.of(), state);
+  Projection projection = new Projection(new PlanNode.Filter(scan, new Expression.IsNull(getColumn(scan, field))), state);
+  projection.append(field.name(), getColumn(scan, field));
+  lookups.put(field, createLookup(projection.build(), scan, state));
+ }
+ return lookups; }
+
+/** Returns the query for the tombstones of the keys of files that were added without a plan. */
   public static KeyLookup findWrittenTombstones(TableDefinition table, BindContext context) {
     BindState state = new BindState(context, new ParameterTypes(List.of()));
     PlanNode.Scan written =

@@ -90,7 +90,7 @@ final class RelationBinder {
                         field.name(),
                         field.type(),
                         true,
-                        field.defaultExpression(),
+                        field.defaultExpression(), Value.NULL,
                         field.nestedIds()))
             : table.fields();
     List<PlanNode.ScanColumn> columns =

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.vector.DecimalWidths;
+import io.wharf.type.Value;
 import io.wharf.schema.PartitionSpecs;
 import static java.util.Objects.requireNonNull;
 
@@ -128,7 +130,23 @@ final class TableDefinitionBuilder {
     replaceField(field, columnName, true, field.defaultExpression());
   }
 
-  /** Sets the default of {@code field} to the SQL {@code text}, or to NULL if that is null. */
+  void setNotNull(String columnName) {
+ Field field = resolveField(columnName);
+ fields.set(fields.indexOf(field), field.withNullable(false)); }
+
+void setInitialDefault(Field field, Value value) { replaceType(field, field.type(), value); }
+
+void widenType(Field field, Type type) {
+ // The partition values of existing files have the representation of the old type.
+ PartitionField identity = new PartitionField(field.id(), Transform.IDENTITY, 0);
+ if (type.getPhysicalType() != field.type().getPhysicalType() && previous.partitionSpecs().specs().stream().anyMatch(spec -> spec.contains(identity))) {
+  throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "cannot widen column \"%s\" beyond %d digits, because it is or was a partition column", field.name(), Type.MAX_LONG_DECIMAL_PRECISION); }
+ replaceType(field, type, DecimalWidths.convertValue(field.initialDefault(), type.getPhysicalType())); }
+
+private void replaceType(Field field, Type type, Value initialDefault) {
+ fields.set(fields.indexOf(field), new Field(field.id(), field.name(), type, field.nullable(), field.defaultExpression(), initialDefault, field.nestedIds())); }
+
+/** Sets the default of {@code field} to the SQL {@code text}, or to NULL if that is null. */
   void setDefault(Field field, @Nullable String text) {
     replaceField(field, field.name(), field.nullable(), text);
   }
@@ -215,7 +233,7 @@ final class TableDefinitionBuilder {
       Field field, String columnName, boolean nullable, @Nullable String defaultText) {
     fields.set(
         fields.indexOf(field),
-        new Field(field.id(), columnName, field.type(), nullable, defaultText, field.nestedIds()));
+        new Field(field.id(), columnName, field.type(), nullable, defaultText, field.initialDefault(), field.nestedIds()));
   }
 
   private void checkNameAvailable(String columnName) {

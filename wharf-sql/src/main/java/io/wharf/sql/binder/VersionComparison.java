@@ -108,8 +108,7 @@ final class VersionComparison {
   private Input scanRows(ScanVersion version, ScanVersion otherVersion) {
     Map<Field, Field> sourceFields = version.equals(earlier) ? replacedFields : Map.of();
     PlanNode.Scan scan =
-        RelationBinder.createScan(
-            table,
+        RelationBinder.createScan(version.equals(earlier) ? table.withNullableFields() : table,
             replacedFields.isEmpty() ? new ScanVersion.Difference(version, otherVersion) : version,
             Lists.concatenate(LINEAGE_FIELDS, List.copyOf(sourceFields.values())),
             state);

@@ -15,7 +15,7 @@ SELECT oid, name AS relname, schema_oid AS relnamespace, 0::oid AS reltype, 0::o
   0::int2 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated,
   'd' AS relreplident, false AS relispartition, access_list::text[] AS relacl,
-  NULL::text[] AS reloptions, NULL::text AS relpartbound
+  options::text[] AS reloptions, NULL::text AS relpartbound
 FROM system.relations;
 
 CREATE VIEW pg_attribute AS

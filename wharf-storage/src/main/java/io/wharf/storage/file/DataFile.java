@@ -1,5 +1,6 @@
 package io.wharf.storage.file;
 
+import io.wharf.vector.DecimalWidths;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -160,7 +161,5 @@ for (ColumnStatistics column : statistics) {
   }
 
   /** Returns the value of a field that the file has no column for. */
-  public Value getConstant(int fieldId) {
-    return adoption == null ? Value.NULL : adoption.constants().getOrDefault(fieldId, Value.NULL);
-  }
+  public Value getConstant(Field field) { return adoption == null ? field.initialDefault() : DecimalWidths.convertValue(adoption.constants().getOrDefault(field.id(), field.initialDefault()), field.type().getPhysicalType()); }
 }

@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.type.PhysicalType;
+import io.wharf.vector.DecimalWidths;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
@@ -38,7 +40,10 @@ public final class ColumnReader {
   /** Null until a nested chunk is opened. */
   private @Nullable NestedReader nestedReader;
 
-  /** Null until the chunk's first read. */
+  /** The representation of the field; null for that of the file. */
+private @Nullable PhysicalType resultType;
+
+/** Null until the chunk's first read. */
   private @Nullable PageLocations locations;
 
   /** Starts to read {@code chunk}. It performs no I/O. */
@@ -56,10 +61,10 @@ public final class ColumnReader {
   /**
    * Starts to read {@code chunk}.
    *
-   * @param field gives nested values their field names and scalar types; null for those of the file
+   * @param field gives decimals their width, and nested values their field names and scalar types; null for those of the file
    */
   public void open(RangeReader input, ColumnChunk chunk, @Nullable Field field) {
-    this.input = input;
+    this.input = input; resultType = field == null ? null : field.type().getPhysicalType();
     switch (chunk) {
       case LeafChunk flat -> this.chunk = flat;
       case NestedChunk nested -> {
@@ -84,7 +89,7 @@ public final class ColumnReader {
     }
     Objects.checkFromIndexSize(startRow, rowCount, current.getRowCount());
     try {
-      return current.attachBounds(decodeRange(current, startRow, rowCount));
+      return convertWidth(current.attachBounds(decodeRange(current, startRow, rowCount)), rowCount);
     } catch (RuntimeException e) {
       throw describeFailure(current, e);
     }
@@ -101,7 +106,7 @@ public final class ColumnReader {
     }
     Objects.checkFromToIndex(rows[offset], rows[offset + count - 1] + 1, current.getRowCount());
     try {
-      return current.attachBounds(decodeSelected(current, rows, offset, offset + count));
+      return convertWidth(current.attachBounds(decodeSelected(current, rows, offset, offset + count)), count);
     } catch (RuntimeException e) {
       throw describeFailure(current, e);
     }
@@ -123,7 +128,9 @@ public final class ColumnReader {
     }
   }
 
-  private ColumnVector decodeRange(LeafChunk current, int startRow, int rowCount) {
+  private ColumnVector convertWidth(ColumnVector column, int rowCount) { return resultType == null ? column : DecimalWidths.convertColumn(column, rowCount, resultType); }
+
+private ColumnVector decodeRange(LeafChunk current, int startRow, int rowCount) {
     PageLocations pages = locatePages(current);
     int endRow = startRow + rowCount;
     int firstPage = pages.findPage(startRow);

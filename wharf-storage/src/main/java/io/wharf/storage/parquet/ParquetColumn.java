@@ -179,7 +179,7 @@ public final class ParquetColumn {
         "",
         type,
         true,
-        null,
+        null, Value.NULL,
         Collections.nCopies(type.countDescendants(), NO_FIELD_ID));
   }
 

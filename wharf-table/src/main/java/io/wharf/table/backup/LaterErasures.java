@@ -252,7 +252,7 @@ final class LaterErasures {
     ParquetFooter footer = file.readFooter(input);
     ParquetColumn column = Adoption.findColumn(file.adoption(), footer, field.id());
     if (column == null) {
-      Value constant = file.getConstant(field.id());
+      Value constant = file.getConstant(field);
       IntStream.range(0, file.rowCount()).forEach(position -> visitor.accept(constant, position));
       return;
     }

@@ -1,5 +1,6 @@
 package io.wharf.table.format;
 
+import io.wharf.type.Value;
 import java.util.stream.Stream;
 import io.wharf.schema.PartitionSpecs;
 import static io.wharf.table.format.ValueCodec.convertAll;
@@ -50,7 +51,7 @@ public final class DefinitionCodec {
                     field.getName(),
                     ValueCodec.decodeType(field.getType()),
                     field.getNullable(),
-                    field.hasDefaultExpression() ? field.getDefaultExpression() : null,
+                    field.hasDefaultExpression() ? field.getDefaultExpression() : null, field.hasInitialDefault() ? ValueCodec.decodeValue(field.getInitialDefault()) : Value.NULL,
                     List.copyOf(field.getNestedIdsList()))),
         table.getLastFieldId(), decodeSpecs(table), List.copyOf(table.getSortFieldIdsList()),
         List.copyOf(table.getIndexFieldIdsList()),
@@ -139,7 +140,8 @@ private static Stored.Field encodeField(Field field) {
             .setType(ValueCodec.encodeType(field.type()))
             .setNullable(field.nullable())
             .addAllNestedIds(field.nestedIds());
-    if (field.defaultExpression() != null) {
+    if (!field.initialDefault().isNull()) { stored.setInitialDefault(ValueCodec.encodeValue(field.initialDefault())); }
+if (field.defaultExpression() != null) {
       stored.setDefaultExpression(field.defaultExpression());
     }
     return stored.build();

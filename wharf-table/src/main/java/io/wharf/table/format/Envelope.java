@@ -12,31 +12,34 @@ import java.util.zip.CRC32C;
 
 /** The frame of every stored message: magic, format version, message, CRC-32C of all before it. */
 public enum Envelope {
-  ENTRY("WLOG"),
-  CHECKPOINT("WCKP"),
-  MANIFEST("WMAN"),
-  POSITION_MAP("WMAP"),
-  KEY_SET("WKEY"),
-  LOG_SUMMARY("WSUM"),
-  COLLECTION_PROGRESS("WGCP"),
-  REDACTION_PROGRESS("WRDP"),
-  BACKUP_MARKER("WBAK"),
-  RESTORE_MARKER("WRST");
+  ENTRY("WLOG", 2),
+  CHECKPOINT("WCKP", 2),
+  MANIFEST("WMAN", 2),
+  POSITION_MAP("WMAP", 1),
+  KEY_SET("WKEY", 1),
+  LOG_SUMMARY("WSUM", 1),
+  COLLECTION_PROGRESS("WGCP", 1),
+  REDACTION_PROGRESS("WRDP", 1),
+  BACKUP_MARKER("WBAK", 1),
+  RESTORE_MARKER("WRST", 1);
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FIRST_VERSION = 1;
   private static final int HEADER_BYTES = 8;
   private static final int CHECKSUM_BYTES = 4;
 
   private final int magic;
 
-  Envelope(String magic) {
+  /** The version that is written. Earlier versions are subsets of it. */
+private final int formatVersion;
+
+Envelope(String magic, int formatVersion) { this.formatVersion = formatVersion;
     this.magic = ByteBuffer.wrap(magic.getBytes(UTF_8)).getInt();
   }
 
   public byte[] wrap(MessageLite message) {
     byte[] body = message.toByteArray();
     byte[] bytes = new byte[HEADER_BYTES + body.length + CHECKSUM_BYTES];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(magic).putInt(FORMAT_VERSION).put(body);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(magic).putInt(formatVersion).put(body);
     buffer.putInt(computeChecksum(bytes));
     return bytes;
   }
@@ -58,13 +61,13 @@ public enum Envelope {
           bytes.length);
     }
     int version = buffer.getInt(Integer.BYTES);
-    if (version != FORMAT_VERSION) {
+    if (version < FIRST_VERSION || version > formatVersion) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "object \"%s\" has format version %d, but this release reads only version %d",
+          "object \"%s\" has format version %d, but this release reads only versions up to %d",
           objectName,
           version,
-          FORMAT_VERSION);
+          formatVersion);
     }
     try {
       return parser.parseFrom(bytes, HEADER_BYTES, bodyLength);

@@ -1,5 +1,7 @@
 package io.wharf.table.format;
 
+import io.wharf.type.PhysicalType;
+import io.wharf.schema.Field;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -67,8 +69,14 @@ public final class PackedStatistics extends AbstractList<ColumnStatistics> {
     return new PackedStatistics(buffer.toByteString().toByteArray());
   }
 
-  /** Returns null if {@code statistics} has none for {@code fieldId}. Decodes no other column. */
-  public static @Nullable ColumnStatistics find(List<ColumnStatistics> statistics, int fieldId) {
+  /** Returns null if {@code file} has no statistics for {@code field}. Decodes no other column. */
+public static @Nullable ColumnStatistics find(DataFile file, Field field) { return find(file, field.id(), field.type().getPhysicalType()); }
+
+public static @Nullable ColumnStatistics find(DataFile file, int fieldId, PhysicalType type) {
+ ColumnStatistics stored = findStored(file.statistics(), fieldId);
+ return stored == null ? null : stored.convertTo(type); }
+
+private static @Nullable ColumnStatistics findStored(List<ColumnStatistics> statistics, int fieldId) {
     for (ColumnStatistics column :
         statistics instanceof PackedStatistics packed
             ? packed.decode(id -> id == fieldId)
@@ -81,23 +89,17 @@ public final class PackedStatistics extends AbstractList<ColumnStatistics> {
   }
 
   /** Like {@link #find}, for callers that ask in every query and need no sketch. */
-  public static @Nullable ColumnStatistics findAndRetain(DataFile file, int fieldId) {
-    if (file.rowCount() < MIN_RETAINING_ROW_COUNT
-        || !(file.statistics() instanceof PackedStatistics packed)) {
-      return find(file.statistics(), fieldId);
-    }
-    List<ColumnStatistics> retained = packed.retainedColumns;
-    ColumnStatistics column = find(retained, fieldId);
-    if (column != null) {
-      return column;
-    }
-    column = find(packed, fieldId);
-    if (column != null) {
-      column = column.withDistinctSketch(null);
-      packed.retainedColumns = Stream.concat(retained.stream(), Stream.of(column)).toList();
-    }
-    return column;
-  }
+  public static @Nullable ColumnStatistics findAndRetain(DataFile file, Field field) {
+if (file.rowCount() < MIN_RETAINING_ROW_COUNT || !(file.statistics() instanceof PackedStatistics packed)) { return find(file, field); }
+List<ColumnStatistics> retained = packed.retainedColumns;
+ColumnStatistics column = findStored(retained, field.id());
+if (column == null) {
+ column = findStored(packed, field.id());
+ if (column == null) { return null; }
+ column = column.withDistinctSketch(null);
+ packed.retainedColumns = Stream.concat(retained.stream(), Stream.of(column)).toList();
+}
+return column.convertTo(field.type().getPhysicalType()); }
 
   ByteString getBytes() {
     return UnsafeByteOperations.unsafeWrap(bytes);

@@ -1,15 +1,5 @@
 package io.wharf.iceberg;
 
-import org.apache.iceberg.Schema;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.DateTimes;
-import io.wharf.schema.PartitionSpecs;
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.coordinator.adopt.TableImporter;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -18,10 +8,12 @@ import io.wharf.schema.Field;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionField.Transform;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.text.TextCodec;
+import io.wharf.type.DateTimes;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -30,11 +22,14 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
@@ -42,6 +37,7 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -50,6 +46,7 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the current snapshot of an Iceberg table. The library's scan planning decides which deletes
@@ -57,9 +54,9 @@ import org.apache.iceberg.types.Types;
  */
 public final class IcebergImporter implements TableImporter {
   private static final int MAX_FORMAT_VERSION = 3;
-private static final Pattern BUCKET_TRANSFORM = Pattern.compile("bucket\\[(\\d+)]");
-private static final Set<String> OTHER_TRANSFORMS = Set.of("identity", "hour", "day", "month", "year");
-  
+  private static final Pattern BUCKET_TRANSFORM = Pattern.compile("bucket\\[(\\d+)]");
+  private static final Set<String> OTHER_TRANSFORMS =
+      Set.of("identity", "hour", "day", "month", "year");
 
   @Override
   public SourceTable readTable(
@@ -80,8 +77,7 @@ private static final Set<String> OTHER_TRANSFORMS = Set.of("identity", "hour", "
               .planFiles()) {
         plan.forEach(tasks::add);
       }
-      TableDefinition table =
-          convertDefinition(metadata, target, convertSpecs(metadata, tasks));
+      TableDefinition table = convertDefinition(metadata, target, convertSpecs(metadata, tasks));
       // An equality delete may name a column that has been dropped since.
       List<Integer> defaultedFieldIds =
           metadata.schemas().stream()
@@ -91,7 +87,10 @@ private static final Set<String> OTHER_TRANSFORMS = Set.of("identity", "hour", "
               .distinct()
               .toList();
       return new SourceTable(
-          table, tasks.stream().map(task -> convertFile(table, metadata.schema(), task, defaultedFieldIds)).toList());
+          table,
+          tasks.stream()
+              .map(task -> convertFile(table, metadata.schema(), task, defaultedFieldIds))
+              .toList());
     } catch (IOException | RuntimeException e) {
       WharfException failure = WharfException.from(e);
       throw new WharfException(
@@ -127,7 +126,8 @@ private static final Set<String> OTHER_TRANSFORMS = Set.of("identity", "hour", "
             target.name(),
             0,
             fields,
-            metadata.lastColumnId(), specs,
+            metadata.lastColumnId(),
+            specs,
             List.of(),
             List.of(),
             Map.of()),
@@ -146,61 +146,88 @@ private static final Set<String> OTHER_TRANSFORMS = Set.of("identity", "hour", "
             ? null
             : "'"
                 + new TextCodec(ZoneOffset.UTC).format(type, writeDefault).replace("'", "''")
-                + "'", IcebergTypes.importValue(type, column.initialDefault()),
+                + "'",
+        IcebergTypes.importValue(type, column.initialDefault()),
         IcebergTypes.streamDescendants(column).map(Types.NestedField::fieldId).toList());
   }
 
   /** Returns the current spec and those of the live files. */
-private static PartitionSpecs convertSpecs(TableMetadata metadata, List<FileScanTask> tasks) {
- return new PartitionSpecs(Stream.concat(Stream.of(metadata.spec()), tasks.stream().map(FileScanTask::spec)).distinct().map(spec -> List.copyOf(convertSpec(spec, metadata.schema()).keySet())).distinct().toList(), 0);
-}
-
-/** Returns the index in {@code spec} of each field that has an equivalent, on a top-level column of {@code schema}. */
-private static Map<PartitionField, Integer> convertSpec(PartitionSpec spec, Schema schema) {
- Map<PartitionField, Integer> indexes = new LinkedHashMap<>();
- for (int i = 0; i < spec.fields().size(); i++) {
-  int fieldId = spec.fields().get(i).sourceId();
-  String name = spec.fields().get(i).transform().toString();
-  if (schema.asStruct().field(fieldId) == null) { continue; }
-  Matcher bucket = BUCKET_TRANSFORM.matcher(name);
-  if (bucket.matches()) {
-   indexes.put(new PartitionField(fieldId, Transform.BUCKET, Integer.parseInt(bucket.group(1))), i);
-  } else if (OTHER_TRANSFORMS.contains(name)) {
-   indexes.put(new PartitionField(fieldId, Transform.valueOf(name.toUpperCase(Locale.ROOT)), 0), i);
+  private static PartitionSpecs convertSpecs(TableMetadata metadata, List<FileScanTask> tasks) {
+    return new PartitionSpecs(
+        Stream.concat(Stream.of(metadata.spec()), tasks.stream().map(FileScanTask::spec))
+            .distinct()
+            .map(spec -> List.copyOf(convertSpec(spec, metadata.schema()).keySet()))
+            .distinct()
+            .toList(),
+        0);
   }
- }
- return indexes; }
+
+  /**
+   * Returns the index in {@code spec} of each field that has an equivalent, on a top-level column
+   * of {@code schema}.
+   */
+  private static Map<PartitionField, Integer> convertSpec(PartitionSpec spec, Schema schema) {
+    Map<PartitionField, Integer> indexes = new LinkedHashMap<>();
+    for (int i = 0; i < spec.fields().size(); i++) {
+      int fieldId = spec.fields().get(i).sourceId();
+      String name = spec.fields().get(i).transform().toString();
+      if (schema.asStruct().field(fieldId) == null) {
+        continue;
+      }
+      Matcher bucket = BUCKET_TRANSFORM.matcher(name);
+      if (bucket.matches()) {
+        indexes.put(
+            new PartitionField(fieldId, Transform.BUCKET, Integer.parseInt(bucket.group(1))), i);
+      } else if (OTHER_TRANSFORMS.contains(name)) {
+        indexes.put(
+            new PartitionField(fieldId, Transform.valueOf(name.toUpperCase(Locale.ROOT)), 0), i);
+      }
+    }
+    return indexes;
+  }
 
   private static SourceFile convertFile(
       TableDefinition table, Schema schema, FileScanTask task, List<Integer> defaultedFieldIds) {
     Map<PartitionField, Integer> indexes = convertSpec(task.spec(), schema);
-List<Value> values = new ArrayList<>();
-Map<Integer, Value> constants = new HashMap<>();
-indexes.forEach((partition, index) -> {
- values.add(convertPartitionValue(partition.transform(), table.getField(partition.fieldId()).type(), task.file().partition().get(index, Object.class)));
- if (partition.transform() == Transform.IDENTITY) { constants.put(partition.fieldId(), values.getLast()); }
-});
-return new SourceFile(
+    List<Value> values = new ArrayList<>();
+    Map<Integer, Value> constants = new HashMap<>();
+    indexes.forEach(
+        (partition, index) -> {
+          values.add(
+              convertPartitionValue(
+                  partition.transform(),
+                  table.getField(partition.fieldId()).type(),
+                  task.file().partition().get(index, Object.class)));
+          if (partition.transform() == Transform.IDENTITY) {
+            constants.put(partition.fieldId(), values.getLast());
+          }
+        });
+    return new SourceFile(
         locateFile(task.file(), FileFormat.PARQUET),
         constants,
         Set.copyOf(constants.keySet()),
         new SourceFile.IcebergEntry(
             task.file().location(),
-            table.partitionSpecs().specs().indexOf(List.copyOf(indexes.keySet())), values,
+            table.partitionSpecs().specs().indexOf(List.copyOf(indexes.keySet())),
+            values,
             defaultedFieldIds,
             task.deletes().stream().map(IcebergImporter::convertDeletes).toList()));
   }
 
   /** Iceberg counts periods from 1970. */
-private static Value convertPartitionValue(Transform transform, Type type, @Nullable Object stored) {
- if (stored == null) { return Value.NULL; }
- return switch (transform) {
-  case IDENTITY -> IcebergTypes.importValue(type, stored);
-  case HOUR -> Value.of((Integer) stored * DateTimes.MICROSECONDS_PER_HOUR);
-  case DAY, BUCKET -> Value.of((Integer) stored);
-  case MONTH -> Value.of(LocalDate.EPOCH.plusMonths((Integer) stored).toEpochDay());
-  case YEAR -> Value.of(LocalDate.EPOCH.plusYears((Integer) stored).toEpochDay());
- }; }
+  private static Value convertPartitionValue(
+      Transform transform, Type type, @Nullable Object stored) {
+    if (stored == null) {
+      return Value.NULL;
+    }
+    return switch (transform) {
+      case IDENTITY -> IcebergTypes.importValue(type, stored);
+      case HOUR -> Value.of((Integer) stored * DateTimes.MICROSECONDS_PER_HOUR);
+      case DAY, BUCKET -> Value.of((Integer) stored);
+      case MONTH -> Value.of(LocalDate.EPOCH.plusMonths((Integer) stored).toEpochDay());
+      case YEAR -> Value.of(LocalDate.EPOCH.plusYears((Integer) stored).toEpochDay());
+    };
+  }
 
   private static SourceFile.Deletes convertDeletes(DeleteFile file) {
     if (file.format() == FileFormat.PUFFIN) {

@@ -1,7 +1,5 @@
 package io.wharf.iceberg;
 
-import java.util.Objects;
-import org.apache.iceberg.expressions.Expressions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -15,9 +13,11 @@ import io.wharf.type.Value;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Type.PrimitiveType;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
@@ -37,7 +37,12 @@ final class IcebergTypes {
             .withId(field.id())
             .withName(field.name())
             .isOptional(field.nullable());
-    if (children.isEmpty()) { if (!field.initialDefault().isNull()) { builder.withInitialDefault(Expressions.lit(Objects.requireNonNull(exportValue(field.type(), field.initialDefault())))); }
+    if (children.isEmpty()) {
+      if (!field.initialDefault().isNull()) {
+        builder.withInitialDefault(
+            Expressions.lit(
+                Objects.requireNonNull(exportValue(field.type(), field.initialDefault()))));
+      }
       return builder.ofType(exportType(field.type())).build();
     }
     Types.NestedField first = children.getFirst();

@@ -54,7 +54,7 @@ record ManifestEncoder(
   record StoredManifest(ManifestFile description, List<String> objectNames) {}
 
   /** All {@code files} have one partition spec. */
-StoredManifest writeManifest(ManifestContent content, List<FileVersion> files) {
+  StoredManifest writeManifest(ManifestContent content, List<FileVersion> files) {
     try {
       return content == ManifestContent.DATA
           ? writeDataManifest(files)
@@ -64,7 +64,8 @@ StoredManifest writeManifest(ManifestContent content, List<FileVersion> files) {
     }
   }
 
-  private StoredManifest writeDataManifest(List<FileVersion> files) throws IOException { PublishedSpec partitioning = schema.getSpec(files.getFirst().file());
+  private StoredManifest writeDataManifest(List<FileVersion> files) throws IOException {
+    PublishedSpec partitioning = schema.getSpec(files.getFirst().file());
     String name = directory.createName("-data.avro");
     InMemoryOutputFile buffer = directory.createBuffer(name);
     var writer = ManifestFiles.write(FORMAT_VERSION, partitioning.spec, buffer, sequence);
@@ -96,7 +97,8 @@ StoredManifest writeManifest(ManifestContent content, List<FileVersion> files) {
   /**
    * The manifest has its own Puffin file, because PyIceberg applies every vector in such a file.
    */
-  private StoredManifest writeDeleteManifest(List<FileVersion> files) throws IOException { PublishedSpec partitioning = schema.getSpec(files.getFirst().file());
+  private StoredManifest writeDeleteManifest(List<FileVersion> files) throws IOException {
+    PublishedSpec partitioning = schema.getSpec(files.getFirst().file());
     String puffinName = directory.createName(".puffin");
     boolean readsStore = files.stream().anyMatch(file -> !file.deleted().storedVectors().isEmpty());
     List<PuffinFiles.Entry> entries =

@@ -65,7 +65,8 @@ final class ManifestSet {
     List<FileVersion> pendingFiles = new ArrayList<>();
     for (FileVersion file : files) {
       Entry entry = entriesByFileId.get(file.file().id());
-      if (entry != null && entry.schemaId() == encoder.schema().schema.schemaId()
+      if (entry != null
+          && entry.schemaId() == encoder.schema().schema.schemaId()
           && entry.deletedRowCount() == getDeletedRowCount(file)
           && entry.omitsBounds() == omitsBounds(file, encoder)) {
         entry.manifest().unchangedFiles.add(file);
@@ -119,7 +120,11 @@ final class ManifestSet {
         file ->
             entriesByFileId.put(
                 file.file().id(),
-                new Entry(manifest, getDeletedRowCount(file), omitsBounds(file, encoder), encoder.schema().schema.schemaId())));
+                new Entry(
+                    manifest,
+                    getDeletedRowCount(file),
+                    omitsBounds(file, encoder),
+                    encoder.schema().schema.schemaId())));
   }
 
   private List<List<FileVersion>> divideFiles(List<FileVersion> files) {
@@ -128,7 +133,9 @@ final class ManifestSet {
     int weight = 0;
     for (int end = 1; end <= files.size(); end++) {
       weight += computeWeight(files.get(end - 1));
-      if (weight >= MAX_WEIGHT || end == files.size() || files.get(end).file().partitionSpecId() != files.get(start).file().partitionSpecId()) {
+      if (weight >= MAX_WEIGHT
+          || end == files.size()
+          || files.get(end).file().partitionSpecId() != files.get(start).file().partitionSpecId()) {
         groups.add(files.subList(start, end));
         start = end;
         weight = 0;

@@ -1,12 +1,8 @@
 package io.wharf.iceberg;
 
-import java.util.stream.IntStream;
 import static io.wharf.schema.NameMapping.NO_FIELD;
 import static io.wharf.schema.NameMapping.getFieldIdsByName;
-import static java.util.Objects.requireNonNull;
 
-import io.wharf.schema.PartitionField;
-import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.file.DataFile;
@@ -14,21 +10,14 @@ import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
-import io.wharf.vector.Ordering;
 import java.nio.ByteBuffer;
-import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.iceberg.Metrics;
-import org.apache.iceberg.PartitionData;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
@@ -41,21 +30,27 @@ import org.apache.iceberg.types.Conversions;
 final class PublishedSchema {
   final TableDefinition table;
   final Schema schema;
-  
-/** By spec id. */
-final List<PublishedSpec> specs;
+
+  /** By spec id. */
+  final List<PublishedSpec> specs;
 
   private final Map<Integer, Type> typesByFieldId = new HashMap<>();
-
-  
 
   PublishedSchema(TableDefinition table) {
     this.table = table;
     table.fields().forEach(field -> typesByFieldId.put(field.id(), field.type()));
-schema = new Schema(table.schemaVersion(), table.fields().stream().map(IcebergTypes::exportField).toList());
-specs = IntStream.range(0, table.partitionSpecs().specs().size()).mapToObj(specId -> new PublishedSpec(table, schema, specId)).toList(); }
+    schema =
+        new Schema(
+            table.schemaVersion(), table.fields().stream().map(IcebergTypes::exportField).toList());
+    specs =
+        IntStream.range(0, table.partitionSpecs().specs().size())
+            .mapToObj(specId -> new PublishedSpec(table, schema, specId))
+            .toList();
+  }
 
-PublishedSpec getSpec(DataFile file) { return specs.get(file.partitionSpecId()); }
+  PublishedSpec getSpec(DataFile file) {
+    return specs.get(file.partitionSpecId());
+  }
 
   /**
    * Returns the value of {@code schema.name-mapping.default}, for adopted files without field ids.
@@ -85,8 +80,11 @@ PublishedSpec getSpec(DataFile file) { return specs.get(file.partitionSpecId());
   }
 
   /** Orders files by spec and partition, so that a manifest covers few partitions. */
-int comparePartitions(DataFile left, DataFile right) {
- return left.partitionSpecId() == right.partitionSpecId() ? getSpec(left).comparePartitions(left, right) : Integer.compare(left.partitionSpecId(), right.partitionSpecId()); }
+  int comparePartitions(DataFile left, DataFile right) {
+    return left.partitionSpecId() == right.partitionSpecId()
+        ? getSpec(left).comparePartitions(left, right)
+        : Integer.compare(left.partitionSpecId(), right.partitionSpecId());
+  }
 
   Metrics convertStatistics(DataFile file, boolean includesBounds) {
     Map<Integer, Long> valueCounts = new HashMap<>();

@@ -1,27 +1,27 @@
 package io.wharf.iceberg;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.PartitionSpecParser;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.PartitionData;
-import java.util.Set;
-import java.util.Locale;
-import java.util.List;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.time.temporal.ChronoUnit;
-import java.time.LocalDate;
-import io.wharf.vector.Ordering;
-import io.wharf.type.Value;
-import io.wharf.type.Type;
-import io.wharf.type.DateTimes;
-import io.wharf.storage.file.DataFile;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionField.Transform;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.file.DataFile;
+import io.wharf.type.DateTimes;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One partitioning of a table in Iceberg's terms, under the same spec id. Immutable. */
 final class PublishedSpec {
@@ -39,7 +39,8 @@ final class PublishedSpec {
 
   /** Omits the fields of dropped columns. Equal fields of different specs have one field id. */
   PublishedSpec(TableDefinition table, Schema schema, int specId) {
-    List<PartitionField> allFields = table.partitionSpecs().specs().stream().flatMap(List::stream).distinct().toList();
+    List<PartitionField> allFields =
+        table.partitionSpecs().specs().stream().flatMap(List::stream).distinct().toList();
     List<PartitionField> fields = table.partitionSpecs().getSpec(specId);
     // The library's builder cannot assign field ids.
     ObjectNode specJson = JsonNodeFactory.instance.objectNode().put("spec-id", specId);
@@ -48,13 +49,24 @@ final class PublishedSpec {
     Set<Integer> periodicFieldIds = new HashSet<>();
     for (int index = 0; index < fields.size(); index++) {
       PartitionField field = fields.get(index);
-      if (schema.findField(field.fieldId()) != null && (field.transform() == Transform.IDENTITY || field.transform() == Transform.BUCKET || periodicFieldIds.add(field.fieldId()))) {
-        fieldsJson.addObject()
+      if (schema.findField(field.fieldId()) != null
+          && (field.transform() == Transform.IDENTITY
+              || field.transform() == Transform.BUCKET
+              || periodicFieldIds.add(field.fieldId()))) {
+        fieldsJson
+            .addObject()
             .put("source-id", field.fieldId())
             .put("field-id", FIRST_PARTITION_FIELD_ID + allFields.indexOf(field))
             .put("name", createName(table, field))
-            .put("transform", getTransformName(field) + (field.bucketCount() > 0 ? "[" + field.bucketCount() + "]" : ""));
-        components.add(new Component(field.transform(), index, field.getResultType(table.getField(field.fieldId()).type())));
+            .put(
+                "transform",
+                getTransformName(field)
+                    + (field.bucketCount() > 0 ? "[" + field.bucketCount() + "]" : ""));
+        components.add(
+            new Component(
+                field.transform(),
+                index,
+                field.getResultType(table.getField(field.fieldId()).type())));
       }
     }
     spec = PartitionSpecParser.fromJson(schema, specJson.toString());
@@ -68,7 +80,10 @@ final class PublishedSpec {
   private static String createName(TableDefinition table, PartitionField field) {
     String name = table.getField(field.fieldId()).name();
     if (field.transform() != Transform.IDENTITY) {
-      name += "_" + getTransformName(field) + (field.bucketCount() > 0 ? "_" + field.bucketCount() : "");
+      name +=
+          "_"
+              + getTransformName(field)
+              + (field.bucketCount() > 0 ? "_" + field.bucketCount() : "");
       while (table.findField(name) != null) {
         name += "_";
       }
@@ -82,26 +97,33 @@ final class PublishedSpec {
       Component component = components.get(i);
       Value value = file.partitionValues().get(component.index());
       if (!value.isNull()) {
-        data.set(i, switch (component.transform()) {
-          case IDENTITY, BUCKET, DAY -> IcebergTypes.exportValue(component.type(), value);
-          case HOUR -> (int) Math.floorDiv(((Value.LongValue) value).value(), DateTimes.MICROSECONDS_PER_HOUR);
-          case MONTH -> countPeriods(ChronoUnit.MONTHS, value);
-          case YEAR -> countPeriods(ChronoUnit.YEARS, value);
-        });
+        data.set(
+            i,
+            switch (component.transform()) {
+              case IDENTITY, BUCKET, DAY -> IcebergTypes.exportValue(component.type(), value);
+              case HOUR ->
+                  (int)
+                      Math.floorDiv(
+                          ((Value.LongValue) value).value(), DateTimes.MICROSECONDS_PER_HOUR);
+              case MONTH -> countPeriods(ChronoUnit.MONTHS, value);
+              case YEAR -> countPeriods(ChronoUnit.YEARS, value);
+            });
       }
     }
     return data;
   }
 
   private static int countPeriods(ChronoUnit unit, Value firstDay) {
-    return Math.toIntExact(unit.between(LocalDate.EPOCH, LocalDate.ofEpochDay(((Value.LongValue) firstDay).value())));
+    return Math.toIntExact(
+        unit.between(LocalDate.EPOCH, LocalDate.ofEpochDay(((Value.LongValue) firstDay).value())));
   }
 
   int comparePartitions(DataFile left, DataFile right) {
     for (Component component : components) {
       Value leftValue = left.partitionValues().get(component.index());
       Value rightValue = right.partitionValues().get(component.index());
-      int order = leftValue.isNull() || rightValue.isNull()
+      int order =
+          leftValue.isNull() || rightValue.isNull()
               ? Boolean.compare(leftValue.isNull(), rightValue.isNull())
               : Ordering.compare(component.type(), leftValue, rightValue);
       if (order != 0) {

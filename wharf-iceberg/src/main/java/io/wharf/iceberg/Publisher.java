@@ -1,11 +1,5 @@
 package io.wharf.iceberg;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import org.apache.iceberg.util.JsonUtil;
-import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.PartitionSpecParser;
-import org.apache.iceberg.PartitionSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -34,6 +28,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
@@ -41,6 +38,9 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -172,7 +172,8 @@ final class Publisher {
   }
 
   private String formatMetadata(
-      Snapshot snapshot, TableState table, PublishedSchema schema, String listName) throws IOException {
+      Snapshot snapshot, TableState table, PublishedSchema schema, String listName)
+      throws IOException {
     TableDefinition definition = table.getDefinition();
     ObjectNode snapshotJson =
         JsonNodeFactory.instance
@@ -191,29 +192,43 @@ final class Publisher {
     if (!NameMapping.getFieldIdsByName(definition).isEmpty()) {
       properties.put(TableProperties.DEFAULT_NAME_MAPPING, schema.formatNameMapping());
     }
-    String json = TableMetadataParser.toJson(
-        TableMetadata.buildFromEmpty(ManifestEncoder.FORMAT_VERSION)
-            .assignUUID(
-                UUID.nameUUIDFromBytes(
-                        (snapshot.getWarehouseId() + "/" + definition.id()).getBytes(UTF_8))
-                    .toString())
-            .setLocation(directory.getUri(PublicationLease.getLocation(definition.id())))
-            .setCurrentSchema(schema.schema, definition.lastFieldId())
-            .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
-            .setDefaultSortOrder(SortOrder.unsorted())
-            .setProperties(properties)
-            .setBranchSnapshot(
-                SnapshotParser.fromJson(snapshotJson.toString()), SnapshotRef.MAIN_BRANCH)
-            .build());
-// The builder renumbers schemas and specs, whose ids must be the same in every publication.
-ObjectMapper mapper = JsonUtil.mapper();
-ObjectNode metadata = (ObjectNode) mapper.readTree(json);
-metadata.put("current-schema-id", schema.schema.schemaId()).put("default-spec-id", definition.partitionSpecs().currentId())
- .put("last-partition-id", schema.specs.stream().mapToInt(published -> published.spec.fields().stream().mapToInt(field -> field.fieldId()).max().orElse(0)).reduce(metadata.get("last-partition-id").asInt(), Math::max));
-metadata.putArray("schemas").add(mapper.readTree(SchemaParser.toJson(schema.schema)));
-ArrayNode specs = metadata.putArray("partition-specs");
-for (PublishedSpec published : schema.specs) { specs.add(mapper.readTree(PartitionSpecParser.toJson(published.spec))); }
-return metadata.toString();
+    String json =
+        TableMetadataParser.toJson(
+            TableMetadata.buildFromEmpty(ManifestEncoder.FORMAT_VERSION)
+                .assignUUID(
+                    UUID.nameUUIDFromBytes(
+                            (snapshot.getWarehouseId() + "/" + definition.id()).getBytes(UTF_8))
+                        .toString())
+                .setLocation(directory.getUri(PublicationLease.getLocation(definition.id())))
+                .setCurrentSchema(schema.schema, definition.lastFieldId())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+                .setDefaultSortOrder(SortOrder.unsorted())
+                .setProperties(properties)
+                .setBranchSnapshot(
+                    SnapshotParser.fromJson(snapshotJson.toString()), SnapshotRef.MAIN_BRANCH)
+                .build());
+    // The builder renumbers schemas and specs, whose ids must be the same in every publication.
+    ObjectMapper mapper = JsonMapper.shared();
+    ObjectNode metadata = (ObjectNode) mapper.readTree(json);
+    metadata
+        .put("current-schema-id", schema.schema.schemaId())
+        .put("default-spec-id", definition.partitionSpecs().currentId())
+        .put(
+            "last-partition-id",
+            schema.specs.stream()
+                .mapToInt(
+                    published ->
+                        published.spec.fields().stream()
+                            .mapToInt(field -> field.fieldId())
+                            .max()
+                            .orElse(0))
+                .reduce(metadata.get("last-partition-id").asInt(), Math::max));
+    metadata.putArray("schemas").add(mapper.readTree(SchemaParser.toJson(schema.schema)));
+    ArrayNode specs = metadata.putArray("partition-specs");
+    for (PublishedSpec published : schema.specs) {
+      specs.add(mapper.readTree(PartitionSpecParser.toJson(published.spec)));
+    }
+    return metadata.toString();
   }
 
   private static long getRetentionMillis(TableState table) {

@@ -1,10 +1,10 @@
 package io.wharf.table;
 
-import org.jspecify.annotations.Nullable;
-import io.wharf.type.PhysicalType;
-import io.wharf.table.format.PackedStatistics;
-import io.wharf.storage.file.DataFile;
 import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.file.DataFile;
+import io.wharf.table.format.PackedStatistics;
+import io.wharf.type.PhysicalType;
+import org.jspecify.annotations.Nullable;
 
 /** What the {@link FileIndex} can prune files by. Equal sources share their cached bounds. */
 sealed interface BoundsSource {
@@ -23,7 +23,9 @@ sealed interface BoundsSource {
   record PartitionValue(int specId, int index) implements BoundsSource {
     @Override
     public @Nullable ColumnStatistics findStatistics(DataFile file) {
-      return file.partitionSpecId() == specId && index < file.partitionValues().size() && file.hasTrustedStatistics()
+      return file.partitionSpecId() == specId
+              && index < file.partitionValues().size()
+              && file.hasTrustedStatistics()
           ? ColumnStatistics.ofConstant(0, file.partitionValues().get(index), file.rowCount())
           : null;
     }

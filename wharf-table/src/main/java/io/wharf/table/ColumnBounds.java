@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.file.DataFile;
-import io.wharf.table.format.PackedStatistics;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -159,8 +158,6 @@ final class ColumnBounds {
   private static boolean overlapsByFullValues(KeyRanges ranges, DataFile file) {
     return ranges
         .domain()
-        .mayOverlap(
-            requireNonNull(ranges.source().findStatistics(file)),
-            file.rowCount());
+        .mayOverlap(requireNonNull(ranges.source().findStatistics(file)), file.rowCount());
   }
 }

@@ -2,7 +2,6 @@ package io.wharf.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.wharf.statistics.Domain;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
@@ -248,7 +247,7 @@ final class FileIndex {
 
   /** Returns for each chunk the slots whose files may match all {@code filters}. */
   private long[] filterChunks(List<KeyRanges> filters) {
-    
+
     long[] masks = new long[chunks.length];
     for (int first = 0; first < chunks.length; first += GROUP_CHUNKS) {
       long allChunks = -1L >>> -Math.min(GROUP_CHUNKS, chunks.length - first);

@@ -150,7 +150,10 @@ final class TableEditor {
       hasSketches |= column.distinctSketch() != null;
       Type type = column.fieldId() < types.length ? types[column.fieldId()] : null;
       if (type != null && (hasNewRows || !columnStatistics.containsKey(column.fieldId()))) {
-        columnStatistics.merge(column.fieldId(), column.convertTo(type.getPhysicalType()), (left, right) -> widen(type, left, right));
+        columnStatistics.merge(
+            column.fieldId(),
+            column.convertTo(type.getPhysicalType()),
+            (left, right) -> widen(type, left, right));
       }
     }
     return hasSketches;

@@ -1,8 +1,8 @@
 package io.wharf.table;
 
-import io.wharf.schema.Field;
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.statistics.ColumnStatistics;
@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,11 +66,15 @@ public final class TableState {
   }
 
   TableState withDefinition(TableDefinition next) {
- Map<Integer, ColumnStatistics> statistics = new HashMap<>(columnStatistics);
- for (Field field : next.fields()) { statistics.computeIfPresent(field.id(), (_, column) -> column.convertTo(field.type().getPhysicalType())); }
- return new TableState(next, files, nextRowId, statistics); }
+    Map<Integer, ColumnStatistics> statistics = new HashMap<>(columnStatistics);
+    for (Field field : next.fields()) {
+      statistics.computeIfPresent(
+          field.id(), (_, column) -> column.convertTo(field.type().getPhysicalType()));
+    }
+    return new TableState(next, files, nextRowId, statistics);
+  }
 
-public int getFileCount() {
+  public int getFileCount() {
     return files.getFileCount();
   }
 
@@ -101,9 +106,11 @@ public int getFileCount() {
     return files.prune(listFilters(domains));
   }
 
-  private List<KeyRanges> listFilters(Map<Integer, Domain> domains) { return KeyRanges.listFilters(domains, definition.partitionSpecs()); }
+  private List<KeyRanges> listFilters(Map<Integer, Domain> domains) {
+    return KeyRanges.listFilters(domains, definition.partitionSpecs());
+  }
 
-/** Returns the live rows of the files that {@link #prune} keeps. */
+  /** Returns the live rows of the files that {@link #prune} keeps. */
   public long countLiveRows(Map<Integer, Domain> domains) {
     return domains.isEmpty() ? getLiveRowCount() : files.countLiveRows(listFilters(domains));
   }

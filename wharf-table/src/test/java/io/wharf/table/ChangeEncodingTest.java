@@ -2,6 +2,10 @@ package io.wharf.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.schema.Field;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionSpecs;
+import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
@@ -118,7 +122,8 @@ class ChangeEncodingTest {
                     8,
                     "f",
                     3,
-                    40, 0,
+                    40,
+                    0,
                     List.of(Value.of(5)),
                     List.of(ColumnStatistics.ofConstant(1, Value.of(5), 3)),
                     List.of(),
@@ -134,6 +139,26 @@ class ChangeEncodingTest {
             7, 3, List.of(new ResidualCopy(ResidualCopy.Kind.LOCAL_DIRECTORY, "d"))),
         "da012109070000000000000010031a140a0f4c4f43414c5f4449524543544f5259120164");
     assertEncoding(new Change.AnnounceKey("k", true), "e201050a016b1001");
+    assertEncoding(
+        new Change.AlterTable(
+            new TableDefinition(
+                7,
+                "s",
+                "t",
+                2,
+                List.of(new Field(1, "c", Type.BIGINT, false, null, Value.of(5), List.of())),
+                1,
+                PartitionSpecs.UNPARTITIONED.withCurrent(
+                    List.of(new PartitionField(1, PartitionField.Transform.BUCKET, 4))),
+                List.of(),
+                List.of(),
+                Map.of())),
+        "2a3a0907000000000000001201731a017420022a1308011201631a080a06424947494e543a02"
+            + "080a30015a0e0a0c080112064255434b455418046001");
+    assertEncoding(
+        new Change.RecordVerification(
+            7, List.of(new DataFile(8, "f", 3, 40, 1, List.of(), List.of(), List.of(), null))),
+        "9a021d0907000000000000001212090800000000000000120166180320284001");
     assertEncoding(new Change.ClaimKey("k"), "e201050a016b1801");
     assertEncoding(
         new Change.DeclareWrite("o", "k", "d", 3, 4), "e2010f0a016b220a0a016f12016418032004");

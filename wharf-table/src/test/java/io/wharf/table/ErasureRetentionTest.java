@@ -1,8 +1,8 @@
 package io.wharf.table;
 
-import io.wharf.schema.PartitionSpecs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.table.model.Change;
@@ -75,7 +75,8 @@ class ErasureRetentionTest {
             "t" + id,
             1,
             List.of(TableKeys.KEY_HASH),
-            1, PartitionSpecs.UNPARTITIONED,
+            1,
+            PartitionSpecs.UNPARTITIONED,
             List.of(),
             List.of(),
             Map.of()));

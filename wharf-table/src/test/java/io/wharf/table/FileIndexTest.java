@@ -1,9 +1,9 @@
 package io.wharf.table;
 
-import io.wharf.schema.PartitionSpecs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.Field;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
@@ -120,7 +120,8 @@ class FileIndexTest {
             "t",
             1,
             List.of(new Field(1, "x", type, true, null, Value.NULL, List.of())),
-            1, PartitionSpecs.UNPARTITIONED,
+            1,
+            PartitionSpecs.UNPARTITIONED,
             List.of(),
             List.of(),
             Map.of());
@@ -146,7 +147,8 @@ class FileIndexTest {
         fileId,
         "f",
         ROW_COUNT,
-        1, 0,
+        1,
+        0,
         List.of(),
         random.nextInt(10) == 0 ? List.of() : List.of(statistics),
         List.of(),

@@ -1,7 +1,7 @@
 package io.wharf.schema;
 
-import io.wharf.type.Value;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,7 +21,8 @@ public record Field(
     String name,
     Type type,
     boolean nullable,
-    @Nullable String defaultExpression, Value initialDefault,
+    @Nullable String defaultExpression,
+    Value initialDefault,
     List<Integer> nestedIds) {
   /** Iceberg's {@code _row_id}: survives updates and rewrites. */
   public static final Field ROW_ID =
@@ -29,7 +30,14 @@ public record Field(
 
   /** Iceberg's {@code _last_updated_sequence_number}. */
   public static final Field LAST_UPDATED_SEQUENCE =
-      new Field(2147483539, "_last_updated_sequence_number", Type.BIGINT, true, null, Value.NULL, List.of());
+      new Field(
+          2147483539,
+          "_last_updated_sequence_number",
+          Type.BIGINT,
+          true,
+          null,
+          Value.NULL,
+          List.of());
 
   /** The id of the row's data file. Computed by scans and never stored. */
   public static final Field FILE_ID =
@@ -46,7 +54,8 @@ public record Field(
         name,
         type,
         nullable,
-        null, Value.NULL,
+        null,
+        Value.NULL,
         IntStream.rangeClosed(id + 1, id + type.countDescendants()).boxed().toList());
   }
 
@@ -62,7 +71,8 @@ public record Field(
               child.name(),
               child.type(),
               start > 0 || type.variant() != Type.Variant.MAP,
-              null, Value.NULL,
+              null,
+              Value.NULL,
               nestedIds.subList(start + 1, end)));
       start = end;
     }
@@ -77,5 +87,7 @@ public record Field(
         : this;
   }
 
-public Field withNullable(boolean newNullable) { return new Field(id, name, type, newNullable, defaultExpression, initialDefault, nestedIds); }
+  public Field withNullable(boolean newNullable) {
+    return new Field(id, name, type, newNullable, defaultExpression, initialDefault, nestedIds);
+  }
 }

@@ -1,15 +1,15 @@
 package io.wharf.schema;
 
-import java.util.Set;
-import java.time.LocalDate;
-import java.nio.ByteBuffer;
-import io.wharf.type.Value;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Type;
-import io.wharf.type.Int128;
-import io.wharf.type.DateTimes;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.dynatrace.hash4j.hashing.Hasher32;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.wharf.type.DateTimes;
+import io.wharf.type.Int128;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.Set;
 
 /**
  * One component of a table's partition key.
@@ -18,10 +18,19 @@ import com.dynatrace.hash4j.hashing.Hasher32;
  */
 public record PartitionField(int fieldId, Transform transform, int bucketCount) {
   private static final Hasher32 BUCKET_HASHER = Hashing.murmur3_32();
-private static final Set<TypeKind> OTHER_BUCKET_KINDS = Set.of(TypeKind.DECIMAL, TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.UUID, TypeKind.BYTEA);
+  private static final Set<TypeKind> OTHER_BUCKET_KINDS =
+      Set.of(
+          TypeKind.DECIMAL,
+          TypeKind.DATE,
+          TypeKind.TIME,
+          TypeKind.TIMESTAMP,
+          TypeKind.TIMESTAMPTZ,
+          TypeKind.UUID,
+          TypeKind.BYTEA);
 
   /**
-   * The function of the column that all rows of a data file share. The value of an hour is its first timestamp, and that of a longer period its first date, in UTC.
+   * The function of the column that all rows of a data file share. The value of an hour is its
+   * first timestamp, and that of a longer period its first date, in UTC.
    */
   public enum Transform {
     IDENTITY,
@@ -62,15 +71,24 @@ private static final Set<TypeKind> OTHER_BUCKET_KINDS = Set.of(TypeKind.DECIMAL,
     return type.isInteger() || type.isString() || OTHER_BUCKET_KINDS.contains(type.kind());
   }
 
-  /** Applies Iceberg's bucket transform, whose result does not change when {@code type} is widened. */
+  /**
+   * Applies Iceberg's bucket transform, whose result does not change when {@code type} is widened.
+   */
   public static int computeBucket(Type type, Value value, int bucketCount) {
     boolean isDecimal = type.kind() == TypeKind.DECIMAL;
-    int hash = switch (value) {
-      case Value.LongValue(long number) -> isDecimal ? hashDecimal(number >> 63, number) : BUCKET_HASHER.hashLongToInt(number);
-      case Value.Int128Value(long high, long low) -> isDecimal ? hashDecimal(high, low) : BUCKET_HASHER.hashBytesToInt(ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
-      case Value.BytesValue(byte[] bytes) -> BUCKET_HASHER.hashBytesToInt(bytes);
-      case Value.DoubleValue _, Value.NullValue _ -> throw new IllegalArgumentException("value " + value + " has no bucket");
-    };
+    int hash =
+        switch (value) {
+          case Value.LongValue(long number) ->
+              isDecimal ? hashDecimal(number >> 63, number) : BUCKET_HASHER.hashLongToInt(number);
+          case Value.Int128Value(long high, long low) ->
+              isDecimal
+                  ? hashDecimal(high, low)
+                  : BUCKET_HASHER.hashBytesToInt(
+                      ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
+          case Value.BytesValue(byte[] bytes) -> BUCKET_HASHER.hashBytesToInt(bytes);
+          case Value.DoubleValue _, Value.NullValue _ ->
+              throw new IllegalArgumentException("value " + value + " has no bucket");
+        };
     return (hash & Integer.MAX_VALUE) % bucketCount;
   }
 

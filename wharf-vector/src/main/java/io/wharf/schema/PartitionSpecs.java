@@ -1,7 +1,7 @@
 package io.wharf.schema;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Every partitioning that a table has had. A data file keeps the one that it was written with.
@@ -22,7 +22,8 @@ public record PartitionSpecs(List<List<PartitionField>> specs, int currentId) {
 
   /** Makes {@code spec} the current one, under its former id if it has one. */
   public PartitionSpecs withCurrent(List<PartitionField> spec) {
-    List<List<PartitionField>> all = Stream.concat(specs.stream(), Stream.of(spec)).distinct().toList();
+    List<List<PartitionField>> all =
+        Stream.concat(specs.stream(), Stream.of(spec)).distinct().toList();
     return new PartitionSpecs(all, all.indexOf(spec));
   }
 }

@@ -34,9 +34,15 @@ public record TableDefinition(
   }
 
   /** Returns the partitioning of new rows. Existing files may have another. */
-public List<PartitionField> partitioning() { return partitionSpecs.getSpec(partitionSpecs.currentId()); }
+  public List<PartitionField> partitioning() {
+    return partitionSpecs.getSpec(partitionSpecs.currentId());
+  }
 
-public Field getField(int fieldId) {
+  public boolean hasField(int fieldId) {
+    return fields.stream().anyMatch(field -> field.id() == fieldId);
+  }
+
+  public Field getField(int fieldId) {
     for (Field field : fields) {
       if (field.id() == fieldId) {
         return field;
@@ -65,17 +71,42 @@ public Field getField(int fieldId) {
         name,
         schemaVersion + 1,
         fields,
-        lastFieldId, partitionSpecs,
+        lastFieldId,
+        partitionSpecs,
         sortFieldIds,
         indexFieldIds,
         newProperties);
   }
 
-/** Returns this version without its NOT NULL constraints, for scans of rows that may violate them. */
-public TableDefinition withNullableFields() {
- return new TableDefinition(id, schemaName, name, schemaVersion, fields.stream().map(field -> field.withNullable(true)).toList(), lastFieldId, partitionSpecs, sortFieldIds, indexFieldIds, properties); }
+  /**
+   * Returns this version without its NOT NULL constraints, for scans of rows that may violate them.
+   */
+  public TableDefinition withNullableFields() {
+    return new TableDefinition(
+        id,
+        schemaName,
+        name,
+        schemaVersion,
+        fields.stream().map(field -> field.withNullable(true)).toList(),
+        lastFieldId,
+        partitionSpecs,
+        sortFieldIds,
+        indexFieldIds,
+        properties);
+  }
 
-/** Returns the first definition of a new table that has this one's name, columns and options. */
-public TableDefinition copyWithId(long newId) {
- return new TableDefinition(newId, schemaName, name, 1, fields, lastFieldId, PartitionSpecs.of(partitioning()), sortFieldIds, indexFieldIds, properties); }
+  /** Returns the first definition of a new table that has this one's name, columns and options. */
+  public TableDefinition copyWithId(long newId) {
+    return new TableDefinition(
+        newId,
+        schemaName,
+        name,
+        1,
+        fields,
+        lastFieldId,
+        PartitionSpecs.of(partitioning()),
+        sortFieldIds,
+        indexFieldIds,
+        properties);
+  }
 }

@@ -1,7 +1,7 @@
 package io.wharf.schema;
 
-import io.wharf.type.Value;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,8 @@ public final class TableKeys {
   public static final String ERASE_SECRET = "erase_secret";
 
   /** The only column of a table of {@link TableKind#KEY_TOMBSTONES}. */
-  public static final Field KEY_HASH = new Field(1, "key_hash", Type.UUID, false, null, Value.NULL, List.of());
+  public static final Field KEY_HASH =
+      new Field(1, "key_hash", Type.UUID, false, null, Value.NULL, List.of());
 
   private TableKeys() {}
 

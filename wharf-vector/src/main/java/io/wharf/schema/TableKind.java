@@ -1,7 +1,7 @@
 package io.wharf.schema;
 
-import io.wharf.type.Value;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.List;
 import java.util.Map;
 
@@ -56,7 +56,8 @@ public enum TableKind {
         switch (this) {
           case USER -> throw new IllegalStateException("a user's table has no fixed definition");
           case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
-          case ROW_TOMBSTONES -> new Field(1, "row_id", Type.BIGINT, false, null, Value.NULL, List.of());
+          case ROW_TOMBSTONES ->
+              new Field(1, "row_id", Type.BIGINT, false, null, Value.NULL, List.of());
         };
     List<Integer> fieldIds = List.of(field.id());
     return new TableDefinition(
@@ -65,7 +66,8 @@ public enum TableKind {
         namePrefix + ownerId,
         1,
         List.of(field),
-        field.id(), PartitionSpecs.UNPARTITIONED,
+        field.id(),
+        PartitionSpecs.UNPARTITIONED,
         fieldIds,
         this == KEY_TOMBSTONES ? fieldIds : List.of(),
         Map.of());

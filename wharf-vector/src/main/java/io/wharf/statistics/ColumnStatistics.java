@@ -1,8 +1,8 @@
 package io.wharf.statistics;
 
 import io.wharf.type.PhysicalType;
-import io.wharf.vector.DecimalWidths;
 import io.wharf.type.Value;
+import io.wharf.vector.DecimalWidths;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +30,20 @@ public record ColumnStatistics(
   }
 
   /** Returns these statistics with bounds of {@code target}: see {@link DecimalWidths}. */
-public ColumnStatistics convertTo(PhysicalType target) {
- return DecimalWidths.needsConversion(minimum, target) || DecimalWidths.needsConversion(maximum, target)
-  ? new ColumnStatistics(fieldId, DecimalWidths.convertValue(minimum, target), DecimalWidths.convertValue(maximum, target), nullCount, nanCount, distinctSketch) : this; }
+  public ColumnStatistics convertTo(PhysicalType target) {
+    return DecimalWidths.needsConversion(minimum, target)
+            || DecimalWidths.needsConversion(maximum, target)
+        ? new ColumnStatistics(
+            fieldId,
+            DecimalWidths.convertValue(minimum, target),
+            DecimalWidths.convertValue(maximum, target),
+            nullCount,
+            nanCount,
+            distinctSketch)
+        : this;
+  }
 
-/** Returns whether every row has the same 64-bit value, so that the column need not be read. */
+  /** Returns whether every row has the same 64-bit value, so that the column need not be read. */
   public boolean isConstantLong() {
     return nullCount == 0 && minimum instanceof Value.LongValue && minimum.equals(maximum);
   }

@@ -32,7 +32,8 @@ class FileDirectoryTest {
         List.of(ColumnStatistics.ofConstant(1, new Value.LongValue(7), 10));
     return IntStream.rangeClosed(1, fileCount)
         .mapToObj(
-            id -> new DataFile(id, "file-" + id, 10, 100, 0, List.of(), statistics, List.of(), null))
+            id ->
+                new DataFile(id, "file-" + id, 10, 100, 0, List.of(), statistics, List.of(), null))
         .map(file -> new FileVersion(file, 10 * file.id(), 1, deleted, true))
         .toList();
   }

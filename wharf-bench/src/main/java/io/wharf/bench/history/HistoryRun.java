@@ -70,6 +70,7 @@ public final class HistoryRun implements AutoCloseable {
             new ListWorkload(recorder),
             new TransferWorkload(recorder),
             new KeysWorkload(recorder),
+            new EvolutionWorkload(recorder),
             new BatchWorkload(recorder),
             mixedWorkload,
             new AvailabilityWorkload(recorder, maxReadGap),

@@ -306,4 +306,15 @@ final class PlantedHistoryTest {
         Set.of(),
         OptionalLong.of(version));
   }
+
+  @Test
+  void findsViolationsBesideSchemaChanges() {
+    List<String> audit = List.of("12000", "71994000", "0", "-24000", "12000");
+    assertThat(EvolutionWorkload.checkSnapshot(audit, 1, false)).isEmpty();
+    assertThat(EvolutionWorkload.checkSnapshot(audit, 0, false)).hasSize(1);
+    assertThat(EvolutionWorkload.checkSnapshot(audit, 1, true)).hasSize(1);
+    assertThat(
+            EvolutionWorkload.checkSnapshot(List.of("12000", "71994000", "0", "-4", "2"), 1, false))
+        .hasSize(1);
+  }
 }

@@ -41,8 +41,11 @@ public final class StatementPrivileges {
       case BoundStatement.AddFiles _, BoundStatement.ImportTable _ ->
           user.requireAdministrator(USE_LOCATIONS);
       case BoundStatement.Erase erase -> user.requirePrivilege(erase.table(), Privilege.ERASE);
-      case BoundStatement.RestoreDropped restore -> { user.requireOwner(restore.source()); user.requireCreate(restore.source().schemaName()); }
-case BoundStatement.CopyErasures copy -> {
+      case BoundStatement.RestoreDropped restore -> {
+        user.requireOwner(restore.source());
+        user.requireCreate(restore.source().schemaName());
+      }
+      case BoundStatement.CopyErasures copy -> {
         if (copy.createsTable()) {
           user.requireCreate(copy.table().schemaName());
         } else {

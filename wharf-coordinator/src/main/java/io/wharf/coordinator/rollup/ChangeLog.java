@@ -204,7 +204,9 @@ final class ChangeLog {
               recordWrite(
                   table,
                   FileChange.splitWrite(
-                      write, table.partitioning, fileId -> requireNonNull(commit.markedFiles().get(fileId))),
+                      write,
+                      table.partitioning,
+                      fileId -> requireNonNull(commit.markedFiles().get(fileId))),
                   sequence);
             }
           }

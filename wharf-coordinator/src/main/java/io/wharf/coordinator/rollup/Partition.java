@@ -1,8 +1,8 @@
 package io.wharf.coordinator.rollup;
 
-import io.wharf.schema.Field;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.exec.scan.ScanFilter;
+import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.type.DateTimes;
@@ -134,7 +134,8 @@ final class Partition implements ScanFilter.StatisticsSource {
           case IDENTITY -> Period.ZERO;
           case DAY -> Period.ofDays(1);
           case MONTH -> Period.ofMonths(1);
-          case YEAR -> Period.ofYears(1); case HOUR, BUCKET -> throw new IllegalArgumentException("rollups do not use " + field);
+          case YEAR -> Period.ofYears(1);
+          case HOUR, BUCKET -> throw new IllegalArgumentException("rollups do not use " + field);
         };
     if (period.isZero() || value.isNull()) {
       return ColumnStatistics.ofConstant(field.fieldId(), value, 1);

@@ -197,10 +197,8 @@ final class RollupFiller {
             .stream()
             .toList();
     Map<List<Value>, GroupStates> results =
-        runner.scanFiles(rollup.table,
-            sample,
-            PlanNode.Scan.CURRENT_VERSION,
-            StateRunner.MAX_AGGREGATOR_BYTES);
+        runner.scanFiles(
+            rollup.table, sample, PlanNode.Scan.CURRENT_VERSION, StateRunner.MAX_AGGREGATOR_BYTES);
     return results != null && fitsEntries(results.values());
   }
 

@@ -1,22 +1,23 @@
 package io.wharf.coordinator.rollup;
 
-import java.util.List;
-import java.util.ArrayList;
-import io.wharf.type.Value;
-import io.wharf.type.Type;
-import io.wharf.storage.file.DataFile;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionField.Transform;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.file.DataFile;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The partitioning by which rollups divide a table: the finest one in which each file of each spec lies in one partition.
- * It omits buckets and merges hours into days, which would multiply the entries. It depends only on the definition, so all
- * coordinators agree on it. Immutable.
+ * The partitioning by which rollups divide a table: the finest one in which each file of each spec
+ * lies in one partition. It omits buckets and merges hours into days, which would multiply the
+ * entries. It depends only on the definition, so all coordinators agree on it. Immutable.
  */
 final class RollupPartitioning {
   /** The value of each transform determines those of the later ones. */
-  private static final List<Transform> NESTED_TRANSFORMS = List.of(Transform.IDENTITY, Transform.HOUR, Transform.DAY, Transform.MONTH, Transform.YEAR);
+  private static final List<Transform> NESTED_TRANSFORMS =
+      List.of(Transform.IDENTITY, Transform.HOUR, Transform.DAY, Transform.MONTH, Transform.YEAR);
 
   final List<PartitionField> fields;
   private final TableDefinition table;
@@ -24,14 +25,20 @@ final class RollupPartitioning {
   RollupPartitioning(TableDefinition table) {
     this.table = table;
     List<List<PartitionField>> specs = table.partitionSpecs().specs();
-    fields = table.partitioning().stream()
-        .flatMap(current -> NESTED_TRANSFORMS.stream()
-            .filter(transform -> transform != Transform.HOUR)
-            .map(transform -> new PartitionField(current.fieldId(), transform, 0))
-            .filter(field -> determines(current, field))
-            .filter(field -> specs.stream().allMatch(spec -> findSourceIndex(spec, field) >= 0))
-            .limit(1))
-        .distinct().toList();
+    fields =
+        table.partitioning().stream()
+            .flatMap(
+                current ->
+                    NESTED_TRANSFORMS.stream()
+                        .filter(transform -> transform != Transform.HOUR)
+                        .map(transform -> new PartitionField(current.fieldId(), transform, 0))
+                        .filter(field -> determines(current, field))
+                        .filter(
+                            field ->
+                                specs.stream().allMatch(spec -> findSourceIndex(spec, field) >= 0))
+                        .limit(1))
+            .distinct()
+            .toList();
   }
 
   /** Returns the value of each of {@link #fields} in the rows of {@code file}. */
@@ -61,7 +68,9 @@ final class RollupPartitioning {
   }
 
   private static boolean determines(PartitionField source, PartitionField field) {
-    return source.fieldId() == field.fieldId() && source.transform() != Transform.BUCKET
-        && NESTED_TRANSFORMS.indexOf(source.transform()) <= NESTED_TRANSFORMS.indexOf(field.transform());
+    return source.fieldId() == field.fieldId()
+        && source.transform() != Transform.BUCKET
+        && NESTED_TRANSFORMS.indexOf(source.transform())
+            <= NESTED_TRANSFORMS.indexOf(field.transform());
   }
 }

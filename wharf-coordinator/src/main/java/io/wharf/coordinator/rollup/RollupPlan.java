@@ -6,7 +6,6 @@ import io.wharf.exec.result.GroupStates;
 import io.wharf.exec.scan.SystemColumns;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
-import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.PartitionTransforms;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.ExpressionAnalysis;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.exec.result.CachedAggregation;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.exec.scan.ScanFilter;
-import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
@@ -104,7 +103,8 @@ record RollupSelection(
   /** Values such as 0 and -0 are one group, but may be the values of two partitions. */
   private static boolean hasAmbiguousPartitions(TrackedTable table) {
     return table.partitioning.fields.stream()
-        .anyMatch(field -> table.definition.getField(field.fieldId()).type().hasUnequalEquivalents());
+        .anyMatch(
+            field -> table.definition.getField(field.fieldId()).type().hasUnequalEquivalents());
   }
 
   /**

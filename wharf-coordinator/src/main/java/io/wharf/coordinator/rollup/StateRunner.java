@@ -10,7 +10,6 @@ import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.exec.write.PartitionSplitter;
-import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.Exchange;
@@ -103,7 +102,7 @@ final class StateRunner {
   /** Returns the states of each of {@code partitions}, or null if they cannot be cached. */
   @Nullable List<GroupStates> scanPartitions(List<Partition> partitions) {
     TrackedTable table = partitions.getFirst().table;
-Set<List<Value>> selected = new HashSet<>(Partition.listValues(partitions));
+    Set<List<Value>> selected = new HashSet<>(Partition.listValues(partitions));
     Map<List<Value>, GroupStates> states =
         scanFiles(
             table,

@@ -32,7 +32,7 @@ final class TrackedTable {
   private static final Duration FIELD_IDLE_TIMEOUT = Duration.ofSeconds(45);
 
   final TableDefinition definition;
-final RollupPartitioning partitioning;
+  final RollupPartitioning partitioning;
   final long startSequence;
   final long creationNanos;
   private final Map<List<Value>, Partition> partitions = new ConcurrentHashMap<>();
@@ -49,7 +49,8 @@ final RollupPartitioning partitioning;
   TrackedTable(TableState state, long startSequence, long creationNanos) {
     this.creationNanos = creationNanos;
     this.lastUseNanos = creationNanos;
-    this.definition = state.getDefinition(); this.partitioning = new RollupPartitioning(definition);
+    this.definition = state.getDefinition();
+    this.partitioning = new RollupPartitioning(definition);
     this.startSequence = startSequence;
     this.unlistedState = state;
   }
@@ -107,7 +108,12 @@ final RollupPartitioning partitioning;
   void retainFields(List<Field> fields, long nowNanos) {
     lastUseNanos = nowNanos;
     // Another coordinator may announce a field with the type of another schema version.
-fields.stream().filter(field -> definition.fields().stream().noneMatch(own -> own.id() == field.id() && !own.type().equals(field.type()))).forEach(field -> lastUseNanosByField.put(field, nowNanos));
+    fields.stream()
+        .filter(
+            field ->
+                definition.fields().stream()
+                    .noneMatch(own -> own.id() == field.id() && !own.type().equals(field.type())))
+        .forEach(field -> lastUseNanosByField.put(field, nowNanos));
   }
 
   boolean isIdle(long nowNanos) {

@@ -99,7 +99,8 @@ final class WritePreparer {
     TrackedTable table = affected.getFirst().table;
     long startNanos = runtime.clock().getNanos();
     Map<ChangeKey, List<FileChange>> changes =
-        FileChange.splitWrite(write, table.partitioning, fileId -> requireNonNull(base.findFile(fileId)).file());
+        FileChange.splitWrite(
+            write, table.partitioning, fileId -> requireNonNull(base.findFile(fileId)).file());
     changes.keySet().removeIf(key -> !table.isActive(key.partitionValues(), startNanos));
     long rowCount = changes.values().stream().mapToLong(FileChange::sumRowCounts).sum();
     boolean isSmall =
@@ -236,7 +237,8 @@ final class WritePreparer {
       Collection<List<FileChange>> changes,
       boolean isRemoval) {
     Map<List<Value>, GroupStates> states =
-        runner.scanFiles(rollup.table,
+        runner.scanFiles(
+            rollup.table,
             changes.stream()
                 .flatMap(List::stream)
                 .filter(change -> (change.positionDeletes() != null) == isRemoval)

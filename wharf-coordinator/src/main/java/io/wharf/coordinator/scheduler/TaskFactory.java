@@ -201,8 +201,7 @@ final class TaskFactory {
       if (keyIndex >= 0) {
         remaining.removeIf(
             version -> {
-              ColumnStatistics statistics =
-                  PackedStatistics.find(version.file(), column.field());
+              ColumnStatistics statistics = PackedStatistics.find(version.file(), column.field());
               return statistics != null
                   && !keys.mayOverlap(keyIndex, statistics, version.file().rowCount());
             });

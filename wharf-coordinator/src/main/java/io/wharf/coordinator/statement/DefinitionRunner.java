@@ -56,8 +56,14 @@ public final class DefinitionRunner {
   Results runAlterTable(StatementScope scope, BoundStatement.AlterTable alter) {
     List<Change> changes = List.of(new Change.AlterTable(alter.table()));
     scope.transactions().requireWritable("ALTER TABLE");
-    scope.transactions().getTransaction().record(keyConstraints.checkNotNull(scope.withChanges(changes), alter.previous(), alter.table()), List.of());
-if (alter.uniqueCheck() != null) {
+    scope
+        .transactions()
+        .getTransaction()
+        .record(
+            keyConstraints.checkNotNull(
+                scope.withChanges(changes), alter.previous(), alter.table()),
+            List.of());
+    if (alter.uniqueCheck() != null) {
       scope
           .transactions()
           .getTransaction()

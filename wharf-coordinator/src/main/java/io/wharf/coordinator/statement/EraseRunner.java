@@ -1,6 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.schema.TableKeys;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Execution;
@@ -8,6 +7,7 @@ import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.EraseSteps;
@@ -89,15 +89,19 @@ public final class EraseRunner {
   }
 
   /** Copies the rows and the key tombstones of a dropped table. */
-Results restoreDropped(StatementScope scope, BoundStatement.RestoreDropped restore) {
- scope.transactions().requireWritable("RESTORE");
- long rowCount = runPart(scope, restore.creation());
- if (TableKeys.findEraseKey(restore.source()) != null) {
-  long _ = runPart(scope.refreshSnapshot(), EraseSteps.bindRestoredTombstones(restore, scope.binding()));
-  recordChange(scope, new Change.Erase(restore.getTable().id(), 0)); }
- return Results.ofWrite(new WriteResult("RESTORE " + rowCount, rowCount)); }
+  Results restoreDropped(StatementScope scope, BoundStatement.RestoreDropped restore) {
+    scope.transactions().requireWritable("RESTORE");
+    long rowCount = runPart(scope, restore.creation());
+    if (TableKeys.findEraseKey(restore.source()) != null) {
+      long _ =
+          runPart(
+              scope.refreshSnapshot(), EraseSteps.bindRestoredTombstones(restore, scope.binding()));
+      recordChange(scope, new Change.Erase(restore.getTable().id(), 0));
+    }
+    return Results.ofWrite(new WriteResult("RESTORE " + rowCount, rowCount));
+  }
 
-private long copyTombstones(StatementScope scope, BoundStatement.CopyErasures copy) {
+  private long copyTombstones(StatementScope scope, BoundStatement.CopyErasures copy) {
     return runPart(scope, EraseSteps.bindCopiedTombstones(copy, scope.binding()));
   }
 

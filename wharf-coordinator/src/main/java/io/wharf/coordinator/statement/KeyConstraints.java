@@ -92,13 +92,30 @@ public final class KeyConstraints {
     return isKeyed ? Lists.mapAll(reads, read -> read.withUniqueViolation(message)) : reads;
   }
 
-  /** Throws 23502 if a row violates a NOT NULL constraint that {@code table} adds to {@code previous}. */
-List<ScanRead> checkNotNull(StatementScope scope, TableDefinition previous, TableDefinition table) {
- List<ScanRead> reads = new ArrayList<>();
- KeyLookups.findNulls(previous, table, scope.binding()).forEach((field, lookup) -> reads.addAll(requireNoRow(scope, lookup, _ -> WharfException.format(SqlState.NOT_NULL_VIOLATION, "column \"%s\" of relation \"%s\" contains null values", field.name(), table.name()))));
- return reads; }
+  /**
+   * Throws 23502 if a row violates a NOT NULL constraint that {@code table} adds to {@code
+   * previous}.
+   */
+  List<ScanRead> checkNotNull(
+      StatementScope scope, TableDefinition previous, TableDefinition table) {
+    List<ScanRead> reads = new ArrayList<>();
+    KeyLookups.findNulls(previous, table, scope.binding())
+        .forEach(
+            (field, lookup) ->
+                reads.addAll(
+                    requireNoRow(
+                        scope,
+                        lookup,
+                        _ ->
+                            WharfException.format(
+                                SqlState.NOT_NULL_VIOLATION,
+                                "column \"%s\" of relation \"%s\" contains null values",
+                                field.name(),
+                                table.name()))));
+    return reads;
+  }
 
-/** Returns the tombstones that a statement with {@code guard} may read, without running it. */
+  /** Returns the tombstones that a statement with {@code guard} may read, without running it. */
   List<ScanRead> predictTombstoneReads(StatementScope scope, LogicalStatement.EraseGuard guard) {
     if (guard.candidates() == null) {
       return List.of(

@@ -72,7 +72,7 @@ public final class StatementRunner {
               change.command().commandTag(),
               new AccessCommandRunner(scope).planChanges(change));
       case BoundStatement.RestoreDropped restore -> erasures.restoreDropped(scope, restore);
-case BoundStatement.CopyErasures copy -> erasures.copyErasures(scope, copy);
+      case BoundStatement.CopyErasures copy -> erasures.copyErasures(scope, copy);
       case BoundStatement.Erase erase -> erasures.run(scope, erase);
       case BoundStatement.CopyTo copy -> queries.runCopyTo(scope, copy);
       case BoundStatement.Explain explain -> runExplain(scope.withProfiling(), explain);

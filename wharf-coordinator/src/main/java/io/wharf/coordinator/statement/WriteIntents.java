@@ -102,7 +102,7 @@ final class WriteIntents {
       case BoundStatement.CreateTableAs create -> List.of(create.modification().table());
       case BoundStatement.CopyFrom copy -> List.of(copy.modification().table());
       case BoundStatement.RestoreDropped restore -> List.of(restore.getTable());
-case BoundStatement.CopyErasures copy -> List.of(copy.table());
+      case BoundStatement.CopyErasures copy -> List.of(copy.table());
       case BoundStatement.Erase erase -> List.of(erase.table());
       case BoundStatement.CreateTable create -> List.of(create.table());
       case BoundStatement.AlterTable alter -> List.of(alter.table());

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.system;
 
-import io.wharf.type.Value;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -18,6 +17,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.model.Securable;
 import io.wharf.type.PostgresType;
 import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -120,7 +120,13 @@ final class CatalogTables {
                 Column.ofBigint("row_count", RelationRow::rowCount),
                 Column.ofText("owner", row -> row.ownership().ownerName()),
                 Column.ofBigint("owner_oid", row -> row.ownership().ownerId()),
-                Column.ofText("access_list", row -> row.ownership().accessList()), Column.ofText("options", row -> row.relation() instanceof Catalog.Table(TableDefinition table) ? TableOptions.formatArray(table) : null))),
+                Column.ofText("access_list", row -> row.ownership().accessList()),
+                Column.ofText(
+                    "options",
+                    row ->
+                        row.relation() instanceof Catalog.Table(TableDefinition table)
+                            ? TableOptions.formatArray(table)
+                            : null))),
         new SystemTable<>(
             "system.columns",
             this::listColumns,
@@ -268,7 +274,8 @@ final class CatalogTables {
 
   private static List<Field> toFields(List<ResultColumn> columns) {
     return columns.stream()
-        .map(column -> new Field(0, column.name(), column.type(), true, null, Value.NULL, List.of()))
+        .map(
+            column -> new Field(0, column.name(), column.type(), true, null, Value.NULL, List.of()))
         .toList();
   }
 

@@ -1,9 +1,9 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.schema.PartitionSpecs;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.schema.Field;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
@@ -47,7 +47,8 @@ final class TestCluster implements AutoCloseable {
           "t",
           1,
           List.of(new Field(1, "key", Type.BIGINT, false, null, Value.NULL, List.of())),
-          1, PartitionSpecs.UNPARTITIONED,
+          1,
+          PartitionSpecs.UNPARTITIONED,
           List.of(),
           List.of(),
           Map.of());
@@ -275,7 +276,8 @@ final class TestCluster implements AutoCloseable {
         fileId,
         fileId + ".parquet",
         keys.length,
-        1, 0,
+        1,
+        0,
         List.of(),
         List.of(statistics),
         List.of(),

@@ -1,11 +1,10 @@
 package io.wharf.coordinator.maintenance;
 
-import io.wharf.type.Value;
-import io.wharf.schema.PartitionSpecs;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.schema.Field;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
@@ -16,6 +15,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.StatementSummary;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +47,8 @@ class IndexingPolicyTest {
                 "t",
                 0,
                 List.of(new Field(1, "key", Type.BIGINT, false, null, Value.NULL, List.of())),
-                1, PartitionSpecs.UNPARTITIONED,
+                1,
+                PartitionSpecs.UNPARTITIONED,
                 List.of(),
                 FIELD_IDS,
                 Map.of())));

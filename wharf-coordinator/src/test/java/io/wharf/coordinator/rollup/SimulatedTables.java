@@ -1,9 +1,9 @@
 package io.wharf.coordinator.rollup;
 
-import io.wharf.schema.PartitionSpecs;
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
@@ -26,7 +26,8 @@ final class SimulatedTables {
 
   static final Field DAY = new Field(1, "day", Type.BIGINT, false, null, Value.NULL, List.of());
   static final Field KIND = new Field(2, "kind", Type.BIGINT, false, null, Value.NULL, List.of());
-  static final Field AMOUNT = new Field(3, "amount", Type.BIGINT, false, null, Value.NULL, List.of());
+  static final Field AMOUNT =
+      new Field(3, "amount", Type.BIGINT, false, null, Value.NULL, List.of());
 
   static final TableDefinition EVENTS =
       createTable(
@@ -45,7 +46,8 @@ final class SimulatedTables {
         name,
         1,
         List.of(DAY, KIND, AMOUNT),
-        AMOUNT.id(), PartitionSpecs.of(partitioning),
+        AMOUNT.id(),
+        PartitionSpecs.of(partitioning),
         List.of(),
         List.of(),
         Map.of());
@@ -105,6 +107,6 @@ final class SimulatedTables {
   private static DataFile createFile(EventLoop loop, int rowCount, List<Value> partitionValues) {
     long id = loop.getRandom().nextLong(Long.MAX_VALUE / 2);
     return new DataFile(
-        id, id + ".parquet", rowCount, rowCount,partitionSpecId, partitionValues, List.of(), List.of(), null);
+        id, id + ".parquet", rowCount, rowCount, 0, partitionValues, List.of(), List.of(), null);
   }
 }

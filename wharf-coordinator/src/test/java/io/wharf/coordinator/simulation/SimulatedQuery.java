@@ -35,7 +35,15 @@ record SimulatedQuery(
   static FileVersion createFile(long fileId, int segmentCount) {
     DataFile file =
         new DataFile(
-            fileId, "f", segmentCount * SEGMENT_ROWS - 1, 1, 0, List.of(), List.of(), List.of(), null);
+            fileId,
+            "f",
+            segmentCount * SEGMENT_ROWS - 1,
+            1,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            null);
     return new FileVersion(file, 0, 1, DeletionVector.EMPTY, true);
   }
 

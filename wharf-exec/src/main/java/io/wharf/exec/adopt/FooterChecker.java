@@ -94,7 +94,8 @@ final class FooterChecker {
         DataFile.createId(),
         source.file().location(),
         (int) footer.getRowCount(),
-        source.file().size(),getPartitionSpecId(),
+        source.file().size(),
+        getPartitionSpecId(),
         partitionValues,
         table.fields().stream()
             .map(
@@ -111,9 +112,13 @@ final class FooterChecker {
             listAdoptedColumns().stream().anyMatch(ParquetColumn::hasNonIcebergType)));
   }
 
-  private int getPartitionSpecId() { return source.entry() != null ? source.entry().partitionSpecId() : table.partitionSpecs().currentId(); }
+  private int getPartitionSpecId() {
+    return source.entry() != null
+        ? source.entry().partitionSpecId()
+        : table.partitionSpecs().currentId();
+  }
 
-private ColumnStatistics checkField(Field field) {
+  private ColumnStatistics checkField(Field field) {
     int columnIndex = fieldIds.indexOf(field.id());
     ColumnStatistics statistics;
     if (columnIndex < 0) {
@@ -142,8 +147,6 @@ private ColumnStatistics checkField(Field field) {
     return statistics;
   }
 
-  
-
   /** Spark reads the directory's value of a column that the file also has, so both must agree. */
   private void requireDirectoryValue(Field field, ColumnStatistics statistics) {
     ColumnStatistics expected =
@@ -162,8 +165,12 @@ private ColumnStatistics checkField(Field field) {
   /** Iceberg has a constant for each file only in a partition column. */
   private Value resolveConstant(Field field) {
     Value value = source.constants().get(field.id());
-    if (value == null || (value.isNull() && field.initialDefault().isNull())) { return field.initialDefault(); }
-    if (!table.partitionSpecs().getSpec(getPartitionSpecId())
+    if (value == null || (value.isNull() && field.initialDefault().isNull())) {
+      return field.initialDefault();
+    }
+    if (!table
+        .partitionSpecs()
+        .getSpec(getPartitionSpecId())
         .contains(new PartitionField(field.id(), PartitionField.Transform.IDENTITY, 0))) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -189,7 +196,10 @@ private ColumnStatistics checkField(Field field) {
           field.name());
     }
     Value value = partition.applyTransform(field.type(), statistics.minimum());
-    if (statistics.nullCount() > 0 || (partition.transform() == PartitionField.Transform.BUCKET && !statistics.minimum().equals(statistics.maximum())) || !value.equals(partition.applyTransform(field.type(), statistics.maximum()))) {
+    if (statistics.nullCount() > 0
+        || (partition.transform() == PartitionField.Transform.BUCKET
+            && !statistics.minimum().equals(statistics.maximum()))
+        || !value.equals(partition.applyTransform(field.type(), statistics.maximum()))) {
       throw WharfException.format(
           SqlState.INVALID_TABLE_DEFINITION,
           "its rows belong to several partitions of column \"%s\": use a coarser partitioning, or COPY",

@@ -29,7 +29,8 @@ public record SourceFile(
    */
   public record IcebergEntry(
       String path,
-      int partitionSpecId, List<Value> partitionValues,
+      int partitionSpecId,
+      List<Value> partitionValues,
       List<Integer> defaultedFieldIds,
       List<Deletes> deletes) {}
 

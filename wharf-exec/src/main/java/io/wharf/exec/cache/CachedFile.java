@@ -1,6 +1,5 @@
 package io.wharf.exec.cache;
 
-import io.wharf.type.TypeKind;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -12,6 +11,7 @@ import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,8 +83,9 @@ public record CachedFile(
   }
 
   static void requireRepresentation(Type storedType, Field field) {
-    boolean areDecimals = storedType.kind() == TypeKind.DECIMAL && field.type().kind() == TypeKind.DECIMAL;
-if ((!areDecimals && storedType.getPhysicalType() != field.type().getPhysicalType())
+    boolean areDecimals =
+        storedType.kind() == TypeKind.DECIMAL && field.type().kind() == TypeKind.DECIMAL;
+    if ((!areDecimals && storedType.getPhysicalType() != field.type().getPhysicalType())
         || (!storedType.isNested() && storedType.scale() != field.type().scale())) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,

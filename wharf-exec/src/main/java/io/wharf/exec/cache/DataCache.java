@@ -1,6 +1,5 @@
 package io.wharf.exec.cache;
 
-import io.wharf.type.PhysicalType;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
@@ -15,6 +14,7 @@ import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.type.PhysicalType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,8 +85,11 @@ public final class DataCache implements ManagedCache {
           .build();
 
   /** Identifies one column of the segment that starts at {@code firstPosition}. */
-  public record ColumnKey(long fileId, int firstPosition, int fieldId, PhysicalType physicalType) implements ByteBoundedCache.Key<PackedColumn> {
-public static ColumnKey of(long fileId, int firstPosition, Field field) { return new ColumnKey(fileId, firstPosition, field.id(), field.type().getPhysicalType()); }
+  public record ColumnKey(long fileId, int firstPosition, int fieldId, PhysicalType physicalType)
+      implements ByteBoundedCache.Key<PackedColumn> {
+    public static ColumnKey of(long fileId, int firstPosition, Field field) {
+      return new ColumnKey(fileId, firstPosition, field.id(), field.type().getPhysicalType());
+    }
 
     @Override
     public boolean belongsToFile(LongPredicate isLive) {

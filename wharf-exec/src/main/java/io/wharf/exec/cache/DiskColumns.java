@@ -50,7 +50,9 @@ public final class DiskColumns {
                   + " "
                   + key.firstPosition()
                   + " "
-                  + key.fieldId() + " " + key.physicalType()
+                  + key.fieldId()
+                  + " "
+                  + key.physicalType()
                   + " "
                   + ColumnCodec.FORMAT_VERSION);
       this.storedBytes = (int) entry.findGapStart(0, Integer.MAX_VALUE);

@@ -1,6 +1,5 @@
 package io.wharf.exec.cache;
 
-import io.wharf.vector.DecimalWidths;
 import io.wharf.schema.Field;
 import io.wharf.schema.NameMapping;
 import io.wharf.storage.RangeReader;
@@ -12,6 +11,7 @@ import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.type.Type;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DecimalWidths;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public final class TinyFile {
   private static final int MAX_STRING_BYTES = 128 << 10;
 
   private final int rowCount;
-private final int[] fieldIds;
+  private final int[] fieldIds;
   private final Type[] types;
   private final ColumnVector[] columns;
   private final long retainedBytes;
@@ -34,7 +34,7 @@ private final int[] fieldIds;
 
   TinyFile(CachedFile file, RangeReader input) {
     rowCount = Math.toIntExact(file.footer().getRowCount());
-List<ParquetColumn> storedColumns = file.footer().getColumns();
+    List<ParquetColumn> storedColumns = file.footer().getColumns();
     isDecoded =
         file.footer().getRowGroups().stream().mapToLong(group -> group.getStringBytes()).sum()
                 <= MAX_STRING_BYTES

@@ -1,9 +1,9 @@
 package io.wharf.exec.function;
 
-import io.wharf.schema.PartitionField;
 import ch.obermuhlner.math.big.BigDecimalMath;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.schema.PartitionField;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.type.DateTimes;
 import io.wharf.type.IntervalArithmetic;
@@ -140,7 +140,11 @@ final class RowFunctions {
       case CHR -> EncodingFunctions::convertCodePoint;
       case MD5 -> EncodingFunctions.createDigest("MD5");
       case KEYED_HASH -> EncodingFunctions.createKeyedHash();
-case PARTITION_BUCKET -> call -> call.returnLong(PartitionField.computeBucket(call.getType(0), call.getColumn(0).getValue(call.getRow()), call.getInt(1)));
+      case PARTITION_BUCKET ->
+          call ->
+              call.returnLong(
+                  PartitionField.computeBucket(
+                      call.getType(0), call.getColumn(0).getValue(call.getRow()), call.getInt(1)));
       case SHA256 -> EncodingFunctions.createDigest("SHA-256");
       case TO_HEX ->
           call ->

@@ -124,7 +124,6 @@ final class BundleColumns implements ScanColumns {
   }
 
   private @Nullable ColumnStatistics findStatistics(int columnIndex) {
-    return PackedStatistics.find(
-        description, scan.filter.getFields().get(columnIndex));
+    return PackedStatistics.find(description, scan.filter.getFields().get(columnIndex));
   }
 }

@@ -11,7 +11,7 @@ final class HotFields {
   static final Duration RETENTION = Duration.ofMinutes(10);
 
   /** By id, so that an altered field replaces its former definition. */
-private final Cache<Integer, Field> fields =
+  private final Cache<Integer, Field> fields =
       Caffeine.newBuilder().expireAfterWrite(RETENTION).executor(Runnable::run).build();
 
   void addField(Field field) {

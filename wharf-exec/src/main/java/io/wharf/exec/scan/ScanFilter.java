@@ -174,8 +174,7 @@ public final class ScanFilter {
   /** Returns false only if none of the {@code rowCount} rows of {@code source} is output. */
   public boolean mayMatch(StatisticsSource source, long rowCount) {
     for (Restriction restriction : restrictions) {
-      ColumnStatistics statistics =
-          source.findStatistics(fields.get(restriction.columnIndex()));
+      ColumnStatistics statistics = source.findStatistics(fields.get(restriction.columnIndex()));
       if (statistics != null && !restriction.mayMatch(statistics, rowCount)) {
         return false;
       }
@@ -195,8 +194,7 @@ public final class ScanFilter {
       if (conjunct instanceof ResidualConjunct residual) {
         predicates.add(residual.predicate());
       } else if (conjunct instanceof DomainConjunct exact) {
-        ColumnStatistics statistics =
-            source.findStatistics(fields.get(exact.columnIndexes()[0]));
+        ColumnStatistics statistics = source.findStatistics(fields.get(exact.columnIndexes()[0]));
         if (statistics == null || !covers(exact.domain(), statistics, rowCount)) {
           predicates.add(exact.predicate());
         }

@@ -113,7 +113,8 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     Field field = scan.filter.getFields().get(columnIndex);
     ColumnChunk chunk = file.findChunk(segment, field);
     return chunk != null
-        ? chunk.getStatistics().convertTo(field.type().getPhysicalType()) : ColumnStatistics.ofConstant(
+        ? chunk.getStatistics().convertTo(field.type().getPhysicalType())
+        : ColumnStatistics.ofConstant(
             field.id(), version.file().getConstant(field), segment.rowGroup().getRowCount());
   }
 

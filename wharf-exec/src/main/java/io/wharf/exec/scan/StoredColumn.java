@@ -80,7 +80,9 @@ final class StoredColumn implements ColumnCursor {
       int endRow = startRow + pages.getRowCount(page);
       if (endRow > 0
           && startRow < owner.segment.rowCount()
-          && !restriction.mayMatch(pages.getStatistics(page).convertTo(field.type().getPhysicalType()), pages.getRowCount(page))) {
+          && !restriction.mayMatch(
+              pages.getStatistics(page).convertTo(field.type().getPhysicalType()),
+              pages.getRowCount(page))) {
         mask.removeRange(startRow, endRow);
       }
     }

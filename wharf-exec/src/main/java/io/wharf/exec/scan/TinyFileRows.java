@@ -62,7 +62,7 @@ final class TinyFileRows {
         columns[i].appendSelected(stored, liveRows, 0, liveCount);
         continue;
       }
-      Value constant = version.file().getConstant(field);
+      Value constant = stored == null ? version.file().getConstant(field) : Value.NULL;
       long base = SystemColumns.getBase(field, version);
       for (int index = 0; index < liveCount; index++) {
         int position = liveRows[index];

@@ -10,7 +10,6 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.index.KeyIndexWriter;
 import io.wharf.storage.parquet.ParquetWriter;
-import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSplitter;
 import java.lang.foreign.Arena;
@@ -191,7 +190,9 @@ final class DataFileEncoder implements AutoCloseable {
             DataFile.createId(),
             name,
             written.rowCount(),
-            written.byteSize(),partition.specId(), partition.values(),
+            written.byteSize(),
+            partition.specId(),
+            partition.values(),
             written.statistics(),
             indexParts.isEmpty() ? List.of() : table.indexFieldIds(),
             null));

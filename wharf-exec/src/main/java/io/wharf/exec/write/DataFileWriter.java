@@ -150,7 +150,12 @@ public final class DataFileWriter implements AutoCloseable {
   private void writeFile(PendingFile file) {
     memory.startWrite(file.bytes());
     try (DataFileEncoder encoder =
-        new DataFileEncoder(table, fields, new DataFile.PartitionKey(table.partitionSpecs().currentId(), file.partitionValues()), targetRowCount, context)) {
+        new DataFileEncoder(
+            table,
+            fields,
+            new DataFile.PartitionKey(table.partitionSpecs().currentId(), file.partitionValues()),
+            targetRowCount,
+            context)) {
       memory.reserveDescriptor(
           DESCRIPTOR_BYTES + (long) DESCRIPTOR_BYTES_PER_FIELD * fields.size());
       int[] _ = file.rows().writeSorted(encoder);

@@ -15,7 +15,6 @@ import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.file.PuffinFiles;
 import io.wharf.table.PositionMap;
-import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -169,7 +168,8 @@ public final class FileRewriter {
     return name;
   }
 
-  private static DataFile.PartitionKey getPartitionKey(List<FileVersion> inputs) { DataFile.PartitionKey key = inputs.getFirst().file().getPartitionKey();
+  private static DataFile.PartitionKey getPartitionKey(List<FileVersion> inputs) {
+    DataFile.PartitionKey key = inputs.getFirst().file().getPartitionKey();
     for (FileVersion input : inputs) {
       if (input.firstRowId() == FileVersion.UNASSIGNED
           || !input.file().getPartitionKey().equals(key)) {

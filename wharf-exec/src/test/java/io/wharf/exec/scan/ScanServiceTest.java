@@ -274,15 +274,21 @@ final class ScanServiceTest {
             TestWarehouse.readRows(
                 new ParquetImportSource(inputs, _ -> "", List.of(field), warehouse));
 
-    assertThat(importColumn.apply(new Field(9, "C1", Type.decimal(6, 2), true, null, Value.NULL, List.of())))
+    assertThat(
+            importColumn.apply(
+                new Field(9, "C1", Type.decimal(6, 2), true, null, Value.NULL, List.of())))
         .hasSize(3000)
         .endsWith(List.of(Value.of(299_900)));
     assertThatThrownBy(
-            () -> importColumn.apply(new Field(9, "c1", Type.decimal(3, 0), true, null, Value.NULL, List.of())))
+            () ->
+                importColumn.apply(
+                    new Field(9, "c1", Type.decimal(3, 0), true, null, Value.NULL, List.of())))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
         .hasMessageContainingAll("\"c1\"", file.objectName());
     assertThatThrownBy(
-            () -> importColumn.apply(new Field(9, "other", Type.TEXT, true, null, Value.NULL, List.of())))
+            () ->
+                importColumn.apply(
+                    new Field(9, "other", Type.TEXT, true, null, Value.NULL, List.of())))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.BAD_COPY_FILE_FORMAT)
         .hasMessageContainingAll("\"other\"", file.objectName());
   }

@@ -1,6 +1,5 @@
 package io.wharf.exec.scan;
 
-import io.wharf.schema.PartitionSpecs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.StoreReader;
@@ -10,6 +9,7 @@ import io.wharf.exec.write.WriteContext;
 import io.wharf.memory.MemoryPool;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.sql.plan.Expression;
@@ -69,9 +69,11 @@ public final class TestWarehouse extends SingleTaskContext {
         "t",
         1,
         fields,
-        fields.size(), PartitionSpecs.of(partitionIds.stream()
-            .map(id -> new PartitionField(id, PartitionField.Transform.IDENTITY, 0))
-            .toList()),
+        fields.size(),
+        PartitionSpecs.of(
+            partitionIds.stream()
+                .map(id -> new PartitionField(id, PartitionField.Transform.IDENTITY, 0))
+                .toList()),
         sortIds,
         indexIds,
         Map.of(TableProperty.TARGET_FILE_ROWS.name(), Integer.toString(targetFileRows)));

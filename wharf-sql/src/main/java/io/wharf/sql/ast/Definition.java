@@ -92,16 +92,17 @@ public sealed interface Definition extends Statement {
   record SetOptions(Map<String, String> options) implements Alteration {}
 
   /**
- * ALTER COLUMN TYPE.
- *
- * @param conversion null without USING
- */
-record SetType(String columnName, TypeName type, @Nullable Expr conversion) implements Alteration {}
+   * ALTER COLUMN TYPE.
+   *
+   * @param conversion null without USING
+   */
+  record SetType(String columnName, TypeName type, @Nullable Expr conversion)
+      implements Alteration {}
 
-/** ALTER COLUMN SET NOT NULL. */
-record SetNotNull(String columnName) implements Alteration {}
+  /** ALTER COLUMN SET NOT NULL. */
+  record SetNotNull(String columnName) implements Alteration {}
 
-/** ALTER COLUMN DROP NOT NULL. */
+  /** ALTER COLUMN DROP NOT NULL. */
   record DropNotNull(String columnName) implements Alteration {}
 
   /**

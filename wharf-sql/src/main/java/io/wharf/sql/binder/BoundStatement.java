@@ -126,10 +126,14 @@ public sealed interface BoundStatement {
       implements BoundStatement {}
 
   /** RESTORE of a dropped table, which creates a copy of {@code source} as of {@code sequence}. */
-record RestoreDropped(CreateTableAs creation, TableDefinition source, long sequence) implements BoundStatement {
-public TableDefinition getTable() { return creation.modification().table(); } }
+  record RestoreDropped(CreateTableAs creation, TableDefinition source, long sequence)
+      implements BoundStatement {
+    public TableDefinition getTable() {
+      return creation.modification().table();
+    }
+  }
 
-/** DROP TABLE, with those of its tables that exist. */
+  /** DROP TABLE, with those of its tables that exist. */
   record DropTables(List<TableDefinition> tables) implements BoundStatement {}
 
   /** TRUNCATE. */

@@ -1,31 +1,49 @@
 package io.wharf.sql.binder;
 
-import java.util.List;
-import io.wharf.type.Value;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Type;
-import io.wharf.sql.plan.Expressions;
-import io.wharf.sql.plan.Expression;
-import io.wharf.sql.ast.Expr;
-import io.wharf.sql.ast.Definition;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.Field;
-import io.wharf.error.WharfException;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.ast.Definition;
+import io.wharf.sql.ast.Expr;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.util.List;
 
 /** The rules for changing a column without rewriting the files that hold it. */
 final class ColumnEvolution {
   private ColumnEvolution() {}
 
-  /** Returns the type of {@code change}, or throws 0A000 if it could change a value of {@code field}. */
+  /**
+   * Returns the type of {@code change}, or throws 0A000 if it could change a value of {@code
+   * field}.
+   */
   static Type resolveWiderType(Field field, Definition.SetType change) {
     Type type = TypeResolver.resolveType(change.type());
-    Expr source = change.conversion() instanceof Expr.Cast cast && TypeResolver.resolveType(cast.type()).equals(type) ? cast.operand() : change.conversion();
-    if (source != null && !(source instanceof Expr.ColumnReference column && column.qualifiers().isEmpty() && column.name().equals(field.name()))) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "USING can only cast column \"%s\" to its new type: change its values with UPDATE", field.name());
+    Expr source =
+        change.conversion() instanceof Expr.Cast cast
+                && TypeResolver.resolveType(cast.type()).equals(type)
+            ? cast.operand()
+            : change.conversion();
+    if (source != null
+        && !(source instanceof Expr.ColumnReference column
+            && column.qualifiers().isEmpty()
+            && column.name().equals(field.name()))) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "USING can only cast column \"%s\" to its new type: change its values with UPDATE",
+          field.name());
     }
     if (!isWidening(field.type(), type)) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "cannot change column \"%s\" from type %s to %s without rewriting it: add a new column and fill it with UPDATE", field.name(), field.type(), type);
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot change column \"%s\" from type %s to %s without rewriting it: add a new column and fill it with UPDATE",
+          field.name(),
+          field.type(),
+          type);
     }
     return type;
   }
@@ -38,26 +56,43 @@ final class ColumnEvolution {
       return target.isInteger() && source.kind().compareTo(target.kind()) < 0;
     }
     if (source.isString()) {
-      return target.isString() && !source.isBlankPadded() && !target.isBlankPadded()
-          && (target.precision() == 0 || (source.precision() > 0 && source.precision() <= target.precision()));
+      return target.isString()
+          && !source.isBlankPadded()
+          && !target.isBlankPadded()
+          && (target.precision() == 0
+              || (source.precision() > 0 && source.precision() <= target.precision()));
     }
     if (source.isRounded()) {
-      return source.kind() == target.kind() && !source.isArray() && (!target.isRounded() || source.precision() <= target.precision());
+      return source.kind() == target.kind()
+          && !source.isArray()
+          && (!target.isRounded() || source.precision() <= target.precision());
     }
     if (source.kind() == TypeKind.DECIMAL) {
-      return target.kind() == TypeKind.DECIMAL && source.isUnconstrained() == target.isUnconstrained() && source.scale() == target.scale() && source.precision() <= target.precision();
+      return target.kind() == TypeKind.DECIMAL
+          && source.isUnconstrained() == target.isUnconstrained()
+          && source.scale() == target.scale()
+          && source.precision() <= target.precision();
     }
     return source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE;
   }
 
-  /** Returns the value that the added {@code field} has in existing rows. Iceberg must be able to state it. */
+  /**
+   * Returns the value that the added {@code field} has in existing rows. Iceberg must be able to
+   * state it.
+   */
   static Value evaluateInitialDefault(Field field, Expr defaultValue, BindState state) {
-    Expression bound = TargetColumns.convertValue(ExpressionBinder.bindConstant(defaultValue, state), field, state);
-    if (Expressions.containsMatch(bound, node -> node instanceof Expression.Call call && call.function().isVolatile())) {
+    Expression bound =
+        TargetColumns.convertValue(
+            ExpressionBinder.bindConstant(defaultValue, state), field, state);
+    if (Expressions.containsMatch(
+        bound, node -> node instanceof Expression.Call call && call.function().isVolatile())) {
       throw createDefaultError(field, "is volatile");
     }
     state.markSessionDependent();
-    Value value = bound instanceof Expression.Constant constant ? constant.value() : state.getContext().getConstantEvaluator().evaluate(bound);
+    Value value =
+        bound instanceof Expression.Constant constant
+            ? constant.value()
+            : state.getContext().getConstantEvaluator().evaluate(bound);
     if (field.type().isNested() && !value.isNull()) {
       throw createDefaultError(field, "is an array");
     }
@@ -68,12 +103,24 @@ final class ColumnEvolution {
   }
 
   private static WharfException createDefaultError(Field field, String cause) {
-    return WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "the default of added column \"%s\" %s: add the column without it, then use SET DEFAULT and UPDATE", field.name(), cause);
+    return WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "the default of added column \"%s\" %s: add the column without it, then use SET DEFAULT and UPDATE",
+        field.name(),
+        cause);
   }
 
-  /** Returns the NOT NULL fields of {@code table} that may be NULL in the rows of {@code previous}. */
+  /**
+   * Returns the NOT NULL fields of {@code table} that may be NULL in the rows of {@code previous}.
+   */
   static List<Field> listUncheckedFields(TableDefinition previous, TableDefinition table) {
-    return table.fields().stream().filter(field -> !field.nullable())
-        .filter(field -> field.id() > previous.lastFieldId() ? field.initialDefault().isNull() : previous.getField(field.id()).nullable()).toList();
+    return table.fields().stream()
+        .filter(field -> !field.nullable())
+        .filter(
+            field ->
+                field.id() > previous.lastFieldId()
+                    ? field.initialDefault().isNull()
+                    : previous.getField(field.id()).nullable())
+        .toList();
   }
 }

@@ -301,15 +301,18 @@ final class DefinitionBinder {
             definition.renameColumn(columnName, newName);
         case Definition.DropNotNull(String columnName) -> definition.dropNotNull(columnName);
         case Definition.SetNotNull(String columnName) -> definition.setNotNull(columnName);
-case Definition.SetType change -> { Field field = definition.resolveField(change.columnName()); definition.widenType(field, ColumnEvolution.resolveWiderType(field, change)); }
-case Definition.SetDefault change ->
+        case Definition.SetType change -> {
+          Field field = definition.resolveField(change.columnName());
+          definition.widenType(field, ColumnEvolution.resolveWiderType(field, change));
+        }
+        case Definition.SetDefault change ->
             setDefault(definition, change.columnName(), change.defaultValue());
         case Definition.SetOptions(Map<String, String> options) ->
             options.forEach(definition::setOption);
       }
     }
     TableDefinition table = definition.build();
-    
+
     List<Integer> uniqueKey = Lists.mapAll(TableKeys.getUniqueKey(table), Field::id);
     boolean addsKey =
         !uniqueKey.isEmpty()
@@ -341,8 +344,12 @@ case Definition.SetDefault change ->
   private void addColumnToExistingRows(
       TableDefinitionBuilder definition, Definition.ColumnDefinition column) {
     definition.addColumn(column.name(), TypeResolver.resolveType(column.type()), column.nullable());
-if (column.defaultValue() != null) { setDefault(definition, column.name(), column.defaultValue());
- Field field = definition.resolveField(column.name());
- definition.setInitialDefault(field, ColumnEvolution.evaluateInitialDefault(field, column.defaultValue().expression(), state)); }
+    if (column.defaultValue() != null) {
+      setDefault(definition, column.name(), column.defaultValue());
+      Field field = definition.resolveField(column.name());
+      definition.setInitialDefault(
+          field,
+          ColumnEvolution.evaluateInitialDefault(field, column.defaultValue().expression(), state));
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.type.Value;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -16,6 +15,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import java.util.List;
 
 /**
@@ -142,7 +142,9 @@ final class EraseBinder {
           type);
     }
     return TargetColumns.convertValue(
-        key, new Field(field.id(), field.name(), getKeyType(field), true, null, Value.NULL, List.of()), state);
+        key,
+        new Field(field.id(), field.name(), getKeyType(field), true, null, Value.NULL, List.of()),
+        state);
   }
 
   /**

@@ -102,12 +102,20 @@ public final class EraseSteps {
   }
 
   /** Returns the INSERT of the key tombstones that a dropped table had. */
-public static BoundStatement bindRestoredTombstones(BoundStatement.RestoreDropped restore, BindContext context) {
- BindState state = createState(context);
- PlanNode hashes = KeyLookups.scanTombstones(restore.source(), new ScanVersion.Past(restore.sequence()), state);
- return bindInsertion(TableKind.KEY_TOMBSTONES.describeTable(restore.getTable().id()), hashes, hashes.outputs().getFirst(), state); }
+  public static BoundStatement bindRestoredTombstones(
+      BoundStatement.RestoreDropped restore, BindContext context) {
+    BindState state = createState(context);
+    PlanNode hashes =
+        KeyLookups.scanTombstones(
+            restore.source(), new ScanVersion.Past(restore.sequence()), state);
+    return bindInsertion(
+        TableKind.KEY_TOMBSTONES.describeTable(restore.getTable().id()),
+        hashes,
+        hashes.outputs().getFirst(),
+        state);
+  }
 
-/** {@code selectRows} gets the table's scan and its erase key. */
+  /** {@code selectRows} gets the table's scan and its erase key. */
   private static BoundStatement bindDeletion(
       TableDefinition table, BindState state, BiFunction<PlanNode, Variable, PlanNode> selectRows) {
     PlanNode.Scan scan =

@@ -75,7 +75,11 @@ final class HistoryBinder {
    * Lowers RESTORE to a modification that deletes the rows added since, and writes the rows removed
    * since to new files. So no file's deletion vector shrinks, and the table's keys are enforced.
    */
-  static BoundStatement bindRestore(Command.Restore restore, BindState state) { if (state.getRelations().findRelation(restore.table(), state.getContext().getCatalog()) == null) { return bindRestoreDropped(restore, state); }
+  static BoundStatement bindRestore(Command.Restore restore, BindState state) {
+    if (state.getRelations().findRelation(restore.table(), state.getContext().getCatalog())
+        == null) {
+      return bindRestoreDropped(restore, state);
+    }
     TableDefinition table = state.getRelations().resolveTable(restore.table());
     state
         .getAccess()
@@ -116,22 +120,44 @@ final class HistoryBinder {
         BoundStatement.ModifyKind.RESTORE, builder.build(target, List.of()), List.of(), false);
   }
 
-  /** DROP TABLE ends the history of a table that has erasures, so a retained version has no erased row. */
-private static BoundStatement bindRestoreDropped(Command.Restore restore, BindState state) {
- ScanVersion.Past version = resolveVersion(restore.asOf(), state);
- Catalog past = state.getContext().getCatalog().getVersion(version.sequence());
- if (!(state.getRelations().resolveRelation(restore.table(), past).relation() instanceof Catalog.Table(TableDefinition source))) {
-  throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table", restore.table()); }
- state.getAccess().requireRead(source);
- TableDefinition renamed = state.getContext().getCatalog().findDefinition(source.id());
- if (renamed != null) {
-  throw WharfException.format(SqlState.UNDEFINED_TABLE, "table \"%s\" was not dropped, but renamed to \"%s\"", source.name(), renamed.name()); }
- state.getRelations().checkSchemaExists(source.schemaName());
- PlanNode rows = PastRows.scanVersion(source, version, state);
- ModificationBuilder builder = new ModificationBuilder(source.copyWithId(state.getContext().allocateTableId()), rows, RowOperation.INSERT, List.copyOf(rows.outputs()), state);
- return new BoundStatement.RestoreDropped(new BoundStatement.CreateTableAs(builder.build(null, List.of()).withoutEraseGuard(), List.of()), source, version.sequence()); }
+  /**
+   * DROP TABLE ends the history of a table that has erasures, so a retained version has no erased
+   * row.
+   */
+  private static BoundStatement bindRestoreDropped(Command.Restore restore, BindState state) {
+    ScanVersion.Past version = resolveVersion(restore.asOf(), state);
+    Catalog past = state.getContext().getCatalog().getVersion(version.sequence());
+    if (!(state.getRelations().resolveRelation(restore.table(), past).relation()
+        instanceof Catalog.Table(TableDefinition source))) {
+      throw WharfException.format(
+          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table", restore.table());
+    }
+    state.getAccess().requireRead(source);
+    TableDefinition renamed = state.getContext().getCatalog().findDefinition(source.id());
+    if (renamed != null) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_TABLE,
+          "table \"%s\" was not dropped, but renamed to \"%s\"",
+          source.name(),
+          renamed.name());
+    }
+    state.getRelations().checkSchemaExists(source.schemaName());
+    PlanNode rows = PastRows.scanVersion(source, version, state);
+    ModificationBuilder builder =
+        new ModificationBuilder(
+            source.copyWithId(state.getContext().allocateTableId()),
+            rows,
+            RowOperation.INSERT,
+            List.copyOf(rows.outputs()),
+            state);
+    return new BoundStatement.RestoreDropped(
+        new BoundStatement.CreateTableAs(
+            builder.build(null, List.of()).withoutEraseGuard(), List.of()),
+        source,
+        version.sequence());
+  }
 
-private static ScanVersion.Past resolveVersion(FromItem.AsOf asOf, BindState state) {
+  private static ScanVersion.Past resolveVersion(FromItem.AsOf asOf, BindState state) {
     return new ScanVersion.Past(RelationBinder.resolveVersion(asOf, state));
   }
 

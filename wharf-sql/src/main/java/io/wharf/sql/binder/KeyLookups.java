@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
@@ -24,9 +22,14 @@ import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Builds the queries that enforce {@code unique_key}, {@code erase_key} and a new NOT NULL constraint. */
+/**
+ * Builds the queries that enforce {@code unique_key}, {@code erase_key} and a new NOT NULL
+ * constraint.
+ */
 public final class KeyLookups {
   private KeyLookups() {}
 
@@ -39,19 +42,28 @@ public final class KeyLookups {
         new BindState(context, new ParameterTypes(List.of())));
   }
 
-  /** Returns for each field that {@code table} makes NOT NULL the query for one row in which it is NULL. */
-public static Map<Field, KeyLookup> findNulls(TableDefinition previous, TableDefinition table, BindContext context) {
- Map<Field, KeyLookup> lookups = new LinkedHashMap<>();
- for (Field field : ColumnEvolution.listUncheckedFields(previous, table)) {
-  BindState state = new BindState(context, new ParameterTypes(List.of()));
-  PlanNode.Scan scan = RelationBinder.createScan(table.withNullableFields(), PlanNode.Scan.CURRENT_VERSION, List.of(), state);
-  Projection projection = new Projection(new PlanNode.Filter(scan, new Expression.IsNull(getColumn(scan, field))), state);
-  projection.append(field.name(), getColumn(scan, field));
-  lookups.put(field, createLookup(projection.build(), scan, state));
- }
- return lookups; }
+  /**
+   * Returns for each field that {@code table} makes NOT NULL the query for one row in which it is
+   * NULL.
+   */
+  public static Map<Field, KeyLookup> findNulls(
+      TableDefinition previous, TableDefinition table, BindContext context) {
+    Map<Field, KeyLookup> lookups = new LinkedHashMap<>();
+    for (Field field : ColumnEvolution.listUncheckedFields(previous, table)) {
+      BindState state = new BindState(context, new ParameterTypes(List.of()));
+      PlanNode.Scan scan =
+          RelationBinder.createScan(
+              table.withNullableFields(), PlanNode.Scan.CURRENT_VERSION, List.of(), state);
+      Projection projection =
+          new Projection(
+              new PlanNode.Filter(scan, new Expression.IsNull(getColumn(scan, field))), state);
+      projection.append(field.name(), getColumn(scan, field));
+      lookups.put(field, createLookup(projection.build(), scan, state));
+    }
+    return lookups;
+  }
 
-/** Returns the query for the tombstones of the keys of files that were added without a plan. */
+  /** Returns the query for the tombstones of the keys of files that were added without a plan. */
   public static KeyLookup findWrittenTombstones(TableDefinition table, BindContext context) {
     BindState state = new BindState(context, new ParameterTypes(List.of()));
     PlanNode.Scan written =

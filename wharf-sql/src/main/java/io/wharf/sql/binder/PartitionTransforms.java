@@ -1,7 +1,7 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.ScalarFunction;
 import io.wharf.schema.PartitionField;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
@@ -22,8 +22,12 @@ public final class PartitionTransforms {
       return value;
     }
     if (partition.transform() == PartitionField.Transform.BUCKET) {
-return new Expression.Call(ScalarFunction.PARTITION_BUCKET, List.of(value, PlanBuilders.createInteger(partition.bucketCount())), Type.INTEGER); }
-if (value.type().kind() == TypeKind.TIMESTAMPTZ) {
+      return new Expression.Call(
+          ScalarFunction.PARTITION_BUCKET,
+          List.of(value, PlanBuilders.createInteger(partition.bucketCount())),
+          Type.INTEGER);
+    }
+    if (value.type().kind() == TypeKind.TIMESTAMPTZ) {
       value =
           FunctionCatalog.resolveFunction(
               "timezone", List.of(PlanBuilders.createText("UTC"), value));

@@ -90,7 +90,8 @@ final class RelationBinder {
                         field.name(),
                         field.type(),
                         true,
-                        field.defaultExpression(), Value.NULL,
+                        field.defaultExpression(),
+                        Value.NULL,
                         field.nestedIds()))
             : table.fields();
     List<PlanNode.ScanColumn> columns =

@@ -1,8 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.vector.DecimalWidths;
-import io.wharf.type.Value;
-import io.wharf.schema.PartitionSpecs;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -10,6 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionField.Transform;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableProperty;
@@ -18,6 +16,8 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.Parser;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import io.wharf.vector.DecimalWidths;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +65,16 @@ final class TableDefinitionBuilder {
   TableDefinitionBuilder(long tableId, String schemaName, String name) {
     this(
         new TableDefinition(
-            tableId, schemaName, name, 0, List.of(), 0, PartitionSpecs.UNPARTITIONED, List.of(), List.of(), Map.of()));
+            tableId,
+            schemaName,
+            name,
+            0,
+            List.of(),
+            0,
+            PartitionSpecs.UNPARTITIONED,
+            List.of(),
+            List.of(),
+            Map.of()));
   }
 
   TableDefinition build() {
@@ -75,7 +84,10 @@ final class TableDefinitionBuilder {
         name,
         previous.schemaVersion() + 1,
         List.copyOf(fields),
-        lastFieldId, previous.fields().isEmpty() ? PartitionSpecs.of(partitioning) : previous.partitionSpecs().withCurrent(partitioning),
+        lastFieldId,
+        previous.fields().isEmpty()
+            ? PartitionSpecs.of(partitioning)
+            : previous.partitionSpecs().withCurrent(partitioning),
         sortFieldIds,
         indexFieldIds,
         Map.copyOf(properties));
@@ -131,22 +143,43 @@ final class TableDefinitionBuilder {
   }
 
   void setNotNull(String columnName) {
- Field field = resolveField(columnName);
- fields.set(fields.indexOf(field), field.withNullable(false)); }
+    Field field = resolveField(columnName);
+    fields.set(fields.indexOf(field), field.withNullable(false));
+  }
 
-void setInitialDefault(Field field, Value value) { replaceType(field, field.type(), value); }
+  void setInitialDefault(Field field, Value value) {
+    replaceType(field, field.type(), value);
+  }
 
-void widenType(Field field, Type type) {
- // The partition values of existing files have the representation of the old type.
- PartitionField identity = new PartitionField(field.id(), Transform.IDENTITY, 0);
- if (type.getPhysicalType() != field.type().getPhysicalType() && previous.partitionSpecs().specs().stream().anyMatch(spec -> spec.contains(identity))) {
-  throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED, "cannot widen column \"%s\" beyond %d digits, because it is or was a partition column", field.name(), Type.MAX_LONG_DECIMAL_PRECISION); }
- replaceType(field, type, DecimalWidths.convertValue(field.initialDefault(), type.getPhysicalType())); }
+  void widenType(Field field, Type type) {
+    // The partition values of existing files have the representation of the old type.
+    PartitionField identity = new PartitionField(field.id(), Transform.IDENTITY, 0);
+    if (type.getPhysicalType() != field.type().getPhysicalType()
+        && previous.partitionSpecs().specs().stream().anyMatch(spec -> spec.contains(identity))) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot widen column \"%s\" beyond %d digits, because it is or was a partition column",
+          field.name(),
+          Type.MAX_LONG_DECIMAL_PRECISION);
+    }
+    replaceType(
+        field, type, DecimalWidths.convertValue(field.initialDefault(), type.getPhysicalType()));
+  }
 
-private void replaceType(Field field, Type type, Value initialDefault) {
- fields.set(fields.indexOf(field), new Field(field.id(), field.name(), type, field.nullable(), field.defaultExpression(), initialDefault, field.nestedIds())); }
+  private void replaceType(Field field, Type type, Value initialDefault) {
+    fields.set(
+        fields.indexOf(field),
+        new Field(
+            field.id(),
+            field.name(),
+            type,
+            field.nullable(),
+            field.defaultExpression(),
+            initialDefault,
+            field.nestedIds()));
+  }
 
-/** Sets the default of {@code field} to the SQL {@code text}, or to NULL if that is null. */
+  /** Sets the default of {@code field} to the SQL {@code text}, or to NULL if that is null. */
   void setDefault(Field field, @Nullable String text) {
     replaceField(field, field.name(), field.nullable(), text);
   }
@@ -233,7 +266,14 @@ private void replaceType(Field field, Type type, Value initialDefault) {
       Field field, String columnName, boolean nullable, @Nullable String defaultText) {
     fields.set(
         fields.indexOf(field),
-        new Field(field.id(), columnName, field.type(), nullable, defaultText, field.initialDefault(), field.nestedIds()));
+        new Field(
+            field.id(),
+            columnName,
+            field.type(),
+            nullable,
+            defaultText,
+            field.initialDefault(),
+            field.nestedIds()));
   }
 
   private void checkNameAvailable(String columnName) {
@@ -284,9 +324,14 @@ private void replaceType(Field field, Type type, Value initialDefault) {
     if (!(entry instanceof Expr.FunctionCall call)) {
       return new PartitionField(resolveFieldId(entry), Transform.IDENTITY, 0);
     }
-    if (call.name().equals("bucket") && call.arguments().size() == 2) { return resolveBucket(call.arguments()); }
-if (!call.name().matches("hour|day|month|year") || call.arguments().size() != 1) {
-throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "expected hour(column), day(column), month(column), year(column) or bucket(column, count)"); }
+    if (call.name().equals("bucket") && call.arguments().size() == 2) {
+      return resolveBucket(call.arguments());
+    }
+    if (!call.name().matches("hour|day|month|year") || call.arguments().size() != 1) {
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "expected hour(column), day(column), month(column), year(column) or bucket(column, count)");
+    }
     Field field = build().getField(resolveFieldId(call.arguments().getFirst()));
     if (!PERIODIC_KINDS.contains(field.type().kind())) {
       throw WharfException.format(
@@ -296,20 +341,34 @@ throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "expected hour(column
           field.type());
     }
     if (call.name().equals("hour") && field.type().kind() == TypeKind.DATE) {
-throw WharfException.format(SqlState.DATATYPE_MISMATCH, "column \"%s\" is of type date, not a timestamp", field.name()); }
-return new PartitionField(field.id(), Transform.valueOf(call.name().toUpperCase(Locale.ROOT)), 0);
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is of type date, not a timestamp",
+          field.name());
+    }
+    return new PartitionField(
+        field.id(), Transform.valueOf(call.name().toUpperCase(Locale.ROOT)), 0);
   }
 
-/** Accepts Trino's order of the arguments, and Spark's, in which the count is first. */
-private PartitionField resolveBucket(List<Expr> arguments) {
- List<Expr> ordered = arguments.getFirst() instanceof Expr.ColumnReference ? arguments : arguments.reversed();
- Field field = build().getField(resolveFieldId(ordered.getFirst()));
- if (!PartitionField.supportsBuckets(field.type())) {
-  throw WharfException.format(SqlState.DATATYPE_MISMATCH, "column \"%s\" is of type %s, which has no bucket transform", field.name(), field.type());
- }
- if (!(ordered.getLast() instanceof Expr.Literal count) || count.kind() != Expr.LiteralKind.NUMBER || !count.text().matches("[1-9][0-9]{0,8}")) {
-  throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the bucket count must be an integer from 1 to 999999999");
- }
- return new PartitionField(field.id(), Transform.BUCKET, Integer.parseInt(count.text()));
-}
+  /** Accepts Trino's order of the arguments, and Spark's, in which the count is first. */
+  private PartitionField resolveBucket(List<Expr> arguments) {
+    List<Expr> ordered =
+        arguments.getFirst() instanceof Expr.ColumnReference ? arguments : arguments.reversed();
+    Field field = build().getField(resolveFieldId(ordered.getFirst()));
+    if (!PartitionField.supportsBuckets(field.type())) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is of type %s, which has no bucket transform",
+          field.name(),
+          field.type());
+    }
+    if (!(ordered.getLast() instanceof Expr.Literal count)
+        || count.kind() != Expr.LiteralKind.NUMBER
+        || !count.text().matches("[1-9][0-9]{0,8}")) {
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the bucket count must be an integer from 1 to 999999999");
+    }
+    return new PartitionField(field.id(), Transform.BUCKET, Integer.parseInt(count.text()));
+  }
 }

@@ -108,7 +108,8 @@ final class VersionComparison {
   private Input scanRows(ScanVersion version, ScanVersion otherVersion) {
     Map<Field, Field> sourceFields = version.equals(earlier) ? replacedFields : Map.of();
     PlanNode.Scan scan =
-        RelationBinder.createScan(version.equals(earlier) ? table.withNullableFields() : table,
+        RelationBinder.createScan(
+            version.equals(earlier) ? table.withNullableFields() : table,
             replacedFields.isEmpty() ? new ScanVersion.Difference(version, otherVersion) : version,
             Lists.concatenate(LINEAGE_FIELDS, List.copyOf(sourceFields.values())),
             state);

@@ -1,12 +1,12 @@
 package io.wharf.sql.binder;
 
-import io.wharf.type.TypeKind;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -78,7 +78,9 @@ final class ViewSources {
   private static boolean hasSameOperators(Type recorded, Type current) {
     return recorded.isString()
         ? current.isString() && recorded.isBlankPadded() == current.isBlankPadded()
-        : recorded.kind() == current.kind() || (recorded.isInteger() && current.isInteger()) || (recorded.kind() == TypeKind.REAL && current.kind() == TypeKind.DOUBLE);
+        : recorded.kind() == current.kind()
+            || (recorded.isInteger() && current.isInteger())
+            || (recorded.kind() == TypeKind.REAL && current.kind() == TypeKind.DOUBLE);
   }
 
   /** A name may pass only from a dropped column to a new one, which is how a column is replaced. */

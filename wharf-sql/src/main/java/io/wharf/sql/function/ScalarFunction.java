@@ -110,8 +110,8 @@ public enum ScalarFunction {
   SHA256("sha256", "bytea -> bytea"),
   /** The first 128 bits of the HMAC-SHA-256 of the second argument, with the first as its key. */
   KEYED_HASH("keyed_hash", "text text -> uuid"),
-/** Iceberg's bucket transform: the value, then the bucket count. */
-PARTITION_BUCKET("partition_bucket", ""),
+  /** Iceberg's bucket transform: the value, then the bucket count. */
+  PARTITION_BUCKET("partition_bucket", ""),
   TO_HEX("to_hex", "int4 -> text; int8 -> text"),
   QUOTE_IDENT("quote_ident", "text -> text"),
   QUOTE_LITERAL("quote_literal", "text -> text"),

@@ -278,11 +278,17 @@ final class DefinitionParser {
       if (tokens.accept("drop", "default")) {
         return new Definition.SetDefault(columnName, null);
       }
-      if (tokens.accept("set", "not")) { tokens.expect("null"); return new Definition.SetNotNull(columnName); }
-if (tokens.accept("set", "data") || tokens.isAt("type")) { tokens.expect("type");
- TypeName type = new TypeParser(tokens).parseType();
- return new Definition.SetType(columnName, type, tokens.accept("using") ? expressions.parseExpression() : null); }
-if (tokens.accept("drop", "not")) {
+      if (tokens.accept("set", "not")) {
+        tokens.expect("null");
+        return new Definition.SetNotNull(columnName);
+      }
+      if (tokens.accept("set", "data") || tokens.isAt("type")) {
+        tokens.expect("type");
+        TypeName type = new TypeParser(tokens).parseType();
+        return new Definition.SetType(
+            columnName, type, tokens.accept("using") ? expressions.parseExpression() : null);
+      }
+      if (tokens.accept("drop", "not")) {
         tokens.expect("null");
         return new Definition.DropNotNull(columnName);
       }

@@ -1,10 +1,10 @@
 package io.wharf.storage.file;
 
-import io.wharf.vector.DecimalWidths;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
@@ -12,6 +12,7 @@ import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.DecimalWidths;
 import io.wharf.vector.Ordering;
 import java.security.SecureRandom;
 import java.util.List;
@@ -31,7 +32,9 @@ public record DataFile(
     long id,
     String objectName,
     int rowCount,
-    long byteSize, int partitionSpecId, List<Value> partitionValues,
+    long byteSize,
+    int partitionSpecId,
+    List<Value> partitionValues,
     List<ColumnStatistics> statistics,
     List<Integer> indexedFieldIds,
     @Nullable Adoption adoption) {
@@ -41,16 +44,26 @@ public record DataFile(
   private static final SecureRandom ID_GENERATOR = new SecureRandom();
 
   /** Files with equal keys may be merged. */
-public record PartitionKey(int specId, List<Value> values) {}
+  public record PartitionKey(int specId, List<Value> values) {}
 
-public PartitionKey getPartitionKey() { return new PartitionKey(partitionSpecId, partitionValues); }
+  public PartitionKey getPartitionKey() {
+    return new PartitionKey(partitionSpecId, partitionValues);
+  }
 
-/** Describes a file that Wharf wrote. */
+  /** Describes a file that Wharf wrote. */
   public DataFile withoutDistinctSketches() {
     List<ColumnStatistics> bounds =
         statistics.stream().map(column -> column.withDistinctSketch(null)).toList();
     return new DataFile(
-        id, objectName, rowCount, byteSize,partitionSpecId, partitionValues, bounds, indexedFieldIds, adoption);
+        id,
+        objectName,
+        rowCount,
+        byteSize,
+        partitionSpecId,
+        partitionValues,
+        bounds,
+        indexedFieldIds,
+        adoption);
   }
 
   public DataFile withId(long newId) {
@@ -58,7 +71,8 @@ public PartitionKey getPartitionKey() { return new PartitionKey(partitionSpecId,
         newId,
         objectName,
         rowCount,
-        byteSize,partitionSpecId,
+        byteSize,
+        partitionSpecId,
         partitionValues,
         statistics,
         indexedFieldIds,
@@ -75,7 +89,8 @@ public PartitionKey getPartitionKey() { return new PartitionKey(partitionSpecId,
         id,
         objectName,
         rowCount,
-        byteSize,partitionSpecId,
+        byteSize,
+        partitionSpecId,
         partitionValues,
         newStatistics,
         indexedFieldIds,
@@ -101,10 +116,11 @@ public PartitionKey getPartitionKey() { return new PartitionKey(partitionSpecId,
       return hasTrustedStatistics();
     }
     List<PartitionField> spec = table.partitionSpecs().getSpec(partitionSpecId);
-for (ColumnStatistics column : statistics) {
+    for (ColumnStatistics column : statistics) {
       for (int index = 0; index < spec.size(); index++) {
         PartitionField partition = spec.get(index);
         if (partition.fieldId() == column.fieldId()
+            && table.hasField(column.fieldId())
             && contradictsPartition(
                 column,
                 table.getField(column.fieldId()).type(),
@@ -122,7 +138,10 @@ for (ColumnStatistics column : statistics) {
     if (column.nullCount() >= 0 && column.nullCount() != (expected.isNull() ? rowCount : 0)) {
       return true;
     }
-    if (partition.transform() == PartitionField.Transform.BUCKET || expected.isNull() || column.minimum().isNull() || column.maximum().isNull()) {
+    if (partition.transform() == PartitionField.Transform.BUCKET
+        || expected.isNull()
+        || column.minimum().isNull()
+        || column.maximum().isNull()) {
       return false;
     }
     if (expected instanceof Value.LongValue) {
@@ -161,5 +180,11 @@ for (ColumnStatistics column : statistics) {
   }
 
   /** Returns the value of a field that the file has no column for. */
-  public Value getConstant(Field field) { return adoption == null ? field.initialDefault() : DecimalWidths.convertValue(adoption.constants().getOrDefault(field.id(), field.initialDefault()), field.type().getPhysicalType()); }
+  public Value getConstant(Field field) {
+    return adoption == null
+        ? field.initialDefault()
+        : DecimalWidths.convertValue(
+            adoption.constants().getOrDefault(field.id(), field.initialDefault()),
+            field.type().getPhysicalType());
+  }
 }

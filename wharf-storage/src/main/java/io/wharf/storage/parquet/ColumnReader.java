@@ -1,14 +1,14 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.type.PhysicalType;
-import io.wharf.vector.DecimalWidths;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DecimalWidths;
 import io.wharf.vector.FlatBytesColumn;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +41,9 @@ public final class ColumnReader {
   private @Nullable NestedReader nestedReader;
 
   /** The representation of the field; null for that of the file. */
-private @Nullable PhysicalType resultType;
+  private @Nullable PhysicalType resultType;
 
-/** Null until the chunk's first read. */
+  /** Null until the chunk's first read. */
   private @Nullable PageLocations locations;
 
   /** Starts to read {@code chunk}. It performs no I/O. */
@@ -61,10 +61,12 @@ private @Nullable PhysicalType resultType;
   /**
    * Starts to read {@code chunk}.
    *
-   * @param field gives decimals their width, and nested values their field names and scalar types; null for those of the file
+   * @param field gives decimals their width, and nested values their field names and scalar types;
+   *     null for those of the file
    */
   public void open(RangeReader input, ColumnChunk chunk, @Nullable Field field) {
-    this.input = input; resultType = field == null ? null : field.type().getPhysicalType();
+    this.input = input;
+    resultType = field == null ? null : field.type().getPhysicalType();
     switch (chunk) {
       case LeafChunk flat -> this.chunk = flat;
       case NestedChunk nested -> {
@@ -106,7 +108,8 @@ private @Nullable PhysicalType resultType;
     }
     Objects.checkFromToIndex(rows[offset], rows[offset + count - 1] + 1, current.getRowCount());
     try {
-      return convertWidth(current.attachBounds(decodeSelected(current, rows, offset, offset + count)), count);
+      return convertWidth(
+          current.attachBounds(decodeSelected(current, rows, offset, offset + count)), count);
     } catch (RuntimeException e) {
       throw describeFailure(current, e);
     }
@@ -128,9 +131,11 @@ private @Nullable PhysicalType resultType;
     }
   }
 
-  private ColumnVector convertWidth(ColumnVector column, int rowCount) { return resultType == null ? column : DecimalWidths.convertColumn(column, rowCount, resultType); }
+  private ColumnVector convertWidth(ColumnVector column, int rowCount) {
+    return resultType == null ? column : DecimalWidths.convertColumn(column, rowCount, resultType);
+  }
 
-private ColumnVector decodeRange(LeafChunk current, int startRow, int rowCount) {
+  private ColumnVector decodeRange(LeafChunk current, int startRow, int rowCount) {
     PageLocations pages = locatePages(current);
     int endRow = startRow + rowCount;
     int firstPage = pages.findPage(startRow);

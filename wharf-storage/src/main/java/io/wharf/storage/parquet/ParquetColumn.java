@@ -179,7 +179,8 @@ public final class ParquetColumn {
         "",
         type,
         true,
-        null, Value.NULL,
+        null,
+        Value.NULL,
         Collections.nCopies(type.countDescendants(), NO_FIELD_ID));
   }
 

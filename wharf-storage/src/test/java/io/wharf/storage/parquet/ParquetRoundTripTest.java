@@ -69,7 +69,8 @@ class ParquetRoundTripTest {
     List<ParquetWriter> writers = new ArrayList<>();
     for (String value : List.of("first", "second", "first", "third")) {
       ParquetWriter writer =
-          new ParquetWriter(List.of(new Field(1, "word", Type.TEXT, false, null, Value.NULL, List.of())));
+          new ParquetWriter(
+              List.of(new Field(1, "word", Type.TEXT, false, null, Value.NULL, List.of())));
       writer.append(
           new Batch(
               50, new DictionaryColumn(Dictionary.of(value.getBytes(UTF_8)), new int[50], null)));
@@ -131,7 +132,8 @@ class ParquetRoundTripTest {
   void endsPagesEarlyForLargeValues() {
     byte[] value = new byte[5000];
     ParquetWriter writer =
-        new ParquetWriter(List.of(new Field(1, "photo", Type.BYTEA, false, null, Value.NULL, List.of())));
+        new ParquetWriter(
+            List.of(new Field(1, "photo", Type.BYTEA, false, null, Value.NULL, List.of())));
     for (int row = 0; row < 2000; row++) {
       ByteArrays.putInt(value, 0, row);
       writer.append(new Batch(1, Dictionary.of(value).toColumn()));
@@ -155,7 +157,8 @@ class ParquetRoundTripTest {
   void sparseReadsSkipPagesWithoutSelectedRows() {
     long[] values = new SplittableRandom(1).longs(10L * ParquetWriter.PAGE_ROWS).toArray();
     ParquetWriter writer =
-        new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())));
+        new ParquetWriter(
+            List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())));
     writer.append(new Batch(values.length, LongColumn.ofUnbounded(values, null)));
     byte[] content = Ranges.concatenate(writer.finish().parts());
     Arrays.fill(content, content.length / 4, content.length * 3 / 4, (byte) 0);
@@ -192,7 +195,9 @@ class ParquetRoundTripTest {
     ParquetFooter footer =
         ParquetFooter.read(
             load(
-                new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())))
+                new ParquetWriter(
+                        List.of(
+                            new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())))
                     .finish()));
 
     assertThat(footer.getRowGroups()).isEmpty();
@@ -203,7 +208,8 @@ class ParquetRoundTripTest {
   @Test
   void refusesNullInARequiredField() {
     ParquetWriter writer =
-        new ParquetWriter(List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())));
+        new ParquetWriter(
+            List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())));
 
     assertFailsWith(
         SqlState.NOT_NULL_VIOLATION,

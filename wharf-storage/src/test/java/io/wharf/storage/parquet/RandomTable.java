@@ -64,7 +64,14 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
     for (Type type : types) {
       boolean nullable = random.nextInt(3) > 0;
       fields.add(
-          new Field(100 - fields.size(), "c" + fields.size(), type, nullable, null, Value.NULL, List.of()));
+          new Field(
+              100 - fields.size(),
+              "c" + fields.size(),
+              type,
+              nullable,
+              null,
+              Value.NULL,
+              List.of()));
       columns.add(createColumn(random, type, nullable, rowCount));
     }
     return new RandomTable(fields, columns, rowCount);

@@ -77,7 +77,8 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
   /** Returns false only if the statistics of {@code file} exclude all of its rows. */
   private static boolean mayMatch(ScanRead read, DataFile file) {
     for (Map.Entry<Integer, Domain> entry : read.domains().entrySet()) {
-      ColumnStatistics statistics = PackedStatistics.find(file, entry.getKey(), entry.getValue().type().getPhysicalType());
+      ColumnStatistics statistics =
+          PackedStatistics.find(file, entry.getKey(), entry.getValue().type().getPhysicalType());
       if (statistics != null && !entry.getValue().mayOverlap(statistics, file.rowCount())) {
         return false;
       }

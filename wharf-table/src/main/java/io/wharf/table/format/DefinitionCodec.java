@@ -1,28 +1,30 @@
 package io.wharf.table.format;
 
-import io.wharf.type.Value;
-import java.util.stream.Stream;
-import io.wharf.schema.PartitionSpecs;
 import static io.wharf.table.format.ValueCodec.convertAll;
 
 import com.google.protobuf.ByteString;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.statistics.Domain;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ScanRead;
+import io.wharf.type.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The stored form of tables, views and reservations. */
 public final class DefinitionCodec {
   private DefinitionCodec() {}
 
-  public static Stored.TableDefinition encodeTable(TableDefinition table) { List<Stored.PartitionSpec> specs = convertAll(table.partitionSpecs().specs(), DefinitionCodec::encodeSpec);
+  public static Stored.TableDefinition encodeTable(TableDefinition table) {
+    List<Stored.PartitionSpec> specs =
+        convertAll(table.partitionSpecs().specs(), DefinitionCodec::encodeSpec);
     return Stored.TableDefinition.newBuilder()
         .setId(table.id())
         .setSchemaName(table.schemaName())
@@ -30,7 +32,9 @@ public final class DefinitionCodec {
         .setSchemaVersion(table.schemaVersion())
         .addAllFields(convertAll(table.fields(), DefinitionCodec::encodeField))
         .setLastFieldId(table.lastFieldId())
-        .addAllPartitioning(specs.getFirst().getFieldsList()).addAllLaterPartitionSpecs(specs.subList(1, specs.size())).setCurrentPartitionSpecId(table.partitionSpecs().currentId())
+        .addAllPartitioning(specs.getFirst().getFieldsList())
+        .addAllLaterPartitionSpecs(specs.subList(1, specs.size()))
+        .setCurrentPartitionSpecId(table.partitionSpecs().currentId())
         .addAllSortFieldIds(table.sortFieldIds())
         .addAllIndexFieldIds(table.indexFieldIds())
         .putAllProperties(new TreeMap<>(table.properties()))
@@ -51,9 +55,14 @@ public final class DefinitionCodec {
                     field.getName(),
                     ValueCodec.decodeType(field.getType()),
                     field.getNullable(),
-                    field.hasDefaultExpression() ? field.getDefaultExpression() : null, field.hasInitialDefault() ? ValueCodec.decodeValue(field.getInitialDefault()) : Value.NULL,
+                    field.hasDefaultExpression() ? field.getDefaultExpression() : null,
+                    field.hasInitialDefault()
+                        ? ValueCodec.decodeValue(field.getInitialDefault())
+                        : Value.NULL,
                     List.copyOf(field.getNestedIdsList()))),
-        table.getLastFieldId(), decodeSpecs(table), List.copyOf(table.getSortFieldIdsList()),
+        table.getLastFieldId(),
+        decodeSpecs(table),
+        List.copyOf(table.getSortFieldIdsList()),
         List.copyOf(table.getIndexFieldIdsList()),
         Map.copyOf(table.getPropertiesMap()));
   }
@@ -121,18 +130,38 @@ public final class DefinitionCodec {
   }
 
   private static Stored.PartitionSpec encodeSpec(List<PartitionField> spec) {
- return Stored.PartitionSpec.newBuilder().addAllFields(convertAll(spec, field -> Stored.PartitionField.newBuilder().setFieldId(field.fieldId()).setTransform(field.transform().name()).setBucketCount(field.bucketCount()).build())).build();
-}
+    return Stored.PartitionSpec.newBuilder()
+        .addAllFields(
+            convertAll(
+                spec,
+                field ->
+                    Stored.PartitionField.newBuilder()
+                        .setFieldId(field.fieldId())
+                        .setTransform(field.transform().name())
+                        .setBucketCount(field.bucketCount())
+                        .build()))
+        .build();
+  }
 
-private static PartitionSpecs decodeSpecs(Stored.TableDefinition table) {
- return new PartitionSpecs(Stream.concat(Stream.of(table.getPartitioningList()), table.getLaterPartitionSpecsList().stream().map(Stored.PartitionSpec::getFieldsList)).map(fields -> convertAll(fields, DefinitionCodec::decodePartitionField)).toList(), table.getCurrentPartitionSpecId());
-}
+  private static PartitionSpecs decodeSpecs(Stored.TableDefinition table) {
+    return new PartitionSpecs(
+        Stream.concat(
+                Stream.of(table.getPartitioningList()),
+                table.getLaterPartitionSpecsList().stream()
+                    .map(Stored.PartitionSpec::getFieldsList))
+            .map(fields -> convertAll(fields, DefinitionCodec::decodePartitionField))
+            .toList(),
+        table.getCurrentPartitionSpecId());
+  }
 
-private static PartitionField decodePartitionField(Stored.PartitionField field) {
- return new PartitionField(field.getFieldId(), PartitionField.Transform.valueOf(field.getTransform()), field.getBucketCount());
-}
+  private static PartitionField decodePartitionField(Stored.PartitionField field) {
+    return new PartitionField(
+        field.getFieldId(),
+        PartitionField.Transform.valueOf(field.getTransform()),
+        field.getBucketCount());
+  }
 
-private static Stored.Field encodeField(Field field) {
+  private static Stored.Field encodeField(Field field) {
     Stored.Field.Builder stored =
         Stored.Field.newBuilder()
             .setId(field.id())
@@ -140,8 +169,10 @@ private static Stored.Field encodeField(Field field) {
             .setType(ValueCodec.encodeType(field.type()))
             .setNullable(field.nullable())
             .addAllNestedIds(field.nestedIds());
-    if (!field.initialDefault().isNull()) { stored.setInitialDefault(ValueCodec.encodeValue(field.initialDefault())); }
-if (field.defaultExpression() != null) {
+    if (!field.initialDefault().isNull()) {
+      stored.setInitialDefault(ValueCodec.encodeValue(field.initialDefault()));
+    }
+    if (field.defaultExpression() != null) {
       stored.setDefaultExpression(field.defaultExpression());
     }
     return stored.build();

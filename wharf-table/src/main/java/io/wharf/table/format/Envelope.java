@@ -30,9 +30,10 @@ public enum Envelope {
   private final int magic;
 
   /** The version that is written. Earlier versions are subsets of it. */
-private final int formatVersion;
+  private final int formatVersion;
 
-Envelope(String magic, int formatVersion) { this.formatVersion = formatVersion;
+  Envelope(String magic, int formatVersion) {
+    this.formatVersion = formatVersion;
     this.magic = ByteBuffer.wrap(magic.getBytes(UTF_8)).getInt();
   }
 

@@ -54,7 +54,8 @@ public final class FileCodec {
         .setId(file.id())
         .setObjectName(file.objectName())
         .setRowCount(file.rowCount())
-        .setByteSize(file.byteSize()).setPartitionSpecId(file.partitionSpecId())
+        .setByteSize(file.byteSize())
+        .setPartitionSpecId(file.partitionSpecId())
         .addAllPartitionValues(convertAll(file.partitionValues(), ValueCodec::encodeValue))
         .setStatistics(PackedStatistics.pack(file.statistics()).getBytes())
         .addAllIndexedFieldIds(file.indexedFieldIds())
@@ -76,7 +77,8 @@ public final class FileCodec {
             file.getId(),
             file.getObjectName(),
             file.getRowCount(),
-            file.getByteSize(),file.getPartitionSpecId(),
+            file.getByteSize(),
+            file.getPartitionSpecId(),
             PARTITION_VALUES.intern(
                 convertAll(file.getPartitionValuesList(), ValueCodec::decodeValue)),
             new PackedStatistics(file.getStatistics().toByteArray()),

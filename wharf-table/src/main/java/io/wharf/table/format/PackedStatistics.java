@@ -1,16 +1,16 @@
 package io.wharf.table.format;
 
-import io.wharf.type.PhysicalType;
-import io.wharf.schema.Field;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.DistinctSketch;
 import io.wharf.storage.file.DataFile;
+import io.wharf.type.PhysicalType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
@@ -70,13 +70,17 @@ public final class PackedStatistics extends AbstractList<ColumnStatistics> {
   }
 
   /** Returns null if {@code file} has no statistics for {@code field}. Decodes no other column. */
-public static @Nullable ColumnStatistics find(DataFile file, Field field) { return find(file, field.id(), field.type().getPhysicalType()); }
+  public static @Nullable ColumnStatistics find(DataFile file, Field field) {
+    return find(file, field.id(), field.type().getPhysicalType());
+  }
 
-public static @Nullable ColumnStatistics find(DataFile file, int fieldId, PhysicalType type) {
- ColumnStatistics stored = findStored(file.statistics(), fieldId);
- return stored == null ? null : stored.convertTo(type); }
+  public static @Nullable ColumnStatistics find(DataFile file, int fieldId, PhysicalType type) {
+    ColumnStatistics stored = findStored(file.statistics(), fieldId);
+    return stored == null ? null : stored.convertTo(type);
+  }
 
-private static @Nullable ColumnStatistics findStored(List<ColumnStatistics> statistics, int fieldId) {
+  private static @Nullable ColumnStatistics findStored(
+      List<ColumnStatistics> statistics, int fieldId) {
     for (ColumnStatistics column :
         statistics instanceof PackedStatistics packed
             ? packed.decode(id -> id == fieldId)
@@ -90,16 +94,22 @@ private static @Nullable ColumnStatistics findStored(List<ColumnStatistics> stat
 
   /** Like {@link #find}, for callers that ask in every query and need no sketch. */
   public static @Nullable ColumnStatistics findAndRetain(DataFile file, Field field) {
-if (file.rowCount() < MIN_RETAINING_ROW_COUNT || !(file.statistics() instanceof PackedStatistics packed)) { return find(file, field); }
-List<ColumnStatistics> retained = packed.retainedColumns;
-ColumnStatistics column = findStored(retained, field.id());
-if (column == null) {
- column = findStored(packed, field.id());
- if (column == null) { return null; }
- column = column.withDistinctSketch(null);
- packed.retainedColumns = Stream.concat(retained.stream(), Stream.of(column)).toList();
-}
-return column.convertTo(field.type().getPhysicalType()); }
+    if (file.rowCount() < MIN_RETAINING_ROW_COUNT
+        || !(file.statistics() instanceof PackedStatistics packed)) {
+      return find(file, field);
+    }
+    List<ColumnStatistics> retained = packed.retainedColumns;
+    ColumnStatistics column = findStored(retained, field.id());
+    if (column == null) {
+      column = findStored(packed, field.id());
+      if (column == null) {
+        return null;
+      }
+      column = column.withDistinctSketch(null);
+      packed.retainedColumns = Stream.concat(retained.stream(), Stream.of(column)).toList();
+    }
+    return column.convertTo(field.type().getPhysicalType());
+  }
 
   ByteString getBytes() {
     return UnsafeByteOperations.unsafeWrap(bytes);

@@ -1,8 +1,8 @@
 package io.wharf.table.testing;
 
-import io.wharf.schema.PartitionSpecs;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.ObjectNames;
@@ -58,7 +58,8 @@ public final class FakeEngine implements PredicateEvaluator {
         List.of(
             new Field(Row.ID_FIELD, "id", Type.BIGINT, false, null, Value.NULL, List.of()),
             new Field(Row.VALUE_FIELD, "v", Type.BIGINT, true, "0", Value.NULL, List.of())),
-        Row.VALUE_FIELD, PartitionSpecs.UNPARTITIONED,
+        Row.VALUE_FIELD,
+        PartitionSpecs.UNPARTITIONED,
         List.of(),
         List.of(Row.ID_FIELD),
         Map.of("target_file_rows", "1000"));
@@ -186,7 +187,8 @@ public final class FakeEngine implements PredicateEvaluator {
         environment.random().nextLong(1, Long.MAX_VALUE),
         putObject(snapshot, tableId, ObjectNames.Kind.PARQUET, content.array()),
         rows.size(),
-        content.capacity(), 0,
+        content.capacity(),
+        0,
         List.of(),
         statistics,
         List.of(),

@@ -57,12 +57,7 @@ final class DifferentialRun {
         List.of(
             new Table("tiny", "auto_compaction = false", 8, 0),
             new Table("small", "auto_compaction = true", 40, 0),
-            new Table(
-                "partitioned",
-                "partitioning = '%s'"
-                    .formatted(choices.pickText("b, year(d)", "s", "month(z)", "r", "u", "day(d)")),
-                120,
-                0),
+            new Table("partitioned", generatePartitioning(), 120, 0),
             new Table(
                 "sorted",
                 "sorted_by = '%c, id', target_file_rows = 60, auto_compaction = false"
@@ -234,6 +229,9 @@ final class DifferentialRun {
     if (choices.nextChance(10)) {
       compareStatement(generateAlteration(table), false);
     }
+    if (table.name().equals("partitioned") && choices.nextChance(30)) {
+      executeRequired(wharf, "ALTER TABLE partitioned SET (" + generatePartitioning() + ")");
+    }
     if (table.paddingRowCount() == 0 && choices.nextChance(15)) {
       executeRequired(wharf, "OPTIMIZE " + table.name());
     }
@@ -249,6 +247,23 @@ final class DifferentialRun {
               + " diverged: "
               + differences.subList(differenceCount, differences.size()));
     }
+  }
+
+  private String generatePartitioning() {
+    return "partitioning = '%s'"
+        .formatted(
+            choices.pickText(
+                "b, year(d)",
+                "s",
+                "month(z)",
+                "r",
+                "u",
+                "day(d)",
+                "",
+                "hour(z)",
+                "bucket(i, 4), bucket(t, 3)",
+                "bucket(n, 3), bucket(u, 2)",
+                "bucket(w, 3), bucket(d, 2)"));
   }
 
   private void compareTransaction(Table table) {
@@ -278,6 +293,10 @@ final class DifferentialRun {
             "DROP COLUMN extra",
             "ALTER COLUMN i SET DEFAULT 5",
             "ALTER COLUMN i DROP DEFAULT",
+            "DROP IF EXISTS price, DROP IF EXISTS counter, DROP IF EXISTS ratio, DROP IF EXISTS code, ADD price numeric(12,2) DEFAULT -1.5, ADD counter int2 NOT NULL DEFAULT 3, ADD ratio real DEFAULT 0.1, ADD code varchar(3) DEFAULT 'new'; UPDATE TABLE_NAME SET price = n, ratio = r, code = left(t, 3) WHERE id % 3 = 0 AND NOT is_padding",
+            "ALTER price TYPE numeric(30,2), ALTER counter TYPE int8, ALTER ratio TYPE float8, ALTER code TYPE text",
+            "ALTER price SET NOT NULL",
+            "ALTER counter DROP NOT NULL; ALTER TABLE TABLE_NAME ALTER counter SET NOT NULL",
             "RENAME COLUMN extra TO renamed",
             "DROP COLUMN IF EXISTS renamed",
             "ADD COLUMN fresh text; UPDATE TABLE_NAME SET fresh = t WHERE id % 2 = 0 AND NOT is_padding; ALTER TABLE TABLE_NAME DROP COLUMN IF EXISTS copied; ALTER TABLE TABLE_NAME RENAME fresh TO copied")

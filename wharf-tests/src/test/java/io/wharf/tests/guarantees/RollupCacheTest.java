@@ -241,4 +241,22 @@ class RollupCacheTest extends RollupTestBase {
     cluster.connect(1).execute("VACUUM events");
     assertThat(readMetric("wharf_rollup_bytes")).isZero();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hour(moment), bucket(id, 3)", "month(moment)", "day"})
+  void servesFilesOfSeveralPartitionings(String partitioning) {
+    createEvents("kind, day(moment)");
+    client.execute(
+        "ALTER TABLE events SET (partitioning = '%s')".formatted(partitioning),
+        insertEvents(ROW_COUNT + 1, 500));
+    double initialHitCount = readMetric("wharf_rollup_hits_total");
+    for (int round = 0; round < 4; round++) {
+      assertSameAnswers(client, "events WHERE moment >= '2020-01-31 00:00Z'");
+      client.execute(
+          "UPDATE events SET amount = 7, moment = moment + INTERVAL '13 hours' WHERE id % 400 = "
+              + round);
+      awaitChangedRows();
+    }
+    assertThat(readMetric("wharf_rollup_hits_total")).isGreaterThan(initialHitCount);
+  }
 }

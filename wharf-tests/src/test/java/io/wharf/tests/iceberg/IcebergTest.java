@@ -137,10 +137,7 @@ class IcebergTest {
 
   @Test
   void refusesIcebergTablesThatItWouldMisread() throws Exception {
-    LibraryTable source = createTableWithInitialDefault();
-    warehouse.assertRefused(
-        "CREATE TABLE refused FROM ICEBERG '" + source.getMetadataLocation() + "'", "0A000");
-    source.table.updateSchema().deleteColumn("rank").commit();
+    LibraryTable source = new LibraryTable(directory, 3);
     source
         .table
         .newAppend()

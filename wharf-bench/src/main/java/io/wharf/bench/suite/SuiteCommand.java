@@ -31,10 +31,11 @@ public final class SuiteCommand implements Callable<Integer> {
     TELEMETRY,
     SOCIAL,
     WEBLOG,
+    EVOLUTION,
     ANALYST
   }
 
-  @Parameters(paramLabel = "SUITE", description = "tpch, telemetry, social, weblog or analyst.")
+  @Parameters(paramLabel = "SUITE", description = "tpch, telemetry, social, evolution, weblog or analyst.")
   SuiteName suiteName = SuiteName.TPCH;
 
   @Option(names = "--url", description = "The JDBC URL of Wharf, DuckDB or Trino.")

@@ -54,7 +54,7 @@ final class SuiteSession implements AutoCloseable {
     String sql = requireNonNull(statements.get(name));
     if (!statement.execute(sql)) {
       // Drivers disagree on the update count of DDL.
-      return sql.matches("(?is)(create|drop)\\b.*")
+      return sql.matches("(?is)(create|alter|drop)\\b.*")
           ? List.of()
           : List.of(List.of(statement.getUpdateCount()));
     }

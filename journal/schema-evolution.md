@@ -34,3 +34,6 @@ would all have to understand. A table with erasures stays unrestorable, because 
 - The reader of tiny files used a file's constant for stored NULLs too. That was harmless while the constant of a stored column was always NULL,
   and returned the initial default once it was not.
 - Loading a checkpoint looked up the column of an old spec, which may since have been dropped. Only the test's restart showed it.
+
+Reading the code afterward found two more, both in uncommitted DDL. A rolled-back ADD COLUMN frees its field id, under which bundles had cached its default.
+And ERASE, DROP TABLE and RESTORE in one transaction would have brought the erased rows back.

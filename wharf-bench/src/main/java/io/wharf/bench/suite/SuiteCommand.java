@@ -35,7 +35,9 @@ public final class SuiteCommand implements Callable<Integer> {
     ANALYST
   }
 
-  @Parameters(paramLabel = "SUITE", description = "tpch, telemetry, social, evolution, weblog or analyst.")
+  @Parameters(
+      paramLabel = "SUITE",
+      description = "tpch, telemetry, social, evolution, weblog or analyst.")
   SuiteName suiteName = SuiteName.TPCH;
 
   @Option(names = "--url", description = "The JDBC URL of Wharf, DuckDB or Trino.")

@@ -1,4 +1,4 @@
--- Schema changes and the scans after them. DuckDB has no partitions and no RESTORE, so it writes plain copies,
+-- Schema changes and the scans after them. DuckDB has no partitions, so it writes plain copies,
 -- and makes another change of its catalog. ScriptSuite defines the format.
 
 -- table parcels
@@ -45,12 +45,6 @@ alter table t set (partitioning='hour(created)');
 
 -- duckdb set_partitioning
 alter table t alter customer drop default;
-
--- statement restore_dropped
-drop table t; restore table t to timestamp as of now();
-
--- duckdb restore_dropped
-drop table t; create table t as select * from parcels;
 
 -- statement drop
 drop table t;

@@ -93,6 +93,11 @@ public final class SnapshotCatalog implements Catalog, Statistics {
         !newest.getKeyReassignments(tableId, sequence).bounds().isEmpty());
   }
 
+  /** Returns whether the newest committed snapshot has the table, whatever this transaction did. */
+  public boolean isCommittedTable(long tableId) {
+    return services.commits().getLastKnownSnapshot().findTable(tableId) != null;
+  }
+
   public Snapshot getSnapshot() {
     return snapshot;
   }

@@ -91,6 +91,13 @@ public final class EraseRunner {
   /** Copies the rows and the key tombstones of a dropped table. */
   Results restoreDropped(StatementScope scope, BoundStatement.RestoreDropped restore) {
     scope.transactions().requireWritable("RESTORE");
+    // Only a committed drop ends the history that holds erased rows.
+    if (scope.catalog().isCommittedTable(restore.source().id())) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot restore table \"%s\" in the transaction that drops it: use ROLLBACK",
+          restore.source().name());
+    }
     long rowCount = runPart(scope, restore.creation());
     if (TableKeys.findEraseKey(restore.source()) != null) {
       long _ =

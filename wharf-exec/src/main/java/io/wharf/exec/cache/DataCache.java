@@ -15,6 +15,7 @@ import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.type.PhysicalType;
+import io.wharf.type.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,11 +85,21 @@ public final class DataCache implements ManagedCache {
           .executor(Runnable::run)
           .build();
 
-  /** Identifies one column of the segment that starts at {@code firstPosition}. */
-  public record ColumnKey(long fileId, int firstPosition, int fieldId, PhysicalType physicalType)
+  /**
+   * Identifies one column of the segment that starts at {@code firstPosition}. A bundle holds
+   * copies of {@code initialDefault}, and a column that is added after a rollback reuses the field
+   * id.
+   */
+  public record ColumnKey(
+      long fileId, int firstPosition, int fieldId, PhysicalType physicalType, Value initialDefault)
       implements ByteBoundedCache.Key<PackedColumn> {
     public static ColumnKey of(long fileId, int firstPosition, Field field) {
-      return new ColumnKey(fileId, firstPosition, field.id(), field.type().getPhysicalType());
+      return new ColumnKey(
+          fileId,
+          firstPosition,
+          field.id(),
+          field.type().getPhysicalType(),
+          field.initialDefault());
     }
 
     @Override

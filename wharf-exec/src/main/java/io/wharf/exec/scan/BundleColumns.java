@@ -116,7 +116,7 @@ final class BundleColumns implements ScanColumns {
             scan.storeBytes);
     for (int i = 0; i < columns.size(); i++) {
       int index = storedIndexes.get(i);
-      if (cursors.length <= MAX_EAGER_COLUMN_COUNT) {
+      if (cursors.length <= MAX_EAGER_COLUMN_COUNT && findStatistics(index) != null) {
         scan.markHot(index);
       }
       cursors[index] = new ColumnCursor.Resident(columns.get(i), workspace.getBuffers(index));

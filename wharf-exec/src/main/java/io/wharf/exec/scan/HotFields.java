@@ -6,7 +6,12 @@ import io.wharf.schema.Field;
 import java.time.Duration;
 import java.util.List;
 
-/** The fields of one table that recent scans on this node read from the cache. Thread-safe. */
+/**
+ * The fields of one table that recent scans on this node read from the cache. Thread-safe.
+ *
+ * <p>Invariant: a committed file stores each field, so a rollback cannot give its id to another
+ * type.
+ */
 final class HotFields {
   static final Duration RETENTION = Duration.ofMinutes(10);
 

@@ -11,6 +11,7 @@ import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
 import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.PageIndex;
@@ -134,7 +135,10 @@ final class StoredColumn implements ColumnCursor {
         pageReader.open(pages, chunk, field);
       }
     }
-    if (packed != null && rowCount >= DataCache.FULL_READ_COST && !isCopied(rowCount)) {
+    if (packed != null
+        && owner.version.firstRowId() != FileVersion.UNASSIGNED
+        && rowCount >= DataCache.FULL_READ_COST
+        && !isCopied(rowCount)) {
       owner.scan.markHot(columnIndex);
     }
     return packed;

@@ -264,6 +264,43 @@ class SchemaEvolutionTest extends InProcessClusterTest {
     assertThat(second.tryExecute("TABLE t")).isEqualTo("42P01");
   }
 
+  @Test
+  void refusesRestoreInTransactionThatDropsTable() {
+    first.execute(
+        "CREATE TABLE t (customer int) WITH (erase_key = 'customer')",
+        "INSERT INTO t VALUES (1), (2)");
+    long version = getVersion();
+    first.execute("BEGIN", "ERASE FROM t WHERE customer = 1", "DROP TABLE t");
+
+    assertThat(first.tryExecute("RESTORE TABLE t TO VERSION AS OF " + version)).isEqualTo("55000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int DEFAULT 1", "text DEFAULT '1'"})
+  void cachesNothingOfRolledBackColumnUnderReusedFieldId(String definition) {
+    createTable(300);
+    for (int file = 1; file < 40; file++) {
+      first.execute("INSERT INTO t SELECT i, i FROM generate_series(1, 300) i");
+    }
+    first.execute("BEGIN", "ALTER TABLE t ADD c " + definition);
+    for (int round = 0; round < 3; round++) {
+      assertThat(first.query("SELECT max(c) FROM t WHERE id > v - " + round)).isEqualTo("1");
+    }
+    first.execute("ROLLBACK", "ALTER TABLE t ADD c int DEFAULT 2");
+    if (definition.startsWith("int")) {
+      assertThat(first.queryLong("SELECT min(c) FROM t")).isEqualTo(2);
+    }
+    for (int file = 0; file < 40; file++) {
+      first.execute("INSERT INTO t SELECT i, i, 2 + i % 2 FROM generate_series(1, 300) i");
+    }
+
+    for (int round = 0; round < 3; round++) {
+      assertThat(first.queryLong("SELECT max(id + %d) FROM t".formatted(round)))
+          .isEqualTo(300 + round);
+    }
+    assertDurableResult("SELECT sum(c) FROM t", "54000");
+  }
+
   private long getVersion() {
     return first.queryLong("SELECT max(sequence) FROM system.commits");
   }

@@ -32,6 +32,10 @@ import org.roaringbitmap.RoaringBitmap;
 final class FileDirectory implements ManagedCache {
   static final int FILES_PER_FETCH = 1024;
 
+
+  /** The descriptors of fewer files cost less than a second round trip. */
+  private static final int MIN_FILES_PER_POSITION_FETCH = 64;
+
   private static final int VERSIONS_PER_FILE = 8;
   private static final int BYTES_PER_RECENT_VERSION = 2048;
 
@@ -70,23 +74,18 @@ final class FileDirectory implements ManagedCache {
    * Returns the files in the list's order.
    *
    * @param fetcher returns from {@code coordinator} the descriptors at some indexes of {@code list}
+   * @param positionFetcher returns {@link FileList#addedPositions} for such indexes, which is cheaper
+   *     after a change of many known files
    */
   List<FileVersion> resolve(
-      FileList list, NodeAddress coordinator, Function<int[], List<FileDescriptor>> fetcher) {
+      FileList list, NodeAddress coordinator, Function<int[], List<FileDescriptor>> fetcher, Function<int[], long[]> positionFetcher) {
     FileVersion[] files = new FileVersion[list.fileIds().length];
     list.newFiles().forEach((index, descriptor) -> files[index] = addFile(descriptor));
     fillFromRecent(list, files);
-    for (int start = 0, end; start < list.addedPositions().length; start = end) {
-      end = list.findEndOfChangedFile(start);
-      int index = list.getChangedFileIndex(start);
-      FileVersion version = files[index] != null ? files[index] : deriveVersion(list, start, end);
-      if (version != null) {
-        files[index] = version;
-      }
-    }
+    deriveVersions(list, files);
     int[] missing = fillFromCache(list, IntStream.range(0, files.length), files);
     if (missing.length <= FILES_PER_FETCH) {
-      fetchFiles(missing, fetcher, files);
+      fetchFiles(updateKnownFiles(list, missing, positionFetcher, files), fetcher, files);
       return Arrays.asList(files);
     }
     ReentrantLock lock = fetchLocks.computeIfAbsent(coordinator, _ -> new ReentrantLock(true));
@@ -94,7 +93,8 @@ final class FileDirectory implements ManagedCache {
       int end = Math.min(missing.length, start + FILES_PER_FETCH);
       lock.lock();
       try {
-        fetchFiles(fillFromCache(list, Arrays.stream(missing, start, end), files), fetcher, files);
+        int[] uncached = fillFromCache(list, Arrays.stream(missing, start, end), files);
+        fetchFiles(updateKnownFiles(list, uncached, positionFetcher, files), fetcher, files);
       } finally {
         lock.unlock();
       }
@@ -156,6 +156,31 @@ final class FileDirectory implements ManagedCache {
           }
         });
     return missing.build().toArray();
+  }
+
+  private void deriveVersions(FileList list, FileVersion[] files) {
+    for (int start = 0, end; start < list.addedPositions().length; start = end) {
+      end = list.findEndOfChangedFile(start);
+      int index = list.getChangedFileIndex(start);
+      FileVersion version = files[index] != null ? files[index] : deriveVersion(list, start, end);
+      if (version != null) {
+        files[index] = version;
+      }
+    }
+  }
+
+  /** Derives files at {@code indexes} from earlier versions, and returns the other indexes. */
+  private int[] updateKnownFiles(
+      FileList list, int[] indexes, Function<int[], long[]> positionFetcher, FileVersion[] files) {
+    int[] known =
+        Arrays.stream(indexes)
+            .filter(index -> entriesByFileId.asMap().containsKey(list.fileIds()[index]))
+            .toArray();
+    if (known.length < MIN_FILES_PER_POSITION_FETCH) {
+      return indexes;
+    }
+    deriveVersions(list.withAddedPositions(positionFetcher.apply(known)), files);
+    return Arrays.stream(indexes).filter(index -> files[index] == null).toArray();
   }
 
   private void fetchFiles(

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.protocol.task.FetchDeletedPositions;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -422,7 +423,8 @@ public final class TaskService implements AutoCloseable {
         list,
         coordinator,
         indexes ->
-            rpc.call(coordinator, new FetchFiles(task.getAttemptId(), scanId, indexes)).join());
+            rpc.call(coordinator, new FetchFiles(task.getAttemptId(), scanId, indexes)).join(),
+ indexes -> rpc.call(coordinator, new FetchDeletedPositions(task.getAttemptId(), scanId, indexes)).join());
   }
 
   private Attempt startAttempt(

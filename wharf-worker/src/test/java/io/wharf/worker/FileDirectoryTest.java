@@ -56,7 +56,7 @@ class FileDirectoryTest {
           assertThat(indexes.length).isBetween(1, FileDirectory.FILES_PER_FETCH);
           fetchedCount.addAndGet(indexes.length);
           return Arrays.stream(indexes).mapToObj(files::get).map(FileDescriptor::of).toList();
-        });
+        }, indexes -> FileList.encodeInlinePositions(files, indexes));
   }
 
   @Test
@@ -72,6 +72,19 @@ class FileDirectoryTest {
     }
     // A task that starts when only the last fetch is missing takes no lock.
     assertThat(fetchedCount.get()).isLessThanOrEqualTo(12 * FileDirectory.FILES_PER_FETCH);
+  }
+
+  @Test
+  void fetchesNoDescriptorAfterChangeOfManyKnownFiles() {
+    FileDirectory directory = new FileDirectory(1L << 30);
+    List<FileVersion> oldest = createFiles(3000, DeletionVector.of(RoaringBitmap.bitmapOf(4)));
+    List<FileVersion> known = createFiles(3000, DeletionVector.of(RoaringBitmap.bitmapOf(4, 5)));
+    List<FileVersion> changed = createFiles(3010, DeletionVector.of(RoaringBitmap.bitmapOf(1, 4, 5, 9)));
+    assertThat(resolveFiles(directory, known)).isEqualTo(known);
+
+    assertThat(resolveFiles(directory, changed)).isEqualTo(changed);
+    assertThat(fetchedCount).hasValue(3010);
+    assertThat(resolveFiles(directory, oldest)).isEqualTo(oldest);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.rollup;
 
+import io.wharf.exec.cache.FileBundler;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -55,6 +56,8 @@ final class WritePreparer {
 
   private static final int MAX_LARGE_WRITE_COUNT = 4;
 
+  private static final int MAX_SMALL_FILES_PER_PARTITION = 64;
+
   private final RollupRuntime runtime;
   private final ChangeLog log;
   private final HotRollups rollups;
@@ -102,6 +105,7 @@ final class WritePreparer {
         FileChange.splitWrite(
             write, table.partitioning, fileId -> requireNonNull(base.findFile(fileId)).file());
     changes.keySet().removeIf(key -> !table.isActive(key.partitionValues(), startNanos));
+    changes.values().removeIf(WritePreparer::hasManyBundledFiles);
     long rowCount = changes.values().stream().mapToLong(FileChange::sumRowCounts).sum();
     boolean isSmall =
         rowCount <= ChangeScanner.MAX_TABLE_ROW_COUNT
@@ -124,6 +128,14 @@ final class WritePreparer {
             MIN_WAIT_NANOS + WAIT_NANOS_PER_ROOT_ROW * (long) Math.sqrt((double) rowCount));
     return cancellation ->
         runtime.awaitCompletion(completion, startNanos + waitNanos, cancellation);
+  }
+
+  /** Changed files are opened one by one, whereas a scan after the commit reads cached bundles. */
+  private static boolean hasManyBundledFiles(List<FileChange> partitionChanges) {
+    return partitionChanges.stream()
+            .filter(change -> change.positionDeletes() != null && FileBundler.isSmall(change.file()))
+            .count()
+        > MAX_SMALL_FILES_PER_PARTITION;
   }
 
   Acknowledgement handleRows(RollupMessages.ShareChangedRows request) {

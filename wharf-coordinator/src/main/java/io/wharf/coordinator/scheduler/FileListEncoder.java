@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.protocol.task.FetchDeletedPositions;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -35,6 +36,7 @@ final class FileListEncoder {
 
   FileListEncoder(Transport transport) {
     transport.register(FetchFiles.class, this::describeFiles);
+    transport.register(FetchDeletedPositions.class, this::listDeletedPositions);
   }
 
   /** Returns the files of {@code assignment} by scan id, with what its node may lack. */
@@ -62,14 +64,21 @@ final class FileListEncoder {
   }
 
   private List<FileDescriptor> describeFiles(FetchFiles request) {
-    Map<Integer, List<FileVersion>> files = filesByRunningAttempt.get(request.attempt());
-    if (files == null) {
-      throw WharfException.format(
-          SqlState.QUERY_CANCELED, "attempt %s has ended", request.attempt());
-    }
     return Arrays.stream(request.indexes())
-        .mapToObj(requireNonNull(files.get(request.scanId()))::get)
+        .mapToObj(getRunningFiles(request.attempt(), request.scanId())::get)
         .map(FileDescriptor::of)
         .toList();
+  }
+
+  private long[] listDeletedPositions(FetchDeletedPositions request) {
+    return FileList.encodeInlinePositions(getRunningFiles(request.attempt(), request.scanId()), request.indexes());
+  }
+
+  private List<FileVersion> getRunningFiles(AttemptId attempt, int scanId) {
+    Map<Integer, List<FileVersion>> files = filesByRunningAttempt.get(attempt);
+    if (files == null) {
+      throw WharfException.format(SqlState.QUERY_CANCELED, "attempt %s has ended", attempt);
+    }
+    return requireNonNull(files.get(scanId));
   }
 }

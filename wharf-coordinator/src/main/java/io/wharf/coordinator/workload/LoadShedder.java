@@ -49,6 +49,7 @@ public final class LoadShedder {
   /** This many throttled queries may always run. */
   private static final int MIN_CONCURRENCY = 4;
 
+  private static final int MAX_RESERVED_CONCURRENCY = 16;
   private static final Duration MIN_TARGET_LATENCY = Duration.ofMillis(500);
 
   /** The wait also bounds the request rate of a client that retries without a backoff. */
@@ -107,10 +108,11 @@ public final class LoadShedder {
       LOGGER.info("the overload of user \"{}\" has ended", userName);
     }
     Permit permit = new Permit(fingerprint, cancellation);
-    if (isThrottled(permit)) {
+    if (isThrottled(permit) && !hasReservedPermit(fingerprint)) {
       waitingPermits.add(permit);
       grantWaitingPermits();
     } else {
+      permit.updatesBaseline = !isThrottled(permit);
       grantPermit(permit);
     }
     return permit;
@@ -118,6 +120,13 @@ public final class LoadShedder {
 
   private synchronized boolean isThrottled(Permit permit) {
     return throttledFingerprints.contains(permit.fingerprint);
+  }
+
+  /** One query of a fingerprint may run, so that slow fingerprints cannot exclude a fast one. */
+  private synchronized boolean hasReservedPermit(long fingerprint) {
+    List<Permit> running = listThrottledPermits();
+    return running.size() < MAX_RESERVED_CONCURRENCY
+        && running.stream().noneMatch(permit -> permit.fingerprint == fingerprint);
   }
 
   private synchronized List<Permit> listThrottledPermits() {

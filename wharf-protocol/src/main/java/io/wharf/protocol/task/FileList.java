@@ -1,5 +1,6 @@
 package io.wharf.protocol.task;
 
+import java.util.stream.LongStream;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
@@ -24,6 +25,27 @@ public record FileList(
     Map<Integer, FileDescriptor> newFiles,
     Map<Long, DeletionVector> newDeletionVectors,
     long[] addedPositions) {
+  /** More positions take more bytes than the file's descriptor. */
+  private static final int MAX_ENCODED_POSITIONS_PER_FILE = 64;
+
+  /** Returns {@link #addedPositions} for those of the files at {@code indexes} that have few. */
+  public static long[] encodeInlinePositions(List<FileVersion> files, int[] indexes) {
+    LongStream.Builder positions = LongStream.builder();
+    for (int index : indexes) {
+      DeletionVector deleted = files.get(index).deleted();
+      if (deleted.getInlineCardinality() <= MAX_ENCODED_POSITIONS_PER_FILE) {
+        for (int position : deleted.listAddedPositions(DeletionVector.EMPTY)) {
+          positions.add((long) index << 32 | position);
+        }
+      }
+    }
+    return positions.build().toArray();
+  }
+
+  public FileList withAddedPositions(long[] positions) {
+    return new FileList(fileIds, versionTags, newFiles, newDeletionVectors, positions);
+  }
+
   public static int getCardinality(long versionTag) {
     return (int) (versionTag >>> 32);
   }

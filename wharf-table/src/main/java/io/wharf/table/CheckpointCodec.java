@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import java.util.stream.StreamSupport;
 import com.google.protobuf.ByteString;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableKeys;
@@ -168,16 +169,11 @@ public final class CheckpointCodec {
     stored
         .getAdoptedLocationsList()
         .forEach(digest -> editor.restoreAdoptedLocation(ValueCodec.decodeUuid(digest)));
-    for (Stored.Checkpoint.File file : stored.getFilesList()) {
-      editor.restoreFile(
-          new FileVersion(
-              FileCodec.decodeFile(file.getFile()),
-              file.getFirstRowId(),
-              file.getDataSequence(),
-              DeletionVectorOperations.compact(FileCodec.decodePositions(file.getDeleted())),
-              true),
-          file.getFirstDeleteMillis());
-    }
+    editor.restoreFiles(
+        StreamSupport.stream(stored.getFilesList().spliterator(), stored.getFilesCount() >= TableEditor.MIN_PARALLEL_FILE_COUNT)
+            .map(CheckpointCodec::decodeFileVersion)
+            .toList(),
+        index -> stored.getFiles(index).getFirstDeleteMillis());
     stored
         .getDistinctSketchesMap()
         .forEach(
@@ -188,5 +184,14 @@ public final class CheckpointCodec {
         .getSpanningIndexesList()
         .forEach(index -> editor.restoreSpanningIndex(SpanningIndexCodec.decodeIndex(index)));
     return editor.build();
+  }
+
+  private static FileVersion decodeFileVersion(Stored.Checkpoint.File file) {
+    return new FileVersion(
+        FileCodec.decodeFile(file.getFile()),
+        file.getFirstRowId(),
+        file.getDataSequence(),
+        DeletionVectorOperations.compact(FileCodec.decodePositions(file.getDeleted())),
+        true);
   }
 }

@@ -1,5 +1,9 @@
 package io.wharf.table;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.StreamSupport;
+import java.util.function.IntToLongFunction;
+import java.util.List;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -21,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the next state of one table. */
 final class TableEditor {
+  static final int MIN_PARALLEL_FILE_COUNT = 4096;
+
   private final TableDefinition definition;
   private final FileIndex base;
   private final FileIndex.Editor files;
@@ -95,6 +101,33 @@ final class TableEditor {
 
   void restoreFile(FileVersion version, long firstDeleteMillis) {
     index(version, firstDeleteMillis, true);
+  }
+
+  /**
+   * Restores the files of a checkpoint, which have no sketches. Decoding their statistics is most
+   * of a restart's work, so it runs in parallel.
+   */
+  void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex) {
+    TableState empty = new TableState(definition, FileIndex.EMPTY, 0, Map.of());
+    mergeEditorStatistics(
+        StreamSupport.stream(versions.spliterator(), versions.size() >= MIN_PARALLEL_FILE_COUNT)
+            .collect(
+                () -> new TableEditor(empty, 0, 0),
+                (editor, version) -> editor.mergeStatistics(version.file(), true),
+                TableEditor::mergeEditorStatistics));
+    for (int index = 0; index < versions.size(); index++) {
+      FileVersion version = versions.get(index);
+      files.add(version, firstDeleteMillisByIndex.applyAsLong(index));
+      files.setTrusted(version.file().id(), version.file().isTrusted(definition));
+    }
+  }
+
+  private void mergeEditorStatistics(TableEditor other) {
+    Map<Integer, ColumnStatistics> merged = new HashMap<>(columnStatistics);
+    other.columnStatistics.forEach(
+        (fieldId, column) ->
+            merged.merge(fieldId, column, (left, right) -> widen(requireNonNull(other.types[fieldId]), left, right)));
+    columnStatistics = merged;
   }
 
   /** Follows the calls that restore the files, which have no sketches. */

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.statistics.ColumnStatistics;
@@ -49,19 +50,40 @@ class DistinctSketchesTest {
     assertThat(restoreTable().findColumnStatistics(FIELD_ID).distinctSketch()).isNull();
   }
 
+  @Test
+  void restoresTheStatisticsOfManyFilesInParallel() throws IOException {
+    int fileCount = 2 * TableEditor.MIN_PARALLEL_FILE_COUNT;
+    addFiles(
+        IntStream.rangeClosed(1, fileCount)
+            .mapToObj(value -> new ColumnStatistics(FIELD_ID, Value.of(value), Value.of(value + 1), 1, 0, null))
+            .toList());
+
+    TableState table = restoreTable();
+
+    assertThat(table.findColumnStatistics(FIELD_ID))
+        .isEqualTo(new ColumnStatistics(FIELD_ID, Value.of(1), Value.of(fileCount + 1), fileCount, 0, null));
+    assertThat(table.getFiles()).isEqualTo(node.getTable().getFiles());
+  }
+
   private TableState restoreTable() {
     return CheckpointCodec.decode("checkpoint", CheckpointCodec.encode(node.log.getLatest()))
         .findTable(TestNode.TABLE_ID);
   }
 
   private void addFile(DistinctSketch sketch) throws IOException {
-    ColumnStatistics column =
-        new ColumnStatistics(FIELD_ID, Value.of(0), Value.of(1), 0, 0, sketch);
+    addFiles(List.of(new ColumnStatistics(FIELD_ID, Value.of(0), Value.of(1), 0, 0, sketch)));
+  }
+
+  private DataFile createFile(ColumnStatistics column) {
     long id = nextFileId++;
-    DataFile file =
+    return
         new DataFile(id, "file" + id, 1, 1, 0, List.of(), List.of(column), List.of(), null);
+  }
+
+  private void addFiles(List<ColumnStatistics> columns) throws IOException {
+    List<DataFile> files = columns.stream().map(this::createFile).toList();
     node.commitOrThrow(
-        node.prepareChanges(new Change.WriteRows(TestNode.TABLE_ID, 1, List.of(file), Map.of())));
+        node.prepareChanges(new Change.WriteRows(TestNode.TABLE_ID, 1, files, Map.of())));
   }
 
   private static DistinctSketch sketchRange(int start, int end) {

@@ -13,7 +13,9 @@ import java.io.IOException;
 public final class Checkpointer {
   private static final int MIN_INTERVAL_ENTRIES = 1000;
   private static final long MIN_INTERVAL_BYTES = 16 << 20;
-  private static final int INTERVALS_PER_SNAPSHOT_SIZE = 2;
+
+  /** A byte of position deletes takes about this much longer to apply than one of a checkpoint. */
+  private static final int INTERVALS_PER_SNAPSHOT_SIZE = 16;
 
   private final CommitLog log;
   private long checkpointSequence;

@@ -1,6 +1,5 @@
 package io.wharf.table;
 
-import java.util.stream.StreamSupport;
 import com.google.protobuf.ByteString;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableKeys;
@@ -24,6 +23,7 @@ import io.wharf.table.model.SequenceRanges;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.StreamSupport;
 
 /** The stored form of a whole snapshot. */
 public final class CheckpointCodec {
@@ -170,7 +170,9 @@ public final class CheckpointCodec {
         .getAdoptedLocationsList()
         .forEach(digest -> editor.restoreAdoptedLocation(ValueCodec.decodeUuid(digest)));
     editor.restoreFiles(
-        StreamSupport.stream(stored.getFilesList().spliterator(), stored.getFilesCount() >= TableEditor.MIN_PARALLEL_FILE_COUNT)
+        StreamSupport.stream(
+                stored.getFilesList().spliterator(),
+                stored.getFilesCount() >= TableEditor.MIN_PARALLEL_FILE_COUNT)
             .map(CheckpointCodec::decodeFileVersion)
             .toList(),
         index -> stored.getFiles(index).getFirstDeleteMillis());

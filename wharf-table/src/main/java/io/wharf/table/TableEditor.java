@@ -1,9 +1,7 @@
 package io.wharf.table;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.StreamSupport;
-import java.util.function.IntToLongFunction;
-import java.util.List;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -19,8 +17,11 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Ordering;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.IntToLongFunction;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the next state of one table. */
@@ -126,7 +127,10 @@ final class TableEditor {
     Map<Integer, ColumnStatistics> merged = new HashMap<>(columnStatistics);
     other.columnStatistics.forEach(
         (fieldId, column) ->
-            merged.merge(fieldId, column, (left, right) -> widen(requireNonNull(other.types[fieldId]), left, right)));
+            merged.merge(
+                fieldId,
+                column,
+                (left, right) -> widen(requireNonNull(other.types[fieldId]), left, right)));
     columnStatistics = merged;
   }
 

@@ -1,6 +1,5 @@
 package io.wharf.table;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.statistics.ColumnStatistics;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,13 +55,18 @@ class DistinctSketchesTest {
     int fileCount = 2 * TableEditor.MIN_PARALLEL_FILE_COUNT;
     addFiles(
         IntStream.rangeClosed(1, fileCount)
-            .mapToObj(value -> new ColumnStatistics(FIELD_ID, Value.of(value), Value.of(value + 1), 1, 0, null))
+            .mapToObj(
+                value ->
+                    new ColumnStatistics(
+                        FIELD_ID, Value.of(value), Value.of(value + 1), 1, 0, null))
             .toList());
 
     TableState table = restoreTable();
 
     assertThat(table.findColumnStatistics(FIELD_ID))
-        .isEqualTo(new ColumnStatistics(FIELD_ID, Value.of(1), Value.of(fileCount + 1), fileCount, 0, null));
+        .isEqualTo(
+            new ColumnStatistics(
+                FIELD_ID, Value.of(1), Value.of(fileCount + 1), fileCount, 0, null));
     assertThat(table.getFiles()).isEqualTo(node.getTable().getFiles());
   }
 
@@ -76,8 +81,7 @@ class DistinctSketchesTest {
 
   private DataFile createFile(ColumnStatistics column) {
     long id = nextFileId++;
-    return
-        new DataFile(id, "file" + id, 1, 1, 0, List.of(), List.of(column), List.of(), null);
+    return new DataFile(id, "file" + id, 1, 1, 0, List.of(), List.of(column), List.of(), null);
   }
 
   private void addFiles(List<ColumnStatistics> columns) throws IOException {

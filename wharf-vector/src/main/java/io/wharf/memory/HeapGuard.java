@@ -1,5 +1,6 @@
 package io.wharf.memory;
 
+import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.lang.management.ManagementFactory;
@@ -110,11 +111,7 @@ public final class HeapGuard {
    */
   public static void awaitCollection(Runnable cancellationCheck) {
     if (isCollecting) {
-      waitWhile(
-          () -> {
-            cancellationCheck.run();
-            return isCollecting;
-          });
+      waitWhile(() -> isCollecting, cancellationCheck);
     }
   }
 
@@ -127,10 +124,11 @@ public final class HeapGuard {
     return isCollecting || System.nanoTime() - pressureEndNanos < 0;
   }
 
-  private static void waitWhile(BooleanSupplier condition) {
+  private static void waitWhile(BooleanSupplier condition, Runnable cancellationCheck) {
     Runnable wait =
         () -> {
           while (condition.getAsBoolean()) {
+            cancellationCheck.run();
             LockSupport.parkNanos(POLL_NANOS / 4);
           }
         };
@@ -157,7 +155,8 @@ public final class HeapGuard {
     long count = COLLECTION_COUNT.get();
     REQUESTED_BYTES.accumulateAndGet(bytes, Math::max);
     LockSupport.unpark(MONITOR);
-    waitWhile(() -> isRunning && COLLECTION_COUNT.get() == count);
+    waitWhile(
+        () -> isRunning && COLLECTION_COUNT.get() == count, CancellationScope::throwIfCanceled);
     if (LIVE_BYTES.addAndGet(bytes) > ALLOCATION_LIVE_BYTES && bytes >= MIN_REFUSED_BYTES) {
       throw WharfException.format(
           SqlState.OUT_OF_MEMORY,

@@ -100,6 +100,13 @@ final class AttemptRegistry implements AutoCloseable {
     return earlyReleases.getIfPresent(id) != null;
   }
 
+  int countAttempts(String userName) {
+    return (int)
+        attempts.values().stream()
+            .filter(attempt -> attempt.getStatement().userName().equals(userName))
+            .count();
+  }
+
   int getAttemptCount() {
     return attempts.size();
   }

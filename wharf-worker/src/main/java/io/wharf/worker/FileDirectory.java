@@ -32,7 +32,6 @@ import org.roaringbitmap.RoaringBitmap;
 final class FileDirectory implements ManagedCache {
   static final int FILES_PER_FETCH = 1024;
 
-
   /** The descriptors of fewer files cost less than a second round trip. */
   private static final int MIN_FILES_PER_POSITION_FETCH = 64;
 
@@ -74,11 +73,14 @@ final class FileDirectory implements ManagedCache {
    * Returns the files in the list's order.
    *
    * @param fetcher returns from {@code coordinator} the descriptors at some indexes of {@code list}
-   * @param positionFetcher returns {@link FileList#addedPositions} for such indexes, which is cheaper
-   *     after a change of many known files
+   * @param positionFetcher returns {@link FileList#addedPositions} for such indexes, which is
+   *     cheaper after a change of many known files
    */
   List<FileVersion> resolve(
-      FileList list, NodeAddress coordinator, Function<int[], List<FileDescriptor>> fetcher, Function<int[], long[]> positionFetcher) {
+      FileList list,
+      NodeAddress coordinator,
+      Function<int[], List<FileDescriptor>> fetcher,
+      Function<int[], long[]> positionFetcher) {
     FileVersion[] files = new FileVersion[list.fileIds().length];
     list.newFiles().forEach((index, descriptor) -> files[index] = addFile(descriptor));
     fillFromRecent(list, files);

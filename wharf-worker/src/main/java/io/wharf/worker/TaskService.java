@@ -1,6 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.protocol.task.FetchDeletedPositions;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -37,6 +36,7 @@ import io.wharf.protocol.maintenance.RewriteFiles;
 import io.wharf.protocol.maintenance.VerifyFile;
 import io.wharf.protocol.task.AbandonProducer;
 import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.FetchDeletedPositions;
 import io.wharf.protocol.task.FetchFiles;
 import io.wharf.protocol.task.FetchPages;
 import io.wharf.protocol.task.FetchResults;
@@ -356,7 +356,8 @@ public final class TaskService implements AutoCloseable {
     return new NodeReport.Usage(
         scanService.getCachedBytes(),
         operatorMemory.getReservedBytes() + exchangeMemory.getReservedBytes(),
-        attempts.getAttemptCount());
+        attempts.getAttemptCount(),
+        attempts.countAttempts(CpuAccount.SYSTEM_USER));
   }
 
   /** See {@link AttemptRegistry#drain}. */
@@ -424,7 +425,9 @@ public final class TaskService implements AutoCloseable {
         coordinator,
         indexes ->
             rpc.call(coordinator, new FetchFiles(task.getAttemptId(), scanId, indexes)).join(),
- indexes -> rpc.call(coordinator, new FetchDeletedPositions(task.getAttemptId(), scanId, indexes)).join());
+        indexes ->
+            rpc.call(coordinator, new FetchDeletedPositions(task.getAttemptId(), scanId, indexes))
+                .join());
   }
 
   private Attempt startAttempt(

@@ -56,7 +56,8 @@ class FileDirectoryTest {
           assertThat(indexes.length).isBetween(1, FileDirectory.FILES_PER_FETCH);
           fetchedCount.addAndGet(indexes.length);
           return Arrays.stream(indexes).mapToObj(files::get).map(FileDescriptor::of).toList();
-        }, indexes -> FileList.encodeInlinePositions(files, indexes));
+        },
+        indexes -> FileList.encodeInlinePositions(files, indexes));
   }
 
   @Test
@@ -79,7 +80,8 @@ class FileDirectoryTest {
     FileDirectory directory = new FileDirectory(1L << 30);
     List<FileVersion> oldest = createFiles(3000, DeletionVector.of(RoaringBitmap.bitmapOf(4)));
     List<FileVersion> known = createFiles(3000, DeletionVector.of(RoaringBitmap.bitmapOf(4, 5)));
-    List<FileVersion> changed = createFiles(3010, DeletionVector.of(RoaringBitmap.bitmapOf(1, 4, 5, 9)));
+    List<FileVersion> changed =
+        createFiles(3010, DeletionVector.of(RoaringBitmap.bitmapOf(1, 4, 5, 9)));
     assertThat(resolveFiles(directory, known)).isEqualTo(known);
 
     assertThat(resolveFiles(directory, changed)).isEqualTo(changed);

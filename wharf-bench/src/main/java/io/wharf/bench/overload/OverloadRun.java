@@ -45,6 +45,8 @@ public final class OverloadRun {
    */
   private static final List<IdleCheck> IDLE_CHECKS =
       List.of(
+          new IdleCheck(
+              "statements_idle_after_cancel_ms", "task_count > system_task_count", Duration.ZERO),
           new IdleCheck("idle_after_cancel_ms", "task_count > 0", Duration.ZERO),
           new IdleCheck("cpu_idle_after_cancel_ms", "busy_cores > 0.5", Duration.ofSeconds(5)));
 

@@ -1,11 +1,11 @@
 package io.wharf.coordinator.rollup;
 
-import io.wharf.exec.cache.FileBundler;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.cache.FileBundler;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.result.GroupStates;
@@ -133,7 +133,8 @@ final class WritePreparer {
   /** Changed files are opened one by one, whereas a scan after the commit reads cached bundles. */
   private static boolean hasManyBundledFiles(List<FileChange> partitionChanges) {
     return partitionChanges.stream()
-            .filter(change -> change.positionDeletes() != null && FileBundler.isSmall(change.file()))
+            .filter(
+                change -> change.positionDeletes() != null && FileBundler.isSmall(change.file()))
             .count()
         > MAX_SMALL_FILES_PER_PARTITION;
   }

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.scheduler;
 
-import io.wharf.protocol.task.FetchDeletedPositions;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -8,6 +7,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.AttemptId;
+import io.wharf.protocol.task.FetchDeletedPositions;
 import io.wharf.protocol.task.FetchFiles;
 import io.wharf.protocol.task.FileDescriptor;
 import io.wharf.protocol.task.FileList;
@@ -71,7 +71,8 @@ final class FileListEncoder {
   }
 
   private long[] listDeletedPositions(FetchDeletedPositions request) {
-    return FileList.encodeInlinePositions(getRunningFiles(request.attempt(), request.scanId()), request.indexes());
+    return FileList.encodeInlinePositions(
+        getRunningFiles(request.attempt(), request.scanId()), request.indexes());
   }
 
   private List<FileVersion> getRunningFiles(AttemptId attempt, int scanId) {

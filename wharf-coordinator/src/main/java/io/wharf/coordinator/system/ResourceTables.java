@@ -34,7 +34,8 @@ final class ResourceTables {
             createColumn("cache_limit_bytes", NodeReport::cacheLimitBytes),
             createColumn("query_memory_bytes", report -> report.usage().queryMemoryBytes()),
             createColumn("query_memory_limit_bytes", NodeReport::queryMemoryLimitBytes),
-            createColumn("spilled_bytes", NodeReport::spilledBytes)));
+            createColumn("spilled_bytes", NodeReport::spilledBytes),
+            createColumn("system_task_count", report -> report.usage().systemTaskCount())));
   }
 
   static SystemTable<TableStatus> createTables(TableMonitor monitor) {

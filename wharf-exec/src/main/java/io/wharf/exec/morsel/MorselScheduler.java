@@ -348,29 +348,29 @@ public final class MorselScheduler implements AutoCloseable {
 
     /**
      * The thread may hold a lock, so it takes its slot back without queueing, and the lane exceeds
-     * its limit until the next checkpoint. A long job keeps its slot, since the others should pause
-     * too.
+     * its limit until the next checkpoint.
      */
     @Override
     public void runWithoutSlot(Runnable wait) {
-      if (job == null || level > 0) {
+      if (job == null) {
         wait.run();
         return;
       }
-      addShortLaneThreads(-1);
+      addRunningThreads(-1);
       try {
         wait.run();
       } finally {
-        addShortLaneThreads(1);
+        addRunningThreads(1);
       }
     }
 
-    private void addShortLaneThreads(int delta) {
+    private void addRunningThreads(int delta) {
+      Lane lane = getLane(level);
       PoolThread assignee;
       lock.lock();
       try {
-        shortLane.runningCount.addAndGet(delta);
-        assignee = assignSlot(shortLane);
+        lane.runningCount.addAndGet(delta);
+        assignee = assignSlot(lane);
       } finally {
         lock.unlock();
       }

@@ -36,8 +36,9 @@ public record NodeReport(
    * What caches and statements hold.
    *
    * @param taskCount the task attempts that run or hold output
+   * @param systemTaskCount those of them that belong to no user's statement, such as compaction's
    */
-  public record Usage(long cacheBytes, long queryMemoryBytes, int taskCount) {}
+  public record Usage(long cacheBytes, long queryMemoryBytes, int taskCount, int systemTaskCount) {}
 
   /** A class of calls to the object store. */
   public enum StoreOperation {

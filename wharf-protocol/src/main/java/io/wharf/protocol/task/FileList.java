@@ -1,11 +1,11 @@
 package io.wharf.protocol.task;
 
-import java.util.stream.LongStream;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * The files of one scan of one task, each named in 16 bytes. The node requests with {@link

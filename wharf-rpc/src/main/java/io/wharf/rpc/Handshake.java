@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake extends ByteToMessageDecoder {
   /** Covers the handshake and the frames. Each message type has its own {@link MessageSchema}. */
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
 
   private static final String KEY_PREFIX = "wharf-rpc:";
   private static final String ALGORITHM = "HmacSHA256";

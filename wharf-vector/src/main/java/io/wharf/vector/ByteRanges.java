@@ -69,7 +69,7 @@ public final class ByteRanges {
   }
 
   public long hashRow(int row) {
-    return Hashing.hashBytes(data, getStart(row), getEnd(row));
+    return Hashing.foldBytes(data, getStart(row), getEnd(row));
   }
 
   public boolean isEqual(int row, ByteRanges other, int otherRow) {

@@ -42,18 +42,10 @@ public final class Hashing {
     for (; index + Long.BYTES <= end; index += Long.BYTES) {
       hash = mix(hash + (long) LONG_VIEW.get(data, index));
     }
-    long tail = 0;
-    if (index + Long.BYTES <= data.length) {
-      tail = (long) LONG_VIEW.get(data, index) & ((1L << (8 * (end - index))) - 1);
-    } else {
-      for (int i = end - 1; i >= index; i--) {
-        tail = (tail << 8) | (data[i] & 0xFF);
-      }
-    }
-    return mix(hash + tail);
-  }
+    return mix(hash + readPartialWord(data, index, end));
+ }
 
-  /**
+/**
    * Stores in {@code hashes} the hash of each row of {@code keys}, whose columns have {@code
    * types}.
    */
@@ -62,6 +54,51 @@ public final class Hashing {
     for (int i = 0; i < types.size(); i++) {
       combineColumn(types.get(i), keys.getColumn(i), keys.rowCount(), hashes);
     }
+  }
+
+  /** Like {@link #hashRows}, but slower for strings. Key sets store the results, so they never change. */
+  public static void hashRowsStably(List<Type> types, Batch keys, long[] hashes) {
+    Arrays.fill(hashes, 0, keys.rowCount(), 0);
+    for (int i = 0; i < types.size(); i++) {
+      if (keys.getColumn(i) instanceof BytesColumn column) {
+        combineBytesStably(column, keys.rowCount(), hashes);
+      } else {
+        combineColumn(types.get(i), keys.getColumn(i), keys.rowCount(), hashes);
+      }
+    }
+  }
+
+  /** Folds 16 bytes with one multiplication. The last two words may overlap earlier ones. */
+  static long foldBytes(byte[] data, int start, int end) {
+    long state = (end - start) * GOLDEN_RATIO;
+    if (end - start < Long.BYTES) {
+      return state + readPartialWord(data, start, end);
+    }
+    int index = start;
+    while (end - index > 2 * Long.BYTES) {
+      state = foldWords(state, data, index, index + Long.BYTES);
+      index += 2 * Long.BYTES;
+    }
+    return foldWords(state, data, Math.min(index, end - Long.BYTES), end - Long.BYTES);
+  }
+
+  private static long foldWords(long state, byte[] data, int firstIndex, int secondIndex) {
+    long first = (long) LONG_VIEW.get(data, firstIndex) ^ GOLDEN_RATIO;
+    long second = (long) LONG_VIEW.get(data, secondIndex) ^ state;
+    // The sum keeps one word when the other is zero.
+    return (Math.multiplyHigh(first, second) ^ (first * second)) + first + second;
+  }
+
+  /** Reads fewer than eight bytes. */
+  private static long readPartialWord(byte[] data, int start, int end) {
+    if (start + Long.BYTES <= data.length) {
+      return (long) LONG_VIEW.get(data, start) & ((1L << (8 * (end - start))) - 1);
+    }
+    long word = 0;
+    for (int i = end - 1; i >= start; i--) {
+      word = (word << 8) | (data[i] & 0xFF);
+    }
+    return word;
   }
 
   /** Maps a hash to [0, bucketCount) by its high bits. */
@@ -111,7 +148,7 @@ public final class Hashing {
     int[] offsets = column.dictionary().getOffsets();
     long[] entryHashes = new long[column.dictionary().getSize()];
     for (int code = 0; code < entryHashes.length; code++) {
-      entryHashes[code] = hashBytes(column.data(), offsets[code], offsets[code + 1]);
+      entryHashes[code] = foldBytes(column.data(), offsets[code], offsets[code + 1]);
     }
     int[] codes = column.codes();
     boolean[] nulls = column.nulls();
@@ -125,6 +162,15 @@ public final class Hashing {
     boolean[] nulls = column.nulls();
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = combine(hashes[row], nulls, row, ranges.hashRow(row));
+    }
+  }
+
+  private static void combineBytesStably(BytesColumn column, int rowCount, long[] hashes) {
+    ByteRanges ranges = new ByteRanges(column);
+    byte[] data = column.data();
+    boolean[] nulls = column.nulls();
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = combine(hashes[row], nulls, row, hashBytes(data, ranges.getStart(row), ranges.getEnd(row)));
     }
   }
 

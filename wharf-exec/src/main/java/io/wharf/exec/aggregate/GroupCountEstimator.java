@@ -6,11 +6,11 @@ import java.util.Arrays;
  * Estimates the distinct keys of a whole input from those that its first rows have once and twice
  * (the bias-corrected Chao1 estimator). Not thread-safe.
  */
-final class GroupCountEstimator {
+public final class GroupCountEstimator {
   private int[] rowCounts = {};
   private int groupCount;
 
-  void addRows(GroupIds groups) {
+  public void addRows(GroupIds groups) {
     groupCount = groups.getGroupCount();
     if (rowCounts.length < groupCount) {
       rowCounts = Arrays.copyOf(rowCounts, States.computeCapacity(rowCounts.length, groupCount));
@@ -22,7 +22,7 @@ final class GroupCountEstimator {
     }
   }
 
-  long estimateGroupCount() {
+  public long estimateGroupCount() {
     long singleCount = 0;
     long doubleCount = 0;
     for (int rowCount : rowCounts) {

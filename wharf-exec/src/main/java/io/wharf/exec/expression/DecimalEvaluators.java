@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.function.RowKernel;
@@ -171,23 +172,22 @@ final class DecimalEvaluators {
       return false;
     }
     long[] values = dividends.values();
-    Int128 quotient = new Int128();
     Divisor reciprocal = new Divisor(divisor);
     for (int row = 0; row < rowCount; row++) {
       long fraction = reciprocal.divideRounded(values[row] * remainder);
-      quotient
-          .set(Math.multiplyHigh(values[row], factor), values[row] * factor)
-          .add(fraction >> 63, fraction);
-      if (quotient.mayUnderflow() && values[row] != 0) {
-        return false;
-      }
-      highs[row] = quotient.getHigh();
-      lows[row] = quotient.getLow();
+      long product = values[row] * factor;
+      long sum = product + fraction;
+      long carry = ((product & fraction) | ((product | fraction) & ~sum)) >>> 63;
+      highs[row] = Math.multiplyHigh(values[row], factor) + (fraction >> 63) + carry;
+      lows[row] = sum;
     }
-    return true;
+    // No quotient of a dividend other than zero is smaller than the factor.
+    Int128 quotient = new Int128();
+    return !quotient.set(factor).mayUnderflow()
+        || IntStream.range(0, rowCount).noneMatch(row -> values[row] != 0 && quotient.set(highs[row], lows[row]).mayUnderflow());
   }
 
-  /**
+/**
    * Rounds half away from zero, or returns false unless every result has under 15 digits. A
    * floating-point quotient of that size is off by at most one, which its exact remainder corrects.
    */

@@ -177,7 +177,7 @@ public final class KeySet {
     if (holdsValues(types)) {
       probes = ((LongColumn) keyColumns.getColumn(0)).values();
     } else {
-      Hashing.hashRows(types, keyColumns, hashes);
+      Hashing.hashRowsStably(types, keyColumns, hashes);
     }
     int count = keys.selectContained(probes, keyColumns.rowCount(), selectedRows, exact);
     return removeNullRows(keyColumns, selectedRows, count);

@@ -135,7 +135,7 @@ public final class KeySetBuilder implements AutoCloseable {
       if (KeySet.holdsValues(types)) {
         source = ((LongColumn) keyColumns.getColumn(0)).values();
       } else {
-        Hashing.hashRows(types, keyColumns, hashes);
+        Hashing.hashRowsStably(types, keyColumns, hashes);
       }
       for (int i = 0; i < count; i++) {
         keys[keyCount++] = source[rows[i]];

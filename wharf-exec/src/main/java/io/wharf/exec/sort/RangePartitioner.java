@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class RangePartitioner implements RunPartitioner {
   private static final long MAX_SAMPLE_BYTES = 8 << 20;
   private static final int SAMPLES_PER_RANGE = 16;
+ private static final int DIRECTORY_BITS = 12;
 
   private final RowComparator comparator;
   private final int rangeCount;
@@ -32,8 +33,16 @@ final class RangePartitioner implements RunPartitioner {
   /** For each splitter, its run in the high half and its row in the low half. */
   private final long[] splitterPositions;
 
-  /** Padded with the greatest value to a power of two. */
+  /** Padded with the greatest value, so that a search needs no bounds. */
   private final long[] splitterPrefixes;
+
+  /** For each {@link #getDigit}, the number of splitters with a smaller one. */
+  private final int[] directory = new int[(1 << DIRECTORY_BITS) + 1];
+
+  private final int digitShift;
+
+  /** The first step of a binary search among the splitters of one digit. */
+  private final int firstStep;
 
   private RangePartitioner(
       Batch sample, long[] positions, List<SortColumn> keys, int maxRangeCount) {
@@ -50,9 +59,23 @@ final class RangePartitioner implements RunPartitioner {
     Arrays.setAll(rows, i -> order[(int) ((i + 1L) * order.length / rangeCount)]);
     splitters = Batches.gather(sample, rows, 0, rows.length);
     splitterPositions = Arrays.stream(rows).mapToLong(row -> positions[row]).toArray();
-    splitterPrefixes = new long[2 * Integer.highestOneBit(rangeCount - 1)];
+    splitterPrefixes = new long[2 * rangeCount];
     Arrays.fill(splitterPrefixes, Long.MAX_VALUE);
     comparator.computePrefixes(splitters, splitterPrefixes);
+    long minimum = splitterPrefixes[0];
+    long maximum = splitterPrefixes[rows.length - 1];
+    digitShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - DIRECTORY_BITS);
+    for (int splitter = 0; splitter < rows.length; splitter++) {
+      directory[getDigit(splitterPrefixes[splitter], minimum, maximum, digitShift) + 1]++;
+    }
+    firstStep = Integer.highestOneBit(Arrays.stream(directory).max().orElseThrow());
+    for (int digit = 1; digit < directory.length; digit++) {
+      directory[digit] += directory[digit - 1];
+    }
+  }
+
+  private static int getDigit(long prefix, long minimum, long maximum, int shift) {
+    return (int) ((Math.min(Math.max(prefix, minimum), maximum) - minimum) >>> shift);
   }
 
   /**
@@ -120,7 +143,13 @@ final class RangePartitioner implements RunPartitioner {
     comparator.computePrefixes(rows, prefixes);
     long[] bounds = splitterPrefixes;
     int[] ranges = new int[prefixes.length];
-    for (int step = bounds.length / 2; step > 0; step /= 2) {
+    long minimum = bounds[0];
+    long maximum = bounds[rangeCount - 2];
+    int[] firstRanges = directory;
+    for (int row = 0; row < ranges.length; row++) {
+      ranges[row] = firstRanges[getDigit(prefixes[row], minimum, maximum, digitShift)];
+    }
+    for (int step = firstStep; step > 0; step /= 2) {
       advanceRanges(bounds, step, prefixes, ranges);
     }
     for (int row = 0; row < ranges.length; row++) {

@@ -10,7 +10,7 @@ import io.wharf.vector.CompactBatch;
  */
 public record PartitionedRun(CompactBatch rows, int[] offsets) {
   private static final int MAX_ROW_COUNT = 1 << 15;
-  private static final int MAX_BYTES = Integer.getInteger("runBytes", 384 << 10);
+  private static final int MAX_BYTES = 384 << 10;
 
   /** Returns whether {@code buffer} should become a run before it takes another batch. */
   public static boolean isFull(BatchBuilder buffer) {

@@ -1,5 +1,8 @@
 package io.wharf.exec.window;
 
+import io.wharf.exec.aggregate.GroupCountEstimator;
+import org.jspecify.annotations.Nullable;
+import io.wharf.exec.aggregate.GroupIds;
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
@@ -22,7 +25,8 @@ import java.util.List;
  */
 final class RankFilterSink implements BatchSink {
   private static final int MAX_GROUP_COUNT = 1 << 17;
-  private static final int MAX_HEAP_WORD_COUNT = 1 << 20;
+  private static final int SAMPLED_GROUP_COUNT = 1 << 14;
+ private static final int MAX_HEAP_WORD_COUNT = 1 << 20;
   private static final int MIN_COMPACTED_ROW_COUNT = 4 * Batch.MAX_ROWS;
 
   /** Holding more than one in this many input rows gains nothing. */
@@ -47,6 +51,10 @@ final class RankFilterSink implements BatchSink {
   private int nextCompactedRowCount = MIN_COMPACTED_ROW_COUNT;
   private long inputRowCount;
   private boolean bypasses;
+
+ /** Null once the sample is complete, or has few groups. */
+ private @Nullable GroupCountEstimator estimator = new GroupCountEstimator();
+
   private long[] prefixes = {};
   private int[] selectedRows = {};
 
@@ -66,9 +74,10 @@ final class RankFilterSink implements BatchSink {
     if (bypasses) {
       return downstream.accept(batch);
     }
-    int[] ids = groups.assignGroups(batch.selectColumns(keyIndexes)).getIds();
+    GroupIds rowGroups = groups.assignGroups(batch.selectColumns(keyIndexes));
+ int[] ids = rowGroups.getIds();
     long heapWordCount = (long) groups.getGroupCount() * limit;
-    if (groups.getGroupCount() > MAX_GROUP_COUNT || heapWordCount > MAX_HEAP_WORD_COUNT) {
+    if (estimateGroupCount(rowGroups) > MAX_GROUP_COUNT || heapWordCount > MAX_HEAP_WORD_COUNT) {
       return startBypass() && downstream.accept(batch);
     }
     if (heapWordCount > heaps.length) {
@@ -98,13 +107,28 @@ final class RankFilterSink implements BatchSink {
     downstream.finish();
   }
 
+  /** Returns the groups so far or, once, an estimate for the whole input. */
+  private long estimateGroupCount(GroupIds rowGroups) {
+    GroupCountEstimator sample = estimator;
+    if (sample != null && groups.getGroupCount() >= inputRowCount / MIN_REDUCTION) {
+      sample.addRows(rowGroups);
+      if (groups.getGroupCount() >= SAMPLED_GROUP_COUNT) {
+        estimator = null;
+        return sample.estimateGroupCount();
+      }
+    } else {
+      estimator = null;
+    }
+    return groups.getGroupCount();
+  }
+
   private void holdLeadingRows(Batch batch, int[] ids) {
     int rowCount = batch.rowCount();
     inputRowCount += rowCount;
     prefixes = Buffers.reserve(prefixes, rowCount);
     selectedRows = Buffers.reserve(selectedRows, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      prefixes[row] = order.computePrefix(batch, row);
+    order.computePrefixes(batch, prefixes);
+ for (int row = 0; row < rowCount; row++) {
       if (prefixes[row] < heaps[ids[row] * limit]) {
         replaceGreatest(ids[row] * limit, prefixes[row]);
       }

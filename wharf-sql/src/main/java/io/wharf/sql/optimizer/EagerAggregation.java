@@ -1,5 +1,6 @@
 package io.wharf.sql.optimizer;
 
+import io.wharf.type.TypeKind;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.plan.Expressions.collectVariables;
@@ -182,8 +183,7 @@ final class EagerAggregation {
     boolean combinesResults =
         switch (call.function()) {
           case COUNT, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> true;
-          // Only a sum of 64-bit values cannot overflow.
-          case SUM -> call.argumentTypes().getFirst().getPhysicalType() == PhysicalType.LONG;
+          case SUM -> hasRoomForSums(call.argumentTypes().getFirst());
           default -> false;
         };
     return combinesResults
@@ -197,6 +197,11 @@ final class EagerAggregation {
                         && (isNullExtended
                             ? expression instanceof Variable
                             : !ExpressionAnalysis.mayFail(expression)));
+  }
+
+  /** The sum of a group without a match overflows only after ten million of the greatest values. */
+  private static boolean hasRoomForSums(Type type) {
+    return type.isInteger() || (type.kind() == TypeKind.DECIMAL && type.precision() <= Type.MAX_DECIMAL_PRECISION - 7);
   }
 
   /** A probe of a replicated table costs less than grouping a row: see journal/sql-cliffs.md. */

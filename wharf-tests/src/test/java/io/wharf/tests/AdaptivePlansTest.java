@@ -82,6 +82,19 @@ final class AdaptivePlansTest {
   }
 
   @Test
+  void findsModeFromPartialCounts() throws SQLException {
+    String template =
+        "SELECT coalesce(mode() WITHIN GROUP (ORDER BY CASE WHEN id %% 10 < 3 THEN id %% 10 END %s), -1) FROM visits WHERE %s";
+    assertThat(runQuery("EXPLAIN " + template.formatted("", "true"))).contains("[partial]");
+    assertThat(queryNumbers(template.formatted("", "true"))).containsExactly(0L);
+    assertThat(queryNumbers(template.formatted("DESC", "true"))).containsExactly(2L);
+    assertThat(queryNumbers(template.formatted("DESC", "id <> 2 AND id <> 10")))
+        .containsExactly(1L);
+    assertThat(queryNumbers(template.formatted("", "id = 5"))).containsExactly(-1L);
+    assertThat(queryNumbers(template.formatted("", "id = 0"))).containsExactly(-1L);
+  }
+
+  @Test
   void mergesManySketchesOnWorkers() throws SQLException {
     String query =
         "SELECT count(*), sum(n) FROM (SELECT approx_count_distinct(token) AS n FROM visits WHERE id <= 40000 GROUP BY id) g";

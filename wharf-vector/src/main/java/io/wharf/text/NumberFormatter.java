@@ -53,6 +53,10 @@ final class NumberFormatter {
       output.appendByte('0');
       return;
     }
+    if (!single && Math.abs(value) >= 1e-3 && Math.abs(value) < 1e7) {
+      appendPlainDouble(Math.abs(value), output);
+      return;
+    }
     int exponent = extractDigits(Math.abs(value), single);
     if (exponent < -4 || exponent >= (single ? 6 : 15)) {
       appendDigits(0, output);
@@ -62,6 +66,19 @@ final class NumberFormatter {
     } else {
       appendDigits(exponent, output);
     }
+  }
+
+  /** Java writes this range as PostgreSQL does, except for the ".0" of an integer. */
+  private void appendPlainDouble(double value, TextBuffer output) {
+    digits.setLength(0);
+    digits.append(value);
+    int count = digits.length() - (value == Math.rint(value) ? 2 : 0);
+    byte[] data = output.reserve(count);
+    int start = output.getLength();
+    for (int index = 0; index < count; index++) {
+      data[start + index] = (byte) digits.charAt(index);
+    }
+    output.setLength(start + count);
   }
 
   /** Stores the significant digits in {@link #digits}, and returns the first one's power of ten. */

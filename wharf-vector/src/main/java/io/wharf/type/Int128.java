@@ -180,10 +180,13 @@ public final class Int128 {
     if ((divisorHigh | divisorLow) == 0) {
       throw new WharfException(SqlState.DIVISION_BY_ZERO, "division by zero");
     }
-    if (exponent > 0 && exponent < POWER_LOWS.length && tryDivideByEstimates(exponent, divisorHigh, divisorLow)) {
+    if (exponent > 0
+        && exponent < POWER_LOWS.length
+        && tryDivideByEstimates(exponent, divisorHigh, divisorLow)) {
       return this;
     }
-    if (divisorHigh != divisorLow >> 63 || divisorLow == Long.MIN_VALUE
+    if (divisorHigh != divisorLow >> 63
+        || divisorLow == Long.MIN_VALUE
         || exponent < 0
         || exponent >= POWER_LOWS.length
         || (exponent > 0 && !tryMultiply(POWER_HIGHS[exponent], POWER_LOWS[exponent]))) {
@@ -279,16 +282,18 @@ public final class Int128 {
     return ((double) high + (double) (low >>> 63)) * 0x1p64 + (double) low;
   }
 
-  
   /**
-   * Divides positive operands whose quotient is below 2^95, or returns false and changes nothing. Two
-   * floating-point estimates of 48 bits each leave it off by at most one.
+   * Divides positive operands whose quotient is below 2^95, or returns false and changes nothing.
+   * Two floating-point estimates of 48 bits each leave it off by at most one.
    */
   private boolean tryDivideByEstimates(int exponent, long divisorHigh, long divisorLow) {
     double dividend = approximate(high, low) * POWER_DOUBLES[exponent];
     double reciprocal = 1 / approximate(divisorHigh, divisorLow);
     double estimate = dividend * reciprocal;
-    if ((high | divisorHigh) < 0 || divisorHigh >= 1L << 60 || dividend > 0x1p170 || estimate >= 0x1p95) {
+    if ((high | divisorHigh) < 0
+        || divisorHigh >= 1L << 60
+        || dividend > 0x1p170
+        || estimate >= 0x1p95) {
       return false;
     }
     int shift = Math.max(0, Math.getExponent(estimate) - 60);
@@ -297,19 +302,28 @@ public final class Int128 {
     long firstLow = leadingBits << shift;
     long scaledLow = low * POWER_LOWS[exponent];
     long restLow = scaledLow - firstLow * divisorLow;
-    long restHigh = multiplyWrapping(high, low, POWER_HIGHS[exponent], POWER_LOWS[exponent])
-            - multiplyWrapping(firstHigh, firstLow, divisorHigh, divisorLow) - getBorrow(scaledLow, firstLow * divisorLow);
+    long restHigh =
+        multiplyWrapping(high, low, POWER_HIGHS[exponent], POWER_LOWS[exponent])
+            - multiplyWrapping(firstHigh, firstLow, divisorHigh, divisorLow)
+            - getBorrow(scaledLow, firstLow * divisorLow);
     // This is the rounded quotient of the rest, or one less.
     long second = (long) Math.floor(approximate(restHigh, restLow) * reciprocal);
-    restHigh -= multiplyWrapping(second >> 63, second, divisorHigh, divisorLow) + getBorrow(restLow, second * divisorLow);
+    restHigh -=
+        multiplyWrapping(second >> 63, second, divisorHigh, divisorLow)
+            + getBorrow(restLow, second * divisorLow);
     restLow -= second * divisorLow;
-    second += 1 + ((((restHigh << 1) | (restLow >>> 63)) - divisorHigh - getBorrow(restLow << 1, divisorLow)) >> 63);
+    second +=
+        1
+            + ((((restHigh << 1) | (restLow >>> 63))
+                    - divisorHigh
+                    - getBorrow(restLow << 1, divisorLow))
+                >> 63);
     set(firstHigh + (second >> 63) + getBorrow(firstLow + second, firstLow), firstLow + second);
     return true;
   }
 
   /** Returns the high word of a product modulo 2^128. */
- private static long multiplyWrapping(long leftHigh, long leftLow, long rightHigh, long rightLow) {
+  private static long multiplyWrapping(long leftHigh, long leftLow, long rightHigh, long rightLow) {
     return Math.unsignedMultiplyHigh(leftLow, rightLow) + leftHigh * rightLow + leftLow * rightHigh;
   }
 

@@ -43,9 +43,9 @@ public final class Hashing {
       hash = mix(hash + (long) LONG_VIEW.get(data, index));
     }
     return mix(hash + readPartialWord(data, index, end));
- }
+  }
 
-/**
+  /**
    * Stores in {@code hashes} the hash of each row of {@code keys}, whose columns have {@code
    * types}.
    */
@@ -56,7 +56,10 @@ public final class Hashing {
     }
   }
 
-  /** Like {@link #hashRows}, but slower for strings. Key sets store the results, so they never change. */
+  /**
+   * Like {@link #hashRows}, but slower for strings. Key sets store the results, so they never
+   * change.
+   */
   public static void hashRowsStably(List<Type> types, Batch keys, long[] hashes) {
     Arrays.fill(hashes, 0, keys.rowCount(), 0);
     for (int i = 0; i < types.size(); i++) {
@@ -170,7 +173,9 @@ public final class Hashing {
     byte[] data = column.data();
     boolean[] nulls = column.nulls();
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] = combine(hashes[row], nulls, row, hashBytes(data, ranges.getStart(row), ranges.getEnd(row)));
+      hashes[row] =
+          combine(
+              hashes[row], nulls, row, hashBytes(data, ranges.getStart(row), ranges.getEnd(row)));
     }
   }
 

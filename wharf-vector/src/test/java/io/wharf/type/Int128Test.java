@@ -103,19 +103,24 @@ class Int128Test {
   void roundsScaledQuotientsOfEverySizeAtTies() {
     for (int i = 0; i < 100_000; i++) {
       int exponent = random.nextInt(1, 30);
-      BigInteger factor = new BigInteger(random.nextInt(1, 124 - 4 * exponent), random).add(BigInteger.ONE);
+      BigInteger factor =
+          new BigInteger(random.nextInt(1, 124 - 4 * exponent), random).add(BigInteger.ONE);
       // The scaled dividend is an odd multiple of half the divisor, or close to one.
       BigInteger dividend = factor.multiply(BigInteger.valueOf(random.nextInt(8) | 1));
-      Int128 divisor = new Int128().set(factor.shiftLeft(exponent + 1).add(BigInteger.valueOf(random.nextInt(-1, 2))));
+      Int128 divisor =
+          new Int128()
+              .set(factor.shiftLeft(exponent + 1).add(BigInteger.valueOf(random.nextInt(-1, 2))));
       assertResult(
           dividend,
-          new BigDecimal(dividend, -exponent).divide(divisor.toBigDecimal(0), 0, RoundingMode.HALF_UP).unscaledValue(),
+          new BigDecimal(dividend, -exponent)
+              .divide(divisor.toBigDecimal(0), 0, RoundingMode.HALF_UP)
+              .unscaledValue(),
           value -> value.divide(exponent, divisor.getHigh(), divisor.getLow()));
     }
   }
 
   @Test
- void convertsDoublesLikeBigDecimal() {
+  void convertsDoublesLikeBigDecimal() {
     for (int i = 0; i < 200_000; i++) {
       int digits = random.nextBoolean() ? 6 : 15;
       long limit = Decimals.getPowerOfTen(digits);

@@ -1,6 +1,5 @@
 package io.wharf.exec.expression;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.function.RowKernel;
@@ -22,6 +21,7 @@ import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loops for the frequent operations whose decimal operands or results may need 128 bits. */
@@ -184,10 +184,12 @@ final class DecimalEvaluators {
     // No quotient of a dividend other than zero is smaller than the factor.
     Int128 quotient = new Int128();
     return !quotient.set(factor).mayUnderflow()
-        || IntStream.range(0, rowCount).noneMatch(row -> values[row] != 0 && quotient.set(highs[row], lows[row]).mayUnderflow());
+        || IntStream.range(0, rowCount)
+            .noneMatch(
+                row -> values[row] != 0 && quotient.set(highs[row], lows[row]).mayUnderflow());
   }
 
-/**
+  /**
    * Rounds half away from zero, or returns false unless every result has under 15 digits. A
    * floating-point quotient of that size is off by at most one, which its exact remainder corrects.
    */

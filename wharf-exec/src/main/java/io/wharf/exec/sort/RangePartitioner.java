@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class RangePartitioner implements RunPartitioner {
   private static final long MAX_SAMPLE_BYTES = 8 << 20;
   private static final int SAMPLES_PER_RANGE = 16;
- private static final int DIRECTORY_BITS = 12;
+  private static final int DIRECTORY_BITS = 12;
 
   private final RowComparator comparator;
   private final int rangeCount;
@@ -64,7 +64,8 @@ final class RangePartitioner implements RunPartitioner {
     comparator.computePrefixes(splitters, splitterPrefixes);
     long minimum = splitterPrefixes[0];
     long maximum = splitterPrefixes[rows.length - 1];
-    digitShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - DIRECTORY_BITS);
+    digitShift =
+        Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - DIRECTORY_BITS);
     for (int splitter = 0; splitter < rows.length; splitter++) {
       directory[getDigit(splitterPrefixes[splitter], minimum, maximum, digitShift) + 1]++;
     }

@@ -1,7 +1,6 @@
 package io.wharf.exec.window;
 
 import io.wharf.exec.aggregate.GroupCountEstimator;
-import org.jspecify.annotations.Nullable;
 import io.wharf.exec.aggregate.GroupIds;
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Batches;
@@ -17,6 +16,7 @@ import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a Window node with a rank limit on one driver. For each partition it keeps a heap of the
@@ -26,7 +26,7 @@ import java.util.List;
 final class RankFilterSink implements BatchSink {
   private static final int MAX_GROUP_COUNT = 1 << 17;
   private static final int SAMPLED_GROUP_COUNT = 1 << 14;
- private static final int MAX_HEAP_WORD_COUNT = 1 << 20;
+  private static final int MAX_HEAP_WORD_COUNT = 1 << 20;
   private static final int MIN_COMPACTED_ROW_COUNT = 4 * Batch.MAX_ROWS;
 
   /** Holding more than one in this many input rows gains nothing. */
@@ -52,8 +52,8 @@ final class RankFilterSink implements BatchSink {
   private long inputRowCount;
   private boolean bypasses;
 
- /** Null once the sample is complete, or has few groups. */
- private @Nullable GroupCountEstimator estimator = new GroupCountEstimator();
+  /** Null once the sample is complete, or has few groups. */
+  private @Nullable GroupCountEstimator estimator = new GroupCountEstimator();
 
   private long[] prefixes = {};
   private int[] selectedRows = {};
@@ -75,7 +75,7 @@ final class RankFilterSink implements BatchSink {
       return downstream.accept(batch);
     }
     GroupIds rowGroups = groups.assignGroups(batch.selectColumns(keyIndexes));
- int[] ids = rowGroups.getIds();
+    int[] ids = rowGroups.getIds();
     long heapWordCount = (long) groups.getGroupCount() * limit;
     if (estimateGroupCount(rowGroups) > MAX_GROUP_COUNT || heapWordCount > MAX_HEAP_WORD_COUNT) {
       return startBypass() && downstream.accept(batch);
@@ -128,7 +128,7 @@ final class RankFilterSink implements BatchSink {
     prefixes = Buffers.reserve(prefixes, rowCount);
     selectedRows = Buffers.reserve(selectedRows, rowCount);
     order.computePrefixes(batch, prefixes);
- for (int row = 0; row < rowCount; row++) {
+    for (int row = 0; row < rowCount; row++) {
       if (prefixes[row] < heaps[ids[row] * limit]) {
         replaceGreatest(ids[row] * limit, prefixes[row]);
       }

@@ -64,7 +64,7 @@ final class DynamicFilterPlanner {
   private static final double MIN_SCANNED_ROWS_PER_KEY = 8;
 
   private static final double MAX_NARROWED_FRACTION_RATIO = 5;
- private static final double NEGLIGIBLE_FRACTION = 0.01;
+  private static final double NEGLIGIBLE_FRACTION = 0.01;
 
   private final CardinalityEstimator estimator;
   private final OptionalInt targetScanId;
@@ -168,7 +168,10 @@ final class DynamicFilterPlanner {
       return candidate;
     }
     Candidate best = candidate;
-    double maxFraction = Math.max(NEGLIGIBLE_FRACTION, MAX_NARROWED_FRACTION_RATIO * estimateMatchedFraction(join, candidate));
+    double maxFraction =
+        Math.max(
+            NEGLIGIBLE_FRACTION,
+            MAX_NARROWED_FRACTION_RATIO * estimateMatchedFraction(join, candidate));
     for (JoinKey key : candidate.keys()) {
       Candidate narrowed = new Candidate(candidate.scan(), List.of(key));
       if (key.left().type().isInteger()

@@ -77,7 +77,8 @@ final class JoinDistributor {
         && builds.getFirst().isSingle()) {
       return attachBuild(join, probes.getFirst(), builds.getFirst().root(), List.of());
     }
-    if (join.keys().isEmpty() || (allowsCopies && prefersBroadcast(join, probes, singleProbe, dynamicFilterSources))) {
+    if (join.keys().isEmpty()
+        || (allowsCopies && prefersBroadcast(join, probes, singleProbe, dynamicFilterSources))) {
       Branch probe = allowsCopies ? graph.merge(probes) : graph.gather(probes);
       return attachBuild(
           join,
@@ -101,15 +102,27 @@ final class JoinDistributor {
         && isReplicable(join.right(), SMALL_BUILD_ROW_COUNT);
   }
 
-  private boolean prefersBroadcast(Join join, List<Branch> probes, boolean singleProbe, List<DynamicFilterSource> filterSources) {
+  private boolean prefersBroadcast(
+      Join join,
+      List<Branch> probes,
+      boolean singleProbe,
+      List<DynamicFilterSource> filterSources) {
     double buildRowCount = estimator.estimateRowCount(join.right());
     if (buildRowCount <= SMALL_BUILD_ROW_COUNT) {
       return true;
     }
     // The rows of a modification's target are wide, and stay where they are scanned.
-    boolean shufflesOnlyMatches = !filterSources.isEmpty() && filterSources.stream().noneMatch(source -> source.isStorable() || source.isSpeculative());
-    double probeRowCount = estimator.estimateRowCount(join.left()) * (shufflesOnlyMatches ? estimator.estimateMatchedFraction(join.left(), join.right(), join.keys()) : 1);
-    return !singleProbe && findReusableKeys(probes, mapAll(join.keys(), JoinKey::left)).isEmpty()
+    boolean shufflesOnlyMatches =
+        !filterSources.isEmpty()
+            && filterSources.stream()
+                .noneMatch(source -> source.isStorable() || source.isSpeculative());
+    double probeRowCount =
+        estimator.estimateRowCount(join.left())
+            * (shufflesOnlyMatches
+                ? estimator.estimateMatchedFraction(join.left(), join.right(), join.keys())
+                : 1);
+    return !singleProbe
+        && findReusableKeys(probes, mapAll(join.keys(), JoinKey::left)).isEmpty()
         && buildRowCount <= MAX_BROADCAST_ROW_COUNT
         && buildRowCount * workerCount <= probeRowCount;
   }

@@ -1,6 +1,5 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.type.TypeKind;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.plan.Expressions.collectVariables;
@@ -22,8 +21,8 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
-import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -201,7 +200,8 @@ final class EagerAggregation {
 
   /** The sum of a group without a match overflows only after ten million of the greatest values. */
   private static boolean hasRoomForSums(Type type) {
-    return type.isInteger() || (type.kind() == TypeKind.DECIMAL && type.precision() <= Type.MAX_DECIMAL_PRECISION - 7);
+    return type.isInteger()
+        || (type.kind() == TypeKind.DECIMAL && type.precision() <= Type.MAX_DECIMAL_PRECISION - 7);
   }
 
   /** A probe of a replicated table costs less than grouping a row: see journal/sql-cliffs.md. */

@@ -75,6 +75,7 @@ class PlanEquivalenceTest {
           List.of(
               "SELECT s.c, count(*), count(r.c), sum(r.c), min(r.a) FROM r %s JOIN s ON r.b = s.b GROUP BY 1",
               "SELECT count(*), sum(r.a), max(r.c) FROM r %s JOIN s ON r.b < s.c",
+              "SELECT t.c, count(*), sum(r.c) FROM r %s JOIN s ON r.b = s.b JOIN t ON t.a = s.c GROUP BY 1",
               "SELECT DISTINCT coalesce(r.b, s.c) FROM r %s JOIN s ON r.b = s.b")) {
         String sql = template.formatted(kind);
         assertThat(

@@ -81,6 +81,16 @@ class PlannerTest {
   }
 
   @Test
+  void aggregatesBelowOuterJoinButNotBelowLookup() {
+    String template =
+        "SELECT region, count(id) FROM hubs %s JOIN shipments USING (hub_id) GROUP BY 1";
+    assertThat(explain(template.formatted("LEFT")))
+        .anyMatch(line -> line.startsWith("Aggregate [partial] by hub_id"));
+    assertThat(explain(template.formatted("INNER")))
+        .noneMatch(line -> line.startsWith("Aggregate [partial] by hub_id"));
+  }
+
+  @Test
   void answersStarQueryWithTwoFragmentsAndReplicatedDimension() {
     DistributedPlan plan =
         plan(

@@ -73,7 +73,7 @@ public final class ObjectReferences {
           Change.ReplaceView _,
           Change.PutRole _,
           Change.DropRole _,
-          Change.SetOwner _,
+          Change.SetOwner _, Change.SetComment _,
           Change.Grant _,
           Change.DropView _,
           Change.Truncate _,

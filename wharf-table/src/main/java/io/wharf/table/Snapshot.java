@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.ViewDefinition;
@@ -114,6 +116,13 @@ public final class Snapshot {
   public AccessControl getAccess() {
     return access;
   }
+
+/** Returns the changes that drop the views and tables of the schemas that {@code schemaFilter} accepts. */
+public List<Change> planRelationDrops(Predicate<String> schemaFilter) {
+return Stream.<Change>concat(
+getViews().stream().filter(view -> schemaFilter.test(view.schemaName())).map(view -> new Change.DropView(view.schemaName(), view.name())),
+getTables().stream().map(TableState::getDefinition).filter(table -> schemaFilter.test(table.schemaName())).map(table -> new Change.DropTable(table.id()))).toList();
+}
 
   public Set<String> getSchemaNames() {
     return namespace.schemaNames();

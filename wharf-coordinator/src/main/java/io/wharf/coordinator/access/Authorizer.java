@@ -42,7 +42,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
 
   @Override
   public AccessPolicy enterView(ViewDefinition view) {
-    if (BuiltinCatalog.getRelations().containsKey(view.schemaName())) {
+    if (BuiltinCatalog.getRelations().containsKey(view.schemaName()) || isTemporary(view)) {
       return this;
     }
     requireOnSchema(view.schemaName(), Privilege.USAGE);
@@ -133,8 +133,8 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
 
   @Override
   public void requireOwner(ViewDefinition view) {
-    requireOnSchema(view.schemaName(), Privilege.USAGE);
-    requireOwner(identifyView(view), "view " + view.name());
+    if (!isTemporary(view)) { requireOnSchema(view.schemaName(), Privilege.USAGE);
+    requireOwner(identifyView(view), "view " + view.name()); }
   }
 
   void requireOwner(Securable object, String description) {
@@ -191,4 +191,6 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
   private boolean isTemporary(TableDefinition table) {
     return table.schemaName().equals(temporarySchemaName);
   }
+
+private boolean isTemporary(ViewDefinition view) { return view.schemaName().equals(temporarySchemaName); }
 }

@@ -198,17 +198,14 @@ public record PrivilegeCommands(Authorizer user) {
 
   private Securable identifyOwned(Catalog.Relation relation) {
     if (relation instanceof Catalog.View(ViewDefinition view)) {
-      user.requireOwner(view);
+      requirePermanent(view.schemaName(), view.name()); user.requireOwner(view);
       return Securable.ofView(view);
     }
     TableDefinition table = ((Catalog.Table) relation).definition();
-    if (TableDefinition.isTemporarySchema(table.schemaName())) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "temporary table \"%s\" is private to its session, and has no privileges",
-          table.name());
-    }
+    requirePermanent(table.schemaName(), table.name());
     user.requireOwner(table);
     return Securable.ofTable(table.id());
   }
+
+private static void requirePermanent(String schemaName, String name) { if (TableDefinition.isTemporarySchema(schemaName)) { throw WharfException.format( SqlState.FEATURE_NOT_SUPPORTED, "temporary relation \"%s\" is private to its session, and has no privileges", name); } }
 }

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.access;
 
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.binder.Catalog;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
@@ -25,6 +27,8 @@ public final class StatementPrivileges {
           BoundStatement.Session _ -> {}
       // These depend on roles and sessions, and are checked as those are resolved.
       case BoundStatement.ChangeAccess _, BoundStatement.SignalSessions _ -> {}
+case BoundStatement.Comment comment -> checkComment(comment, user);
+case BoundStatement.DropIndexes drop -> drop.tables().forEach(user::requireOwner);
       case BoundStatement.Explain explain -> check(explain.statement(), user);
       case BoundStatement.Execute execute -> check(execute.statement(), user);
       case BoundStatement.CopyFrom copy -> {
@@ -76,7 +80,7 @@ public final class StatementPrivileges {
       case BoundStatement.DropTables drop -> drop.tables().forEach(user::requireOwner);
       case BoundStatement.CreateView create -> {
         user.requireCreate(create.view().schemaName());
-        if (create.replace()) {
+        if (create.replace() && !create.view().isTemporary()) {
           user.requireOwner(Securable.ofView(create.view()), "view " + create.view().name());
         }
       }
@@ -100,4 +104,16 @@ public final class StatementPrivileges {
       user.requirePrivilege(table, Privilege.MAINTAIN);
     }
   }
+
+private static void checkComment(BoundStatement.Comment comment, Authorizer user) {
+if (comment.relation() instanceof Catalog.Table(TableDefinition table)) { user.requireOwner(table); }
+else if (comment.relation() instanceof Catalog.View(ViewDefinition view)) { user.requireOwner(view); }
+else { user.requireOwner(identifyTarget(comment), comment.schemaName() == null ? "database wharf" : "schema " + comment.schemaName()); }
+}
+
+public static Securable identifyTarget(BoundStatement.Comment comment) {
+if (comment.relation() instanceof Catalog.Table(TableDefinition table)) { return Securable.ofTable(table.id()); }
+if (comment.relation() instanceof Catalog.View(ViewDefinition view)) { return Securable.ofView(view); }
+return comment.schemaName() == null ? Securable.DATABASE : Securable.ofSchema(comment.schemaName());
+}
 }

@@ -70,7 +70,12 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     return table == null ? null : table.getDefinition();
   }
 
-  /** An ERASE also hides rows from the transactions that began before it. */
+  @Override
+public List<TableDefinition> listTables(String schemaName) {
+return snapshot.getTables().stream().map(TableState::getDefinition).filter(table -> table.schemaName().equals(schemaName) && TableKind.of(table) == TableKind.USER).toList();
+}
+
+/** An ERASE also hides rows from the transactions that began before it. */
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {
     if (erasureSnapshot == null) {

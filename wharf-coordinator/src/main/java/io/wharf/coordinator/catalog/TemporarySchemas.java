@@ -41,7 +41,7 @@ public final class TemporarySchemas {
 
   /** Starts dropping the tables of sessions that have ended, also before a restart. */
   public PeriodicTask startSweeping() {
-    return PeriodicTask.start("temporary-tables", SWEEP_INTERVAL, this::dropOrphanedTables);
+    return PeriodicTask.start("temporary-tables", SWEEP_INTERVAL, this::dropOrphanedRelations);
   }
 
   public String allocateSchemaName() {
@@ -56,13 +56,10 @@ public final class TemporarySchemas {
     liveSchemaNames.remove(name);
   }
 
-  private void dropOrphanedTables() {
+  private void dropOrphanedRelations() {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     Change[] drops =
-        snapshot.getTables().stream()
-            .map(TableState::getDefinition)
-            .filter(table -> isOrphaned(table.schemaName(), snapshot.getCoordinators()))
-            .map(table -> new Change.DropTable(table.id()))
+        snapshot.planRelationDrops(name -> isOrphaned(name, snapshot.getCoordinators()))
             .toArray(Change[]::new);
     if (drops.length > 0) {
       commits.commit(CommitRequest.of(snapshot.getSequence(), "DROP TABLE", drops), Duration.ZERO);

@@ -120,7 +120,7 @@ public record Monitoring(
           Change.ReplaceView _,
           Change.PutRole _,
           Change.DropRole _,
-          Change.SetOwner _,
+          Change.SetOwner _, Change.SetComment _,
           Change.Grant _,
           Change.DropView _,
           Change.WriteRows _,

@@ -76,7 +76,7 @@ final class SessionCommandRunner {
                   .map(
                       setting -> List.of(Value.of(setting.name()), Value.of(settings.get(setting))))
                   .toList()
-              : List.of(List.of(Value.of(settings.get(Setting.get(show.name())))));
+              : List.of(List.of(Value.of(settings.getDefinedValue(show.name()))));
       return Results.ofRows(requireNonNull(describe(command)), rows, "SHOW");
     }
     if (command instanceof SessionCommand.ResolveIdempotencyKey(String key)) {
@@ -145,33 +145,30 @@ final class SessionCommandRunner {
       case SessionCommand.ResetVariable reset -> {
         resetSettings(
             reset.name() == null
-                ? Setting.ALL.stream().filter(setting -> !setting.equals(Setting.ROLE)).toList()
+                ? transactions.getSettings().listDefined().stream().filter(setting -> !setting.equals(Setting.ROLE)).toList()
                 : List.of(Setting.get(reset.name())));
         return "RESET";
       }
       case SessionCommand.DiscardAll _ -> {
         transactions.requireNoTransactionBlock("DISCARD ALL");
-        resetSettings(Setting.ALL);
+        transactions.getCursors().closeAll(); resetSettings(transactions.getSettings().listDefined());
         objects.discardTemporaryData();
         deallocate(null);
         return "DISCARD ALL";
       }
       case SessionCommand.Close(String name) -> {
-        if (!channel.closePortals(name) && name != null) {
-          throw WharfException.format(
-              SqlState.INVALID_CURSOR_NAME, "cursor \"%s\" does not exist", name);
-        }
+        boolean wasPortal = channel.closePortals(name);
+if (name == null) { transactions.getCursors().closeAll(); } else if (!wasPortal) { transactions.getCursors().closeCursor(name); }
         return name == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
       }
-      case SessionCommand.Unlisten _ -> {
-        return "UNLISTEN";
-      }
+      case SessionCommand.NoOperation(String commandTag) -> { return commandTag; }
+case SessionCommand.DiscardTemporary _ -> { transactions.requireNoTransactionBlock("DISCARD TEMP"); objects.discardTemporaryData(); return "DISCARD TEMP"; }
       case SessionCommand.Deallocate deallocate -> {
         deallocate(deallocate.name());
         return deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
       }
       case SessionCommand.ShowVariable _, SessionCommand.ResolveIdempotencyKey _ ->
-          throw new IllegalArgumentException(command + " returns rows");
+          throw new IllegalArgumentException(command + " returns rows"); case SessionCommand.DeclareCursor _, SessionCommand.Fetch _ -> throw new IllegalArgumentException(command + " runs a query");
     }
   }
 

@@ -21,7 +21,8 @@ public record SessionSettings(Settings startup, Settings session, Settings curre
     String newValue = value == null ? startup.get(setting) : value;
     return new SessionSettings(
         startup,
-        local ? session : session.with(setting, newValue),
+        // A custom setting stays defined after SET LOCAL.
+session.with(setting, local ? session.get(setting) : newValue),
         current.with(setting, newValue));
   }
 

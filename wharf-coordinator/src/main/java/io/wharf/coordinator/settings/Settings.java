@@ -1,5 +1,8 @@
 package io.wharf.coordinator.settings;
 
+import io.wharf.error.SqlState;
+import java.util.stream.Stream;
+import io.wharf.error.WharfException;
 import io.wharf.text.DateOrder;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -13,7 +16,9 @@ import java.util.regex.Pattern;
 public final class Settings {
   public static final Settings DEFAULTS = new Settings(Map.of());
 
-  private final Map<String, String> valuesByName;
+  private static final int MAX_VALUE_COUNT = 256;
+
+private final Map<String, String> valuesByName;
   public final ZoneId timeZone;
 
   /** MDY is also the default, which no user chose, so it does not decide an ambiguous date. */
@@ -70,7 +75,21 @@ public final class Settings {
     return valuesByName.getOrDefault(setting.name(), setting.defaultValue());
   }
 
-  public boolean readsFreshSnapshots() {
+  /** Returns false for a custom setting that has never had a value. */
+public boolean isDefined(Setting setting) { return !setting.isCustom() || valuesByName.containsKey(setting.name()); }
+
+/** Returns the value that SHOW reports, or throws 42704. */
+public String getDefinedValue(String name) {
+Setting setting = Setting.get(name);
+if (!isDefined(setting)) { throw Setting.createUnrecognizedError(name); }
+return get(setting);
+}
+
+public List<Setting> listDefined() {
+return Stream.concat(Setting.ALL.stream(), valuesByName.keySet().stream().map(Setting::get).filter(Setting::isCustom)).toList();
+}
+
+public boolean readsFreshSnapshots() {
     return get(Setting.READ_MODE).equals("fresh");
   }
 
@@ -82,9 +101,10 @@ public final class Settings {
     if (setting.equals(Setting.DATE_STYLE) && value.equals("ISO")) {
       return this;
     }
-    if (get(setting).equals(value)) {
-      return this;
-    }
+    if (get(setting).equals(value) && isDefined(setting)) { return this; }
+if (valuesByName.size() >= MAX_VALUE_COUNT && !isDefined(setting)) {
+throw WharfException.format(SqlState.PROGRAM_LIMIT_EXCEEDED, "cannot define parameter \"%s\": a session can set at most %d parameters", setting.name(), MAX_VALUE_COUNT);
+}
     Map<String, String> values = new HashMap<>(valuesByName);
     values.put(setting.name(), value);
     return new Settings(values);

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.progress.StatementProgress;
@@ -106,7 +107,7 @@ record BindScope(
   @Override
   public @Nullable String findSetting(String name) {
     Setting setting = Setting.find(name);
-    return setting == null ? null : session.getSettings().get(setting);
+    return setting == null || !session.getSettings().isDefined(setting) ? null : session.getSettings().get(setting);
   }
 
   @Override
@@ -130,4 +131,7 @@ record BindScope(
   public void hideProgress() {
     StatementProgress.hideFromUser();
   }
+
+@Override
+public List<SessionCommand.DeclareCursor> listCursors() { return session.transactions().getCursors().listDeclarations(); }
 }

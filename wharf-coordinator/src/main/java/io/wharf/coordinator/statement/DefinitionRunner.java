@@ -55,7 +55,7 @@ public final class DefinitionRunner {
 
   Results runAlterTable(StatementScope scope, BoundStatement.AlterTable alter) {
     List<Change> changes = List.of(new Change.AlterTable(alter.table()));
-    scope.transactions().requireWritable("ALTER TABLE");
+    scope.transactions().requireWritable(alter.commandTag());
     scope
         .transactions()
         .getTransaction()
@@ -72,7 +72,7 @@ public final class DefinitionRunner {
                   scope.withChanges(changes), alter.table(), alter.uniqueCheck()),
               List.of());
     }
-    return define(scope, "ALTER TABLE", changes);
+    return define(scope, alter.commandTag(), changes);
   }
 
   Results define(StatementScope scope, String commandTag, List<Change> changes) {
@@ -98,16 +98,7 @@ public final class DefinitionRunner {
 
   private static Stream<Change> dropSchema(StatementScope scope, String name, boolean cascade) {
     List<Change> changes = new ArrayList<>();
-    if (cascade) {
-      Snapshot snapshot = scope.catalog().getSnapshot();
-      snapshot.getViews().stream()
-          .filter(view -> view.schemaName().equals(name))
-          .forEach(view -> changes.add(dropView(view)));
-      snapshot.getTables().stream()
-          .map(TableState::getDefinition)
-          .filter(table -> table.schemaName().equals(name))
-          .forEach(table -> changes.add(dropTable(table)));
-    }
+    if (cascade) { changes.addAll(scope.catalog().getSnapshot().planRelationDrops(name::equals)); }
     changes.add(new Change.DropSchema(name));
     return changes.stream();
   }

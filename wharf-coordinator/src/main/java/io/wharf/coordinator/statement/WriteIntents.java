@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.schema.ViewDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.transaction.WriteIntent;
@@ -63,7 +64,7 @@ final class WriteIntents {
                 : executed.getClass().getSimpleName())
             + Lists.mapAll(targets, TableDefinition::id),
         !(executed instanceof BoundStatement.NoOperation)
-            && (targets.isEmpty() || !durableTargets.isEmpty()),
+            && !changesOnlyTemporaryMetadata(executed) && (targets.isEmpty() || !durableTargets.isEmpty()),
         executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
         delivery);
   }
@@ -89,7 +90,16 @@ final class WriteIntents {
     return statement instanceof BoundStatement.Execute execute ? execute.statement() : statement;
   }
 
-  private static boolean changesExistingTableRows(BoundStatement statement) {
+  private static boolean changesOnlyTemporaryMetadata(BoundStatement statement) {
+if (statement instanceof BoundStatement.DropViews(List<ViewDefinition> views)) {
+return !views.isEmpty() && views.stream().allMatch(ViewDefinition::isTemporary);
+}
+return (statement instanceof BoundStatement.CreateView create && create.view().isTemporary())
+|| (statement instanceof BoundStatement.RenameView rename && rename.view().isTemporary())
+|| (statement instanceof BoundStatement.Comment comment && comment.schemaName() != null && TableDefinition.isTemporarySchema(comment.schemaName()));
+}
+
+private static boolean changesExistingTableRows(BoundStatement statement) {
     return statement instanceof BoundStatement.Modify
         || statement instanceof BoundStatement.CopyFrom
         || statement instanceof BoundStatement.Erase;
@@ -110,7 +120,8 @@ final class WriteIntents {
       case BoundStatement.ImportTable create -> List.of(create.target());
       case BoundStatement.DropTables drop -> drop.tables();
       case BoundStatement.Truncate truncate -> truncate.tables();
-      case BoundStatement.ChangeAccess _,
+      case BoundStatement.DropIndexes drop -> drop.tables();
+case BoundStatement.ChangeAccess _, BoundStatement.Comment _,
           BoundStatement.CreateSchema _,
           BoundStatement.DropSchemas _,
           BoundStatement.CreateView _,

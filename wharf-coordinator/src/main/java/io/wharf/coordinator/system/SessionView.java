@@ -1,5 +1,6 @@
 package io.wharf.coordinator.system;
 
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.sql.binder.BindContext;
@@ -27,4 +28,7 @@ public interface SessionView extends BindContext {
 
   /** Returns the rows that the session's last COPY FROM skipped. */
   List<RejectedRow> listRejectedRows();
+
+/** Returns the session's open cursors. */
+List<SessionCommand.DeclareCursor> listCursors();
 }

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.transaction;
 
+import io.wharf.table.model.Securable;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.client.ClientChannel;
@@ -96,11 +97,20 @@ final class TransactionCommitter {
           && TableDefinition.isTemporarySchema(table.schemaName())) {
         tableIds.add(table.id());
         changes.add(change);
-      } else if (change instanceof Change.TableChange tableChange
-          && tableIds.contains(tableChange.tableId())) {
+      } else if (changesTemporaryRelation(change, tableIds)) {
         changes.add(change);
       }
     }
     return CommitRequest.of(request.snapshotSequence(), "COMMIT", changes.toArray(Change[]::new));
   }
+
+private static boolean changesTemporaryRelation(Change change, Set<Long> temporaryTableIds) {
+if (change instanceof Change.SetComment(Securable object, _, _)) {
+return temporaryTableIds.contains(object.tableId()) || TableDefinition.isTemporarySchema(object.schemaName());
+}
+return (change instanceof Change.TableChange tableChange && temporaryTableIds.contains(tableChange.tableId()))
+|| (change instanceof Change.CreateView create && create.definition().isTemporary())
+|| (change instanceof Change.ReplaceView replace && replace.definition().isTemporary())
+|| (change instanceof Change.DropView drop && TableDefinition.isTemporarySchema(drop.schemaName()));
+}
 }

@@ -43,7 +43,7 @@ public final class TransactionController {
       SessionSettings settings,
       boolean isKeyInDoubt,
       IdempotencyKeyState keyState,
-      @Nullable WriteResult lastWrite) {}
+      @Nullable WriteResult lastWrite, long cursorDeclarationCount) {}
 
   private record Savepoint(String name, Transaction.Savepoint changes, RestorePoint state) {}
 
@@ -63,7 +63,7 @@ public final class TransactionController {
   private final TransactionCommitter committer;
   private final KeyAnnouncer keyAnnouncer;
   private final SessionUser user;
-  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<Savepoint> savepoints = new ArrayList<>(); private final Cursors cursors = new Cursors();
 
   private volatile TransactionStatus status = TransactionStatus.IDLE;
   private volatile SessionSettings settings;
@@ -134,7 +134,9 @@ public final class TransactionController {
     }
   }
 
-  public TransactionStatus getStatus() {
+  public Cursors getCursors() { return cursors; }
+
+public TransactionStatus getStatus() {
     return status;
   }
 
@@ -442,14 +444,14 @@ public final class TransactionController {
   }
 
   private RestorePoint captureState() {
-    return new RestorePoint(settings, isKeyInDoubt, keyState, lastWrite);
+    return new RestorePoint(settings, isKeyInDoubt, keyState, lastWrite, cursors.getDeclarationCount());
   }
 
   private void restoreState(RestorePoint state) {
     settings = state.settings();
     isKeyInDoubt = state.isKeyInDoubt();
     keyState = state.keyState();
-    lastWrite = state.lastWrite();
+    lastWrite = state.lastWrite(); cursors.closeDeclaredSince(state.cursorDeclarationCount());
   }
 
   private void endTransaction() {
@@ -464,10 +466,11 @@ public final class TransactionController {
     savepoints.clear();
     updateSettings(SessionSettings::endTransaction);
     status = TransactionStatus.IDLE;
-    hasSetSessionKey = false;
+    hasSetSessionKey = false; cursors.closeWithoutHold();
   }
 
-  private void requireExplicit(String commandName) {
+  /** Throws 25P01 outside BEGIN. */
+public void requireExplicit(String commandName) {
     if (!isExplicit()) {
       throw WharfException.format(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,

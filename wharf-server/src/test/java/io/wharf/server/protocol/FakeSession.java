@@ -283,4 +283,10 @@ final class FakeSession implements ClientSession {
   public void close() {
     closed.countDown();
   }
+
+@Override
+public List<ResultColumn> findCursorColumns(String name) { return null; }
+
+@Override
+public boolean hasRunningCursor() { return false; }
 }

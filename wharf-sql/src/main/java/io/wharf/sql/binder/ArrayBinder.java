@@ -60,7 +60,7 @@ final class ArrayBinder {
       Expression inRange =
           new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, subscript, length);
       return PlanBuilders.createCase(
-          List.of(new Expression.When(inRange, subscript)), PlanBuilders.createNull(Type.INTEGER));
+          List.of(new Expression.When(inRange, scope.state().getCatalogColumns().shiftSubscript(arguments.getFirst(), subscript, -1))), PlanBuilders.createNull(Type.INTEGER));
     }
     Expression element = ArrayCalls.getElement(array, subscript);
     return call.name().equals("unnest")
@@ -116,8 +116,8 @@ final class ArrayBinder {
   /** The first element of an ordered {@code array_agg} is found without building the array. */
   static Expression bindSubscript(Expr.Subscript subscript, Scope scope) {
     if (!(subscript.array() instanceof Expr.FunctionCall call && call.name().equals("array_agg"))) {
-      return ArrayCalls.getElement(
-          scope.bind(subscript.array()), scope.bind(subscript.subscript()));
+      Expression array = scope.bind(subscript.array());
+return ArrayCalls.getElement(array, scope.state().getCatalogColumns().shiftSubscript(array, scope.bind(subscript.subscript()), 1));
     }
     BoundAggregate elements = bindElements(call, scope);
     Expression index = scope.bind(subscript.subscript());

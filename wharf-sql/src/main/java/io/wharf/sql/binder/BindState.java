@@ -25,7 +25,8 @@ final class BindState {
   private final boolean executes;
   private final VariableAllocator variables = new VariableAllocator(0);
   private final SharedOperands sharedOperands = new SharedOperands(variables);
-  private int nextScanId;
+  private final CatalogColumns catalogColumns = new CatalogColumns();
+private int nextScanId;
   private int nextCteId;
   private int depth;
   private int relationCount;
@@ -169,4 +170,6 @@ final class BindState {
           MAX_RELATION_COUNT);
     }
   }
+
+CatalogColumns getCatalogColumns() { return catalogColumns; }
 }

@@ -26,6 +26,9 @@ public interface Catalog {
 
   boolean hasSchema(String schemaName);
 
+/** Returns the stored tables of a schema. */
+List<TableDefinition> listTables(String schemaName);
+
   /** Returns null if there is no such table. */
   @Nullable TableDefinition findDefinition(long tableId);
 

@@ -51,7 +51,7 @@ final class CatalogCalls {
     Expression operand = scope.bind(cast.operand());
     return TypeResolver.castTo(
         TypeResolver.resolveType(cast.type()).isString()
-            ? display(cast.operand(), operand, scope.state())
+            ? formatCatalogColumn(display(cast.operand(), operand, scope.state()), scope.state())
             : operand,
         cast.type());
   }
@@ -61,13 +61,19 @@ final class CatalogCalls {
     return display(expression, scope.bind(expression), scope.state());
   }
 
-  private static Expression display(Expr expression, Expression bound, BindState state) {
+  /** Returns the text of {@code value} if it is one of the {@link CatalogColumns}, else itself. */
+static Expression formatCatalogColumn(Expression value, BindState state) {
+String typeName = state.getCatalogColumns().findTypeName(value);
+return typeName == null ? value : call(typeName + "out", value, state);
+}
+
+private static Expression display(Expr expression, Expression bound, BindState state) {
     String typeName =
         switch (expression) {
           case Expr.Cast cast when isReferenceType(cast.type()) -> cast.type().name();
           case Expr.FunctionCall call when call.name().startsWith("to_reg") ->
               call.name().substring("to_".length());
-          default -> null;
+          default -> state.getCatalogColumns().hasZeroBasedSubscripts(bound) ? null : state.getCatalogColumns().findTypeName(bound);
         };
     return typeName == null ? bound : call(typeName + "out", bound, state);
   }

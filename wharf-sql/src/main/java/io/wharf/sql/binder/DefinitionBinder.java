@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.TableIndex;
+import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -25,12 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionBinder {
   private final BindState state;
   private final Catalog catalog;
-  private final RelationResolver relations;
+  private final RelationResolver relations; private final IndexBinder indexes;
 
   DefinitionBinder(BindState state) {
     this.state = state;
     this.catalog = state.getContext().getCatalog();
-    this.relations = state.getRelations();
+    this.relations = state.getRelations(); this.indexes = new IndexBinder(state);
   }
 
   static void checkDistinctNames(List<String> columnNames) {
@@ -53,6 +55,9 @@ final class DefinitionBinder {
       case Definition.DropRelations drop -> bindDropRelations(drop);
       case Definition.DropSchemas drop -> bindDropSchemas(drop);
       case Definition.AlterTable alter -> bindAlterTable(alter);
+case Definition.Comment comment -> CommentBinder.bind(comment, state);
+case Definition.CreateIndex create -> bindCreateIndex(create);
+case Definition.DropIndexes drop -> indexes.bindDropIndexes(drop);
       case Definition.AddFiles add ->
           add.ifExists() && relations.findRelation(add.name(), catalog) == null
               ? new BoundStatement.NoOperation("ALTER TABLE")
@@ -88,15 +93,17 @@ final class DefinitionBinder {
     if (definition == null) {
       return new BoundStatement.NoOperation("CREATE TABLE");
     }
-    for (Definition.ColumnDefinition column : create.columns()) {
+    List<String> primaryKey = create.keys().stream().filter(key -> key.kind() == TableIndex.Kind.PRIMARY_KEY).flatMap(key -> key.columnNames().stream()).toList();
+for (Definition.ColumnDefinition column : create.columns()) {
       definition.addColumn(
-          column.name(), TypeResolver.resolveType(column.type()), column.nullable());
+          column.name(), TypeResolver.resolveType(column.type()), column.nullable() && !primaryKey.contains(column.name()));
       if (column.defaultValue() != null) {
         setDefault(definition, column.name(), column.defaultValue());
       }
     }
     create.header().options().forEach(definition::setOption);
-    return new BoundStatement.CreateTable(definition.build());
+    create.keys().forEach(key -> indexes.addIndex(definition, key));
+return new BoundStatement.CreateTable(definition.build());
   }
 
   private BoundStatement bindCreateTableLike(Definition.CreateTableLike create) {
@@ -113,7 +120,7 @@ final class DefinitionBinder {
       }
     }
     if (create.copiesKeys()) {
-      definition.copyKeys(source);
+      definition.copyKeys(source); indexes.copyIndexes(definition, source);
     }
     create.header().options().forEach(definition::setOption);
     return create.copiesKeys() && TableKeys.findEraseKey(source) != null
@@ -186,10 +193,7 @@ final class DefinitionBinder {
   }
 
   private BoundStatement bindCreateView(Definition.CreateView create) {
-    String schemaName = relations.resolveCreationSchema(create.name(), false);
-    if (TableDefinition.isTemporarySchema(schemaName)) {
-      throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "a temporary view is not supported");
-    }
+    String schemaName = relations.resolveCreationSchema(create.name(), create.temporary());
     String name = create.name().name();
     ViewDefinition written =
         new ViewDefinition(schemaName, name, create.columnNames(), create.queryText(), null);
@@ -279,9 +283,17 @@ final class DefinitionBinder {
     if (alter.view()) {
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", alter.name());
     }
-    TableDefinition previous = relations.resolveTable(alter.name());
+    return bindAlterations(relations.resolveTable(alter.name()), alter.alterations(), commandTag);
+}
+
+private BoundStatement bindCreateIndex(Definition.CreateIndex create) {
+TableDefinition table = relations.resolveTable(create.table());
+return create.ifNotExists() && indexes.isNameTaken(table, requireNonNull(create.index().name())) ? new BoundStatement.NoOperation("CREATE INDEX") : bindAlterations(table, List.of(create.index()), "CREATE INDEX");
+}
+
+private BoundStatement bindAlterations(TableDefinition previous, List<Definition.Alteration> alterations, String commandTag) {
     TableDefinitionBuilder definition = new TableDefinitionBuilder(previous);
-    for (Definition.Alteration alteration : alter.alterations()) {
+    for (Definition.Alteration alteration : alterations) {
       switch (alteration) {
         case Definition.AddColumn(Definition.ColumnDefinition column, boolean ifNotExists) -> {
           if (!ifNotExists || !definition.hasColumn(column.name())) {
@@ -293,7 +305,9 @@ final class DefinitionBinder {
             definition.dropColumn(columnName);
           }
         }
-        case Definition.RenameTable(String newName) -> {
+        case Definition.AddIndex index -> indexes.addIndex(definition, index);
+case Definition.DropConstraint drop -> IndexBinder.dropConstraint(definition, drop);
+case Definition.RenameTable(String newName) -> {
           checkNameAvailable(previous.schemaName(), newName);
           definition.rename(newName);
         }
@@ -321,8 +335,7 @@ final class DefinitionBinder {
         previous,
         table,
         addsKey
-            ? KeyLookups.findDuplicate(table, PlanNode.Scan.CURRENT_VERSION, false, state)
-            : null);
+            ? KeyLookups.findDuplicate(table, PlanNode.Scan.CURRENT_VERSION, false, state) : null, commandTag);
   }
 
   private BoundStatement bindRenameView(

@@ -179,7 +179,7 @@ final class RelationResolver {
     }
   }
 
-  private List<String> getCandidateSchemas(QualifiedName name) {
+  List<String> getCandidateSchemas(QualifiedName name) {
     if (name.databaseName() != null) {
       checkDatabase(name.databaseName());
     }

@@ -43,7 +43,7 @@ public final class StoredDefinitions {
             view.schemaName(),
             view.name(),
             view.columnNames(),
-            text.rewrite(view.queryText()),
+            text.rewrite(view.queryText(), view.isTemporary()),
             null),
         context);
   }
@@ -69,7 +69,7 @@ public final class StoredDefinitions {
             ExpressionBinder.bindConstant(Parser.parseExpressions(defaultText).getFirst(), state),
             field,
             state);
-    return text.rewrite(defaultText);
+    return text.rewrite(defaultText, /* allowsTemporaryRelations= */ false);
   }
 
   /**

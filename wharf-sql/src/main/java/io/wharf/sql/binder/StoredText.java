@@ -118,7 +118,7 @@ final class StoredText {
   }
 
   /** Returns the form to store of {@code text}, which has been bound. */
-  String rewrite(String text) {
+  String rewrite(String text, boolean allowsTemporaryRelations) {
     Map<Integer, Edit> editsByOffset = new TreeMap<>(Comparator.reverseOrder());
     evaluatedTexts.forEach(
         (literal, value) -> {
@@ -130,10 +130,10 @@ final class StoredText {
                   "'" + value.replace("'", "''") + "'"));
         });
     for (RelationResolver.Reference reference : relations.getReferences()) {
-      if (reference.schemaName().equals(context.getTemporarySchemaName())) {
+      if (!allowsTemporaryRelations && reference.schemaName().equals(context.getTemporarySchemaName())) {
         throw WharfException.format(
             SqlState.FEATURE_NOT_SUPPORTED,
-            "a view cannot use the temporary table \"%s\"",
+            "a permanent view cannot use the temporary relation \"%s\": use CREATE TEMPORARY VIEW",
             reference.name());
       }
       if (reference.name().schemaName() == null) {

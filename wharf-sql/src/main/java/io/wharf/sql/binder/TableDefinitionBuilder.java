@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import java.util.function.Predicate;
+import io.wharf.schema.TableIndex;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -139,6 +141,9 @@ final class TableDefinitionBuilder {
 
   void dropNotNull(String columnName) {
     Field field = resolveField(columnName);
+if (TableIndex.listDeclared(build()).stream().anyMatch(index -> index.kind() == TableIndex.Kind.PRIMARY_KEY && index.fieldIds().contains(field.id()))) {
+throw WharfException.format(SqlState.INVALID_TABLE_DEFINITION, "column \"%s\" is in a primary key", columnName);
+}
     replaceField(field, columnName, true, field.defaultExpression());
   }
 
@@ -189,7 +194,8 @@ final class TableDefinitionBuilder {
       case "partitioning" ->
           partitioning = parseEntries(option, value, this::resolvePartitionField);
       case "sorted_by" -> sortFieldIds = parseEntries(option, value, this::resolveFieldId);
-      case "index_columns" -> indexFieldIds = parseEntries(option, value, this::resolveFieldId);
+      case "index_columns" -> { indexFieldIds = parseEntries(option, value, this::resolveFieldId);
+removeIndexNames(index -> !index.kind().isUnique() && !indexFieldIds.containsAll(index.fieldIds())); }
       case "unique_key" -> setUniqueKey(parseEntries(option, value, this::resolveFieldId));
       case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId));
       default -> {
@@ -229,7 +235,20 @@ final class TableDefinitionBuilder {
         TableKeys.ERASE_SECRET, requireNonNull(source.properties().get(TableKeys.ERASE_SECRET)));
   }
 
-  private void setUniqueKey(List<Integer> fieldIds) {
+  /** Replaces all indexes, and sets {@code unique_key} and {@code index_columns} to match. */
+void setIndexes(List<TableIndex> indexes, List<Integer> newIndexFieldIds) {
+removeIndexNames(_ -> true);
+setUniqueKey(indexes.stream().filter(index -> index.kind().isUnique()).map(TableIndex::fieldIds).findFirst().orElse(List.of()));
+indexes.forEach(index -> properties.put(index.getPropertyName(), index.formatPropertyValue()));
+indexFieldIds = newIndexFieldIds;
+}
+
+private void removeIndexNames(Predicate<TableIndex> filter) {
+TableIndex.listDeclared(build()).stream().filter(filter).forEach(index -> properties.remove(index.getPropertyName()));
+}
+
+private void setUniqueKey(List<Integer> fieldIds) {
+removeIndexNames(index -> index.kind().isUnique() && !Set.copyOf(index.fieldIds()).equals(Set.copyOf(fieldIds)));
     properties.put(
         TableKeys.UNIQUE_FIELD_IDS,
         fieldIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
@@ -305,9 +324,7 @@ final class TableDefinitionBuilder {
     }
   }
 
-  private int resolveFieldId(Expr entry) {
-    if (entry instanceof Expr.ColumnReference column && column.qualifiers().isEmpty()) {
-      Field field = resolveField(column.name());
+  int resolveKeyFieldId(String columnName) {       Field field = resolveField(column.name());
       if (field.type().isArray() || field.type().isJson()) {
         throw WharfException.format(
             SqlState.FEATURE_NOT_SUPPORTED,
@@ -316,6 +333,11 @@ final class TableDefinitionBuilder {
             field.type());
       }
       return field.id();
+ }
+
+private int resolveFieldId(Expr entry) {
+    if (entry instanceof Expr.ColumnReference column && column.qualifiers().isEmpty()) {
+      return resolveKeyFieldId(column.name());
     }
     throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "expected a column name");
   }

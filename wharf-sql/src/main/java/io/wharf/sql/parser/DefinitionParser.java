@@ -1,5 +1,7 @@
 package io.wharf.sql.parser;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.AccessCommand;
@@ -19,10 +21,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** Parses CREATE, DROP and ALTER. A constraint that Wharf does not enforce is refused. */
+/** Parses CREATE, DROP and ALTER.  */
 final class DefinitionParser {
-  private static final Set<String> UNSUPPORTED_CONSTRAINTS =
-      Keywords.splitWords("primary unique check references foreign");
+  
   private static final Set<String> UNSUPPORTED_OBJECTS =
       Keywords.splitWords(
           """
@@ -32,12 +33,12 @@ final class DefinitionParser {
           type unique unlogged view""");
 
   private final TokenStream tokens;
-  private final QueryParser queries;
+  private final QueryParser queries; private final IndexParser indexes;
   private final ExpressionParser expressions;
 
   DefinitionParser(TokenStream tokens, QueryParser queries) {
     this.tokens = tokens;
-    this.queries = queries;
+    this.queries = queries; this.indexes = new IndexParser(tokens);
     this.expressions = queries.getExpressionParser();
   }
 
@@ -49,11 +50,10 @@ final class DefinitionParser {
     if (!orReplace && tokens.accept("table")) {
       return parseCreateTable(temporary);
     }
-    if (temporary) {
-      tokens.refuse("view", "a temporary view");
-    } else if (tokens.accept("view")) {
-      return parseCreateView(orReplace);
-    } else if (!orReplace && tokens.accept("schema")) {
+    if (tokens.accept("view")) { return parseCreateView(orReplace, temporary); }
+if (orReplace || temporary) { throw createObjectError("CREATE"); }
+if (tokens.isAt("index") || tokens.isAt("unique")) { return indexes.parseCreateIndex(); }
+if (tokens.accept("schema")) {
       boolean ifNotExists = parseIfNotExists();
       if (tokens.accept("authorization")) {
         String ownerName = tokens.expectIdentifier();
@@ -69,7 +69,7 @@ final class DefinitionParser {
   }
 
   Definition parseDrop() {
-    tokens.expect("drop");
+    tokens.expect("drop"); if (tokens.accept("index")) { return indexes.parseDropIndexes(); }
     if (tokens.accept("schema")) {
       boolean ifExists = tokens.accept("if", "exists");
       List<String> names = tokens.parseList(tokens::expectIdentifier);
@@ -106,7 +106,11 @@ final class DefinitionParser {
       tokens.next();
       return new Definition.AddFiles(name, ifExists, tokens.expectLocation());
     }
-    return new Definition.AlterTable(view, name, ifExists, tokens.parseList(this::parseAlteration));
+    List<Alteration> alterations = new ArrayList<>();
+do {
+if (tokens.accept("add")) { alterations.addAll(parseAddition()); } else { alterations.add(parseAlteration()); }
+} while (tokens.accept(","));
+return new Definition.AlterTable(view, name, ifExists, alterations);
   }
 
   private WharfException createObjectError(String command) {
@@ -146,9 +150,13 @@ final class DefinitionParser {
     }
     boolean namesOnly = tokens.peek(2).is(",") || tokens.peek(2).is(")");
     if (tokens.isAt("(") && !namesOnly) {
-      List<ColumnDefinition> columns = tokens.parseParenthesizedList(this::parseColumn);
+      List<ColumnDefinition> columns = new ArrayList<>();
+List<Definition.AddIndex> keys = new ArrayList<>();
+tokens.expect("(");
+do { parseTableElement(columns::add, keys::add); } while (tokens.accept(","));
+tokens.expect(")");
       return new Definition.CreateTable(
-          new TableHeader(name, temporary, ifNotExists, parseTableOptions()), columns);
+          new TableHeader(name, temporary, ifNotExists, parseTableOptions()), columns, keys);
     }
     List<String> columnNames = tokens.parseColumnNames();
     TableHeader header = new TableHeader(name, temporary, ifNotExists, parseTableOptions());
@@ -187,18 +195,21 @@ final class DefinitionParser {
     return options;
   }
 
-  private ColumnDefinition parseColumn() {
-    tokens.refuse("like", "LIKE beside other columns");
-    skipConstraintName();
+  /** Parses a table constraint, or a column with its constraints. */
+private void parseTableElement(Consumer<ColumnDefinition> columnConsumer, Consumer<Definition.AddIndex> keyConsumer) {
+tokens.refuse("like", "LIKE beside other columns");
+Definition.AddIndex key = indexes.parseKeyConstraint(null);
+if (key == null) { columnConsumer.accept(parseColumn(keyConsumer)); } else { keyConsumer.accept(key); }
+}
+
+private ColumnDefinition parseColumn(Consumer<Definition.AddIndex> keyConsumer) {
     String name = tokens.expectIdentifier();
     TypeName type = new TypeParser(tokens).parseType();
     boolean declaredNull = false;
     boolean declaredNotNull = false;
     StoredExpression defaultValue = null;
     while (true) {
-      skipConstraintName();
-      tokens.refuse("generated", "a generated column");
-      if (tokens.isAt("collate")) {
+      Definition.AddIndex key = indexes.parseKeyConstraint(name); tokens.refuse("generated", "a generated column"); if (key != null) { keyConsumer.accept(key); } else if (tokens.isAt("collate")) {
         expressions.skipCollation();
       } else if (!declaredNull && tokens.accept("not", "null")) {
         declaredNotNull = true;
@@ -212,17 +223,6 @@ final class DefinitionParser {
     }
   }
 
-  /** Consumes an optional CONSTRAINT name, and refuses an unsupported constraint after it. */
-  private void skipConstraintName() {
-    if (tokens.accept("constraint")) {
-      String _ = tokens.expectIdentifier();
-    }
-    if (tokens.peek().isKeywordIn(UNSUPPORTED_CONSTRAINTS)) {
-      String keywords =
-          tokens.peek().text().toUpperCase(Locale.ROOT) + (tokens.peek(1).is("key") ? " KEY" : "");
-      throw tokens.createUnsupportedError("a " + keywords + " constraint");
-    }
-  }
 
   private StoredExpression parseStoredExpression() {
     Token first = tokens.peek();
@@ -230,7 +230,7 @@ final class DefinitionParser {
     return new StoredExpression(expression, tokens.getTextFrom(first));
   }
 
-  private Definition parseCreateView(boolean orReplace) {
+  private Definition parseCreateView(boolean orReplace, boolean temporary) {
     QualifiedName name = tokens.parseQualifiedName();
     List<String> columnNames = tokens.parseColumnNames();
     tokens.refuse("with", "a view option");
@@ -239,17 +239,30 @@ final class DefinitionParser {
     Query query = queries.parseQuery();
     tokens.refuse("with", "WITH CHECK OPTION");
     return new Definition.CreateView(
-        name, orReplace, columnNames, query, tokens.getTextFrom(first), first.position());
+        name, orReplace, temporary, columnNames, query, tokens.getTextFrom(first), first.position());
   }
 
-  private Alteration parseAlteration() {
-    if (tokens.accept("add")) {
-      tokens.accept("column");
-      boolean ifNotExists = parseIfNotExists();
-      return new Definition.AddColumn(parseColumn(), ifNotExists);
-    }
+  /** Parses what follows ADD. A column precedes its constraints. */
+private List<Alteration> parseAddition() {
+tokens.accept("column");
+boolean ifNotExists = parseIfNotExists();
+List<Alteration> additions = new ArrayList<>();
+parseTableElement(column -> additions.addFirst(new Definition.AddColumn(column, ifNotExists)), additions::add);
+if (ifNotExists && additions.getLast() instanceof Definition.AddIndex) {
+throw tokens.createUnsupportedError("IF NOT EXISTS with a key constraint");
+}
+return additions;
+}
+
+private Alteration parseAlteration() {
+if (tokens.accept("drop", "constraint")) {
+boolean ifExists = tokens.accept("if", "exists");
+String constraintName = tokens.expectIdentifier();
+tokens.acceptEither("cascade", "restrict");
+return new Definition.DropConstraint(constraintName, ifExists);
+}
     if (tokens.accept("drop")) {
-      tokens.refuse("constraint", "DROP CONSTRAINT");
+      
       tokens.accept("column");
       boolean ifExists = tokens.accept("if", "exists");
       String columnName = tokens.expectIdentifier();

@@ -24,8 +24,7 @@ public final class Parser {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Keywords.splitWords(
           """
-          call checkpoint cluster comment declare do fetch import listen load lock move
-          notify refresh reindex security""");
+          call checkpoint cluster do import listen load lock notify refresh reindex security""");
 
   private final TokenStream tokens;
   private final QueryParser queries;
@@ -101,7 +100,10 @@ public final class Parser {
       case "create" -> new DefinitionParser(tokens, queries).parseCreate();
       case "drop" -> new DefinitionParser(tokens, queries).parseDrop();
       case "alter" -> new DefinitionParser(tokens, queries).parseAlter();
-      case "copy" -> new CopyParser(tokens, queries).parseCopy();
+      case "comment" -> new CommentParser(tokens).parseComment();
+case "declare" -> new CursorParser(tokens, queries).parseDeclare();
+case "fetch", "move" -> new CursorParser(tokens, queries).parseFetch();
+case "copy" -> new CopyParser(tokens, queries).parseCopy();
       case "explain" -> parseExplain();
       case "prepare" -> parsePrepare();
       case "execute" -> parseExecute();

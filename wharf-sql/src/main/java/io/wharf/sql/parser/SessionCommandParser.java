@@ -52,7 +52,7 @@ final class SessionCommandParser {
         if (!tokens.accept("*")) {
           String _ = tokens.expectIdentifier();
         }
-        yield new SessionCommand.Unlisten();
+        yield new SessionCommand.NoOperation("UNLISTEN");
       }
       case "resolve" -> {
         tokens.expect("idempotency", "key");
@@ -63,9 +63,9 @@ final class SessionCommandParser {
       case "show" ->
           new SessionCommand.ShowVariable(tokens.accept("all") ? null : parseSettingName());
       case "discard" -> {
-        if (!tokens.accept("all")) {
-          throw tokens.createUnsupportedError("DISCARD other than DISCARD ALL");
-        }
+        if (tokens.acceptEither("temp", "temporary")) { yield new SessionCommand.DiscardTemporary(); }
+if (tokens.isAt("plans") || tokens.isAt("sequences")) { yield new SessionCommand.NoOperation("DISCARD " + tokens.next().text().toUpperCase(Locale.ROOT)); }
+tokens.expect("all");
         yield new SessionCommand.DiscardAll();
       }
       default -> {
@@ -128,7 +128,8 @@ final class SessionCommandParser {
       return new SessionCommand.SetTransaction(parseTransactionModes(), true);
     }
     boolean local = !tokens.accept("session") && tokens.accept("local");
-    tokens.refuse("authorization", "SET SESSION AUTHORIZATION");
+    if (tokens.accept("authorization", "default")) { return new SessionCommand.SetVariable("role", List.of(), local); }
+tokens.refuse("authorization", "SET SESSION AUTHORIZATION");
     tokens.refuse("constraints", "SET CONSTRAINTS");
     if (tokens.accept("transaction")) {
       tokens.refuse("snapshot", "SET TRANSACTION SNAPSHOT");

@@ -12,7 +12,8 @@ CREATE FUNCTION to_regclass(input text) RETURN (
   WHERE n.parts = parse_ident(input));
 CREATE FUNCTION regclassout(id oid) RETURN coalesce(
   (SELECT CASE WHEN visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(name)
-    FROM system.relations WHERE oid = id),
+    FROM (SELECT oid, schema_name, name, visible FROM system.relations
+      UNION ALL SELECT oid, schema_name, name, visible FROM pg_catalog.wharf_indexes) r WHERE oid = id),
   id::text);
 CREATE FUNCTION to_regtype(input text) RETURN (
   SELECT n.oid FROM (
@@ -27,7 +28,17 @@ CREATE FUNCTION regnamespaceout(id oid) RETURN
 -- Drivers recognize an array type by this input function.
 CREATE FUNCTION to_regproc(input text) RETURN
   CASE WHEN input IN ('array_in', 'pg_catalog.array_in') THEN 750::oid END;
-CREATE FUNCTION regprocout(id oid) RETURN CASE WHEN id = 750 THEN 'array_in' ELSE id::text END;
+-- The OID of a base type's receive function is that of the type plus 10000.
+-- id + 0 is a plain OID, whose cast does not call this function again.
+CREATE FUNCTION regprocout(id oid) RETURN CASE id WHEN 750 THEN 'array_in' WHEN 2400 THEN 'array_recv'
+  WHEN 10016 THEN 'boolrecv' WHEN 10017 THEN 'bytearecv' WHEN 10019 THEN 'namerecv' WHEN 10020 THEN 'int8recv'
+  WHEN 10021 THEN 'int2recv' WHEN 10023 THEN 'int4recv' WHEN 10025 THEN 'textrecv' WHEN 10026 THEN 'oidrecv'
+  WHEN 10114 THEN 'json_recv' WHEN 10700 THEN 'float4recv' WHEN 10701 THEN 'float8recv'
+  WHEN 10705 THEN 'unknownrecv' WHEN 11043 THEN 'varcharrecv' WHEN 11082 THEN 'date_recv'
+  WHEN 11083 THEN 'time_recv' WHEN 11114 THEN 'timestamp_recv' WHEN 11184 THEN 'timestamptz_recv'
+  WHEN 11186 THEN 'interval_recv' WHEN 11700 THEN 'numeric_recv' WHEN 12950 THEN 'uuid_recv'
+  WHEN 13802 THEN 'jsonb_recv' ELSE (id + 0)::text END;
+CREATE FUNCTION int2vectorout(vector int2[]) RETURN array_to_string(vector, ' ');
 
 -- Descriptions of objects.
 
@@ -44,6 +55,24 @@ CREATE FUNCTION pg_get_expr(expression text, id oid, pretty bool) RETURN express
 CREATE FUNCTION pg_get_viewdef(id regclass) RETURN
   (SELECT view_query FROM system.relations WHERE oid = id);
 CREATE FUNCTION pg_get_viewdef(id regclass, pretty bool) RETURN pg_get_viewdef(id);
+CREATE FUNCTION pg_get_constraintdef(id oid) RETURN
+  (SELECT constraint_type || ' (' || column_list || ')' FROM pg_catalog.wharf_indexes WHERE oid = id);
+CREATE FUNCTION pg_get_constraintdef(id oid, pretty bool) RETURN pg_get_constraintdef(id);
+CREATE FUNCTION pg_get_indexdef(id oid, number int, pretty bool) RETURN (
+  SELECT i.definition FROM (SELECT oid, 0 AS key_position, definition FROM pg_catalog.wharf_indexes
+    UNION ALL SELECT index_oid, key_position, quote_ident(column_name) FROM system.index_columns) i
+  WHERE (i.oid, i.key_position) = (id, number));
+CREATE FUNCTION pg_get_indexdef(id oid) RETURN pg_get_indexdef(id, 0, false);
+CREATE FUNCTION obj_description(id oid, catalog name) RETURN (
+  SELECT d.comment FROM (SELECT oid, 'pg_class' AS class_name, comment FROM system.relations
+    UNION ALL SELECT oid, 'pg_namespace', comment FROM system.schemas) d
+  WHERE (d.oid, d.class_name) = (id, catalog));
+CREATE FUNCTION obj_description(id oid) RETURN
+  coalesce(obj_description(id, 'pg_class'), obj_description(id, 'pg_namespace'));
+CREATE FUNCTION shobj_description(id oid, catalog name) RETURN
+  CASE WHEN id = 1 AND catalog = 'pg_database' THEN (SELECT comment FROM system.databases) END;
+CREATE FUNCTION col_description(id oid, number int) RETURN
+  (SELECT comment FROM system.columns WHERE (relation_oid, position) = (id, number));
 CREATE FUNCTION pg_get_userbyid(id oid) RETURN
   coalesce((SELECT name FROM system.roles WHERE oid = id), 'unknown (OID=' || id || ')');
 CREATE FUNCTION pg_encoding_to_char(encoding int) RETURN CASE encoding WHEN 6 THEN 'UTF8' ELSE '' END;
@@ -53,7 +82,8 @@ CREATE FUNCTION pg_setting(input text) RETURN
 -- Visibility and privileges.
 
 CREATE FUNCTION pg_table_is_visible(id oid) RETURN
-  id IN (SELECT oid FROM system.relations WHERE visible);
+  id IN (SELECT oid FROM system.relations WHERE visible
+    UNION ALL SELECT oid FROM pg_catalog.wharf_indexes WHERE visible);
 CREATE FUNCTION pg_type_is_visible(id oid) RETURN true;
 CREATE FUNCTION pg_function_is_visible(id oid) RETURN true;
 CREATE FUNCTION pg_collation_is_visible(id oid) RETURN true;
@@ -88,6 +118,15 @@ CREATE FUNCTION has_schema_privilege(object regnamespace, privileges text) RETUR
   has_schema_privilege(current_user, object, privileges);
 CREATE FUNCTION has_table_privilege(object regclass, privileges text) RETURN
   has_table_privilege(current_user, object, privileges);
+-- Privileges are granted on whole tables.
+CREATE FUNCTION has_any_column_privilege(login name, object regclass, privileges text) RETURN
+  has_table_privilege(login, object, privileges);
+CREATE FUNCTION has_any_column_privilege(object regclass, privileges text) RETURN
+  has_table_privilege(object, privileges);
+CREATE FUNCTION has_column_privilege(login name, object regclass, attribute text, privileges text) RETURN
+  has_table_privilege(login, object, privileges);
+CREATE FUNCTION has_column_privilege(object regclass, attribute text, privileges text) RETURN
+  has_table_privilege(object, privileges);
 CREATE FUNCTION pg_has_role(login name, group_name name, privileges text) RETURN
   login IN (SELECT name FROM system.roles WHERE superuser)
   OR EXISTS (SELECT FROM system.role_members m JOIN system.roles r ON r.name = m.role_name
@@ -105,6 +144,7 @@ CREATE FUNCTION pg_table_size(id regclass) RETURN (
   WHERE r.oid = id);
 CREATE FUNCTION pg_relation_size(id regclass) RETURN pg_table_size(id);
 CREATE FUNCTION pg_total_relation_size(id regclass) RETURN pg_table_size(id);
+CREATE FUNCTION pg_database_size(id text) RETURN (SELECT coalesce(sum(byte_size), 0)::bigint FROM system.files);
 CREATE FUNCTION pg_size_pretty(size bigint) RETURN CASE
   WHEN abs(size) < 10 * 2 ^ 10 THEN size || ' bytes'
   WHEN abs(size) < 10 * 2 ^ 20 THEN round(size / 2 ^ 10) || ' kB'
@@ -114,18 +154,15 @@ CREATE FUNCTION pg_size_pretty(size bigint) RETURN CASE
 
 -- Wharf has none of these objects, and PostgreSQL returns NULL for one that does not exist.
 
-CREATE FUNCTION obj_description(id oid) RETURN NULL::text;
-CREATE FUNCTION obj_description(id oid, catalog name) RETURN NULL::text;
-CREATE FUNCTION shobj_description(id oid, catalog name) RETURN NULL::text;
-CREATE FUNCTION col_description(id oid, number int) RETURN NULL::text;
-CREATE FUNCTION pg_get_constraintdef(id oid) RETURN NULL::text;
-CREATE FUNCTION pg_get_constraintdef(id oid, pretty bool) RETURN NULL::text;
-CREATE FUNCTION pg_get_indexdef(id oid) RETURN NULL::text;
-CREATE FUNCTION pg_get_indexdef(id oid, number int, pretty bool) RETURN NULL::text;
 CREATE FUNCTION pg_get_function_arguments(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_function_result(id oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_partkeydef(id oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_ruledef(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_ruledef(id oid, pretty bool) RETURN NULL::text;
 CREATE FUNCTION pg_get_serial_sequence(relation text, attribute text) RETURN NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_partition_ancestors(id regclass) RETURN NULL::oid;
 CREATE FUNCTION pg_relation_is_publishable(id regclass) RETURN false;
+CREATE FUNCTION pg_tablespace_location(id oid) RETURN NULL::text;
+-- Index scans are not counted.
+CREATE FUNCTION pg_stat_get_numscans(id oid) RETURN NULL::bigint;

@@ -14,11 +14,12 @@ WHERE p.kind IN ('table', 'view');
 CREATE VIEW role_table_grants AS
 SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
 
+-- BI tools offer each of these tables to their users, so those of the schema system are omitted.
 CREATE VIEW tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
   CASE WHEN temporary THEN 'LOCAL TEMPORARY' WHEN view_query IS NULL THEN 'BASE TABLE'
     ELSE 'VIEW' END AS table_type
-FROM system.relations;
+FROM system.relations WHERE schema_name <> 'system';
 
 CREATE VIEW views AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
@@ -48,16 +49,31 @@ FROM system.columns c
   JOIN system.relations r ON r.oid = c.relation_oid
   JOIN system.types t ON t.oid = c.type_oid;
 
+CREATE VIEW character_sets AS
+SELECT NULL::name AS character_set_catalog, NULL::name AS character_set_schema, 'UTF8' AS character_set_name,
+  'UCS' AS character_repertoire, 'UTF8' AS form_of_use;
+
+CREATE VIEW table_constraints AS
+SELECT current_database() AS constraint_catalog, schema_name AS constraint_schema, name AS constraint_name,
+  current_database() AS table_catalog, schema_name AS table_schema, table_name, constraint_type,
+  'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+FROM pg_catalog.wharf_indexes WHERE constraint_type IS NOT NULL;
+
+CREATE VIEW key_column_usage AS
+SELECT current_database() AS constraint_catalog, i.schema_name AS constraint_schema, i.name AS constraint_name,
+  current_database() AS table_catalog, i.schema_name AS table_schema, i.table_name, c.column_name,
+  c.key_position::int AS ordinal_position, NULL::int AS position_in_unique_constraint
+FROM pg_catalog.wharf_indexes i JOIN system.index_columns c ON c.index_oid = i.oid
+WHERE i.constraint_type IS NOT NULL;
+
+CREATE VIEW constraint_column_usage AS
+SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema, constraint_name
+FROM information_schema.key_column_usage;
+
 -- Wharf has none of these objects, so the tables are empty.
 
-CREATE TABLE key_column_usage (constraint_catalog name, constraint_schema name,
-  constraint_name name, table_catalog name, table_schema name, table_name name, column_name name,
-  ordinal_position int, position_in_unique_constraint int);
 CREATE TABLE referential_constraints (constraint_catalog name, constraint_schema name,
   constraint_name name, unique_constraint_catalog name, unique_constraint_schema name,
   unique_constraint_name name, match_option text, update_rule text, delete_rule text);
 CREATE TABLE routines (routine_catalog name, routine_schema name, routine_name name,
   routine_type text, data_type text);
-CREATE TABLE table_constraints (constraint_catalog name, constraint_schema name,
-  constraint_name name, table_catalog name, table_schema name, table_name name,
-  constraint_type text);

@@ -48,7 +48,7 @@ public final class FakeSession implements BindContext, Catalog {
     for (Statement statement : Parser.parse(statements)) {
       switch (Binder.bind(statement, this)) {
         case BoundStatement.CreateTable create -> putTable(create.table());
-        case BoundStatement.AlterTable(TableDefinition previous, TableDefinition table, _) -> {
+        case BoundStatement.AlterTable(TableDefinition previous, TableDefinition table, _, _) -> {
           relations.remove(List.of(previous.schemaName(), previous.name()));
           putTable(table);
         }
@@ -202,4 +202,9 @@ public final class FakeSession implements BindContext, Catalog {
 
   @Override
   public void hideProgress() {}
+
+@Override
+public List<TableDefinition> listTables(String schemaName) {
+return relations.values().stream().filter(Table.class::isInstance).map(relation -> ((Table) relation).definition()).filter(table -> table.schemaName().equals(schemaName)).toList();
+}
 }

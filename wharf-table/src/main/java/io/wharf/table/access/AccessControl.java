@@ -20,7 +20,7 @@ import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /**
- * The roles and access lists of a snapshot. Immutable and thread-safe.
+ * The roles, access lists and comments of a snapshot. Immutable and thread-safe.
  *
  * <p>Invariant: every owner, grantee and group is an existing role, and memberships have no cycle.
  * So a new role never inherits anything from a dropped one of the same name.
@@ -30,16 +30,18 @@ public final class AccessControl {
       new AccessControl(
           TreePMap.singleton(Role.BUILT_IN.name(), Role.BUILT_IN)
               .plus(Role.MONITOR.name(), Role.MONITOR),
-          TreePMap.empty());
+          TreePMap.empty(), Comments.EMPTY);
 
   private final PMap<String, Role> rolesByName;
 
   /** Only the lists that differ from {@link AccessList#getDefault}. */
   private final PMap<Securable, AccessList> lists;
 
-  private AccessControl(PMap<String, Role> rolesByName, PMap<Securable, AccessList> lists) {
+  private final Comments comments;
+
+private AccessControl(PMap<String, Role> rolesByName, PMap<Securable, AccessList> lists, Comments comments) {
     this.rolesByName = rolesByName;
-    this.lists = lists;
+    this.lists = lists; this.comments = comments;
   }
 
   /** Returns the state of a checkpoint, whose changes {@link #describeAsChanges} returned. */
@@ -48,7 +50,7 @@ public final class AccessControl {
     for (Change.AccessChange change : changes) {
       access =
           change instanceof Change.PutRole(Role role)
-              ? new AccessControl(access.rolesByName.plus(role.name(), role), access.lists)
+              ? new AccessControl(access.rolesByName.plus(role.name(), role), access.lists, access.comments)
               : access.apply(change, _ -> true);
     }
     return access;
@@ -69,7 +71,8 @@ public final class AccessControl {
           list.grants()
               .forEach((name, held) -> changes.add(new Change.Grant(object, name, held, true)));
         });
-    return changes;
+    changes.addAll(comments.describeAsChanges());
+return changes;
   }
 
   public Collection<Role> getRoles() {
@@ -136,6 +139,7 @@ public final class AccessControl {
   public AccessControl apply(Change.AccessChange change, Predicate<Securable> objectExists) {
     return switch (change) {
       case Change.PutRole(Role role) -> putRole(role);
+case Change.SetComment comment -> { requireObject(comment.object(), objectExists); yield withComments(comments.apply(comment)); }
       case Change.DropRole(String name) -> dropRole(getRole(name));
       case Change.SetOwner(Securable object, String ownerName) -> {
         requireObject(object, objectExists);
@@ -157,14 +161,19 @@ public final class AccessControl {
 
   /** Forgets a dropped object. A schema takes its default privileges with it. */
   public AccessControl removeObject(Securable object) {
-    return object.kind() == Securable.Kind.SCHEMA
+    AccessControl withoutLists = object.kind() == Securable.Kind.SCHEMA
         ? removeLists(other -> other.schemaName().equals(object.schemaName()))
-        : putList(object, AccessList.getDefault(object));
+        : putList(object, AccessList.getDefault(object)); return withoutLists.withComments(comments.removeObject(object));
   }
 
   public AccessControl renameObject(Securable previous, Securable object) {
-    return removeObject(previous).putList(object, getList(previous));
-  }
+    return removeObject(previous).putList(object, getList(previous)).withComments(comments.removeObject(previous).putTexts(object, comments.getTexts(previous)));
+}
+
+/** Returns the comments of {@code object}, by {@link Change.SetComment#columnKey}. */
+public Map<String, String> getComments(Securable object) { return comments.getTexts(object); }
+
+private AccessControl withComments(Comments newComments) { return new AccessControl(rolesByName, lists, newComments); }
 
   private AccessControl putRole(Role role) {
     Role previous = findRole(role.name());
@@ -194,7 +203,7 @@ public final class AccessControl {
             role.name());
       }
     }
-    return new AccessControl(rolesByName.plus(role.name(), role), lists);
+    return new AccessControl(rolesByName.plus(role.name(), role), lists, comments);
   }
 
   private AccessControl dropRole(Role role) {
@@ -216,7 +225,7 @@ public final class AccessControl {
         remainingRoles = remainingRoles.plus(member.name(), member.withMembership(name, false));
       }
     }
-    return new AccessControl(remainingRoles, lists)
+    return new AccessControl(remainingRoles, lists, comments)
         .removeLists(
             object ->
                 object.kind() == Securable.Kind.FUTURE_RELATIONS && object.name().equals(name));
@@ -230,19 +239,19 @@ public final class AccessControl {
         rolesByName,
         list.equals(AccessList.getDefault(object))
             ? lists.minus(object)
-            : lists.plus(object, list));
+            : lists.plus(object, list), comments);
   }
 
   private AccessControl removeLists(Predicate<Securable> filter) {
     return new AccessControl(
-        rolesByName, lists.minusAll(lists.keySet().stream().filter(filter).toList()));
+        rolesByName, lists.minusAll(lists.keySet().stream().filter(filter).toList()), comments);
   }
 
   private static void requireObject(Securable object, Predicate<Securable> objectExists) {
     if (!objectExists.test(object)) {
       throw new WharfException(
           SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access: an object whose owner or privileges change was dropped concurrently");
+          "could not serialize access: an object whose owner, privileges or comments change was dropped concurrently");
     }
   }
 

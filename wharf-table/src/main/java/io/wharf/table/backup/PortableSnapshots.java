@@ -33,11 +33,7 @@ final class PortableSnapshots {
    */
   static Snapshot detach(Snapshot snapshot, Map<String, String> locationsByName) {
     List<Change> drops =
-        snapshot.getTables().stream()
-            .map(TableState::getDefinition)
-            .filter(table -> TableDefinition.isTemporarySchema(table.schemaName()))
-            .<Change>map(table -> new Change.DropTable(table.id()))
-            .toList();
+        snapshot.planRelationDrops(TableDefinition::isTemporarySchema);
     Stored.Checkpoint.Builder checkpoint =
         toBuilder(snapshot.overlay(drops)).clearCommitter().clearCoordinators().clearReservations();
     for (Stored.Checkpoint.Table.Builder table : checkpoint.getTablesBuilderList()) {

@@ -47,7 +47,7 @@ public sealed interface Change {
   /** Replaces the view {@code name} of the definition's schema, and keeps its privileges. */
   record ReplaceView(String name, ViewDefinition definition) implements Change {}
 
-  /** A change to roles, owners or privileges. */
+  /** A change to roles, or to the owner, privileges or comments of an object. */
   sealed interface AccessChange extends Change {}
 
   /** Creates a role whose version is 0, or replaces the version before that of {@code role}. */
@@ -63,7 +63,14 @@ public sealed interface Change {
   record Grant(Securable object, String granteeName, Set<Privilege> privileges, boolean isGranted)
       implements AccessChange {}
 
-  /** Drops a view. */
+  /**
+ * Sets a comment, or removes it if {@code text} is empty.
+ *
+ * @param columnKey empty for the object itself, else a table's field id or a view's column name
+ */
+record SetComment(Securable object, String columnKey, String text) implements AccessChange {}
+
+/** Drops a view. */
   record DropView(String schemaName, String name) implements Change {}
 
   /**

@@ -57,6 +57,14 @@ class PsycopgTest(unittest.TestCase):
                 copy.write_row(("one field",))
         self.connection.rollback()
 
+    def test_named_cursor_streams_rows(self):
+        for binary in (False, True):
+            with self.connection.cursor("numbers", binary=binary, withhold=True) as cursor:
+                cursor.execute("SELECT i, md5(i::text) FROM generate_series(1, %s) i ORDER BY i", [200_000])
+                self.connection.commit()
+                cursor.scroll(195_000)
+                self.assertEqual(list(range(195_001, 200_001)), [row[0] for row in cursor])
+
     def test_accepts_oid_parameters(self):
         oid = psycopg.types.numeric.Oid(2**32 - 1)
         self.assertEqual((oid, oid), self.connection.execute("SELECT %t, %b", [oid, oid]).fetchone())
@@ -93,7 +101,8 @@ class SqlAlchemyTest(unittest.TestCase):
         with self.engine.begin() as connection:
             connection.exec_driver_sql(
                 "CREATE SCHEMA reflected;"
-                "CREATE TABLE reflected.orders (id bigint NOT NULL, price numeric(12, 2) DEFAULT 1.5, code varchar(8));"
+                "CREATE TABLE reflected.orders (id bigint PRIMARY KEY, price numeric(12, 2) DEFAULT 1.5, code varchar(8));"
+                "CREATE INDEX ON reflected.orders (code, price);"
                 "CREATE VIEW reflected.prices AS SELECT price FROM reflected.orders")
         metadata = sqlalchemy.MetaData(schema="reflected")
         metadata.reflect(self.engine, views=True)
@@ -101,6 +110,8 @@ class SqlAlchemyTest(unittest.TestCase):
         self.assertEqual(
             [("id", "BIGINT", False), ("price", "NUMERIC(12, 2)", True), ("code", "VARCHAR(8)", True)],
             [(column.name, str(column.type), column.nullable) for column in orders.columns])
+        self.assertEqual(["id"], orders.primary_key.columns.keys())
+        self.assertEqual([["code", "price"]], [index.columns.keys() for index in orders.indexes])
         self.assertEqual("1.5", str(orders.c.price.server_default.arg))
         self.assertEqual(["price"], metadata.tables["reflected.prices"].columns.keys())
         inspector = sqlalchemy.inspect(self.engine)
@@ -114,7 +125,7 @@ class SqlAlchemyTest(unittest.TestCase):
             "weight": [i / 4 if i % 3 else None for i in range(3000)],
             "shipped": pandas.date_range("2026-01-01", periods=3000, freq="h", tz="UTC"),
         })
-        frame.head(5).to_sql("frames", self.engine, index=False)
+        frame.head(5).to_sql("frames", self.engine)
         frame.to_sql("frames", self.engine, index=False, if_exists="replace", method="multi", chunksize=1000)
         for source in ("frames", "SELECT * FROM frames"):
             loaded = pandas.read_sql(source, self.engine).sort_values("id", ignore_index=True)

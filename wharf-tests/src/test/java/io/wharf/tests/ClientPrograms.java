@@ -42,7 +42,7 @@ final class ClientPrograms {
             Map.of(
                 "PGHOST", "127.0.0.1",
                 "PGPORT", Integer.toString(cluster.getPort(0)),
-                "PGUSER", "wharf",
+                "PGUSER", "wharf", "PYTHONDONTWRITEBYTECODE", "1", "PYTHONPATH", SCRIPTS.resolve("dbt/adapter").toString(),
                 "PGDATABASE", "wharf",
                 "NODE_PATH", TOOLS.resolve("clients/lib/node_modules").toString()));
     Process process = builder.start();

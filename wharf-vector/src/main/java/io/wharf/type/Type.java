@@ -35,6 +35,8 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
     BLANK_PADDED,
     /** A time or a timestamp that rounds its input to {@code precision} fractional digits. */
     ROUNDED,
+    /** An array of smallint in a result, whose text has spaces and no braces. Never stored. */
+    INT2VECTOR,
     /** A JSONB array whose elements have one nested type. It is stored as a Parquet list. */
     LIST,
     /**

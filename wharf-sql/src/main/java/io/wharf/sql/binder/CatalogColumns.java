@@ -29,10 +29,12 @@ if (typeName != null) { typeNamesByVariable.put(column.value(), typeName); }
 /** Returns null unless {@code value} is one of these columns. */
 @Nullable String findTypeName(Expression value) { return value instanceof Variable ? typeNamesByVariable.get(value) : null; }
 
-boolean hasZeroBasedSubscripts(Expression value) { return VECTOR.equals(findTypeName(value)); }
+boolean isVector(Expression value) { return VECTOR.equals(findTypeName(value)); }
 
 /** Adds {@code offset} to {@code subscript} if the subscripts of {@code array} start at 0. */
 Expression shiftSubscript(Expression array, Expression subscript, int offset) {
-return hasZeroBasedSubscripts(array) ? FunctionCatalog.resolveOperator("+", List.of(subscript, PlanBuilders.createInteger(offset))) : subscript;
+return isVector(array) ? FunctionCatalog.resolveOperator("+", List.of(subscript, PlanBuilders.createInteger(offset))) : subscript;
 }
+
+void registerCopy(Expression value, Variable copy) { String typeName = findTypeName(value); if (typeName != null) { typeNamesByVariable.put(copy, typeName); } }
 }

@@ -324,7 +324,7 @@ removeIndexNames(index -> index.kind().isUnique() && !Set.copyOf(index.fieldIds(
     }
   }
 
-  int resolveKeyFieldId(String columnName) {       Field field = resolveField(column.name());
+  int resolveKeyFieldId(String columnName) {       Field field = resolveField(columnName);
       if (field.type().isArray() || field.type().isJson()) {
         throw WharfException.format(
             SqlState.FEATURE_NOT_SUPPORTED,

@@ -160,4 +160,31 @@ class SessionTest extends InProcessClusterTest {
     }
     assertThat(sum).isEqualTo(4_501_500);
   }
+
+@Test
+void commentConflictsWithNoWriteOfRows() {
+first.execute("CREATE TABLE commented AS SELECT 1 id", "BEGIN", "UPDATE commented SET id = 2");
+second.execute("COMMENT ON COLUMN commented.id IS 'key'");
+first.execute("COMMIT");
+assertDurableResult("SELECT id, col_description('commented'::regclass, 1) FROM commented", "2 key");
+}
+
+@Test
+void temporaryViewIsPrivateAndEndsWithItsSession() throws InterruptedException {
+first.execute("CREATE TEMP VIEW scratch AS SELECT 1 id");
+String schemaName = first.query("SELECT (current_schemas(true))[1]");
+assertThat(second.tryExecute("TABLE " + schemaName + ".scratch")).isEqualTo("0A000");
+assertThat(cluster.getCommits().getFreshSnapshot().findView(schemaName, "scratch")).isNotNull();
+first.close();
+while (cluster.getCommits().getFreshSnapshot().findView(schemaName, "scratch") != null) { Thread.sleep(50); }
+}
+
+@Test
+void heldCursorOnTableIsUnaffectedByLaterChanges() {
+first.execute("CREATE TABLE streamed AS SELECT i, md5(i::text) FROM generate_series(1, 300000) i", "DECLARE held CURSOR WITH HOLD FOR TABLE streamed");
+assertThat(first.queryRows("FETCH 10 held")).hasSize(10);
+second.execute("DELETE FROM streamed WHERE i % 2 = 0", "OPTIMIZE streamed");
+first.cancel();
+assertThat(first.execute("MOVE ALL held")).isEqualTo(299_990);
+}
 }

@@ -1,0 +1,36 @@
+{% macro minimal__list_relations_without_caching(schema) %}
+  {{ return(run_query("SELECT table_catalog, table_name, table_schema, lower(replace(table_type, 'BASE ', ''))
+    FROM information_schema.tables WHERE table_schema = '" ~ schema.schema ~ "'")) }}
+{% endmacro %}
+
+{% macro minimal__get_columns_in_relation(relation) %}
+  {{ return(sql_convert_columns_in_relation(run_query("SELECT attname, format_type(atttypid, atttypmod)
+    FROM pg_attribute WHERE attrelid = '" ~ relation ~ "'::regclass ORDER BY attnum"))) }}
+{% endmacro %}
+
+{% macro minimal__create_schema(relation) %}
+  {% call statement('create_schema') %} CREATE SCHEMA IF NOT EXISTS {{ relation.schema }} {% endcall %}
+{% endmacro %}
+
+{% macro minimal__rename_relation(source, target) %}
+  {% call statement('rename') %} ALTER TABLE {{ source }} RENAME TO {{ target.identifier }} {% endcall %}
+{% endmacro %}
+
+{% macro minimal__make_temp_relation(relation, suffix) %}
+  {{ return(relation.incorporate(path={'identifier': relation.identifier ~ suffix, 'schema': none, 'database': none})) }}
+{% endmacro %}
+
+{% macro minimal__get_create_index_sql(relation, index) %}
+  CREATE {{ 'UNIQUE' if index.get('unique') }} INDEX ON {{ relation }}
+  USING {{ index.get('type', 'btree') }} ({{ index['columns'] | join(', ') }})
+{% endmacro %}
+
+{% macro minimal__alter_relation_comment(relation, text) %}
+  COMMENT ON {{ relation.type }} {{ relation }} IS $text${{ text }}$text$
+{% endmacro %}
+
+{% macro minimal__alter_column_comment(relation, columns) %}
+  {% for name, column in columns.items() %}
+    COMMENT ON COLUMN {{ relation }}.{{ name }} IS $text${{ column['description'] }}$text$;
+  {% endfor %}
+{% endmacro %}

@@ -1,0 +1,1 @@
+SELECT lane, parcel_ids FROM {{ ref('lanes') }} WHERE weight < 35

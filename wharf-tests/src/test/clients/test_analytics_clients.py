@@ -44,7 +44,9 @@ class AdbcTest(unittest.TestCase):
             (catalog,) = connection.adbc_get_objects(
                 db_schema_filter="public", table_name_filter="adbc_rows").read_all().to_pylist()
             (described,) = catalog["catalog_db_schemas"][0]["db_schema_tables"]
-            self.assertEqual(table.column_names, [column["column_name"] for column in described["table_columns"]])
+            self.assertEqual(
+                dict(enumerate(table.column_names, 1)),
+                {column["ordinal_position"]: column["column_name"] for column in described["table_columns"]})
             self.assertEqual([["id"]], [key["constraint_column_names"] for key in described["table_constraints"]])
 
 

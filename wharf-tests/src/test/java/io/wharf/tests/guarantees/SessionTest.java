@@ -163,10 +163,10 @@ class SessionTest extends InProcessClusterTest {
 
 @Test
 void commentConflictsWithNoWriteOfRows() {
-first.execute("CREATE TABLE commented AS SELECT 1 id", "BEGIN", "UPDATE commented SET id = 2");
-second.execute("COMMENT ON COLUMN commented.id IS 'key'");
+first.execute("CREATE TABLE t AS SELECT 1 id", "BEGIN", "UPDATE t SET id = 2");
+second.execute("COMMENT ON COLUMN t.id IS 'key'");
 first.execute("COMMIT");
-assertDurableResult("SELECT id, col_description('commented'::regclass, 1) FROM commented", "2 key");
+assertDurableResult("SELECT id, col_description('t'::regclass, 1) FROM t", "2 key");
 }
 
 @Test

@@ -1,0 +1,18 @@
+# PostgreSQL's client features on Wharf's model
+
+BI tools and dbt failed on catalog queries, `DECLARE`, `COMMENT`, `PRIMARY KEY` and `CREATE INDEX`.
+
+| Subject | Chosen | Rejected, without being built |
+|---|---|---|
+| Comments | A change beside owners and grants, which already follow an object through renaming, dropping and checkpoints. | Table properties. They raise the schema version, so each dbt run with `persist_docs` would conflict with every concurrent write of the table. Schemas have no properties. |
+| `WITH HOLD` | The query keeps streaming after the commit. | Materializing at the commit, as PostgreSQL does. psqlODBC declares every cursor `WITH HOLD`, so a preview of a large table would copy all of it to a coordinator's disk. For the same reason there is no `SCROLL`. |
+| Indexes | Names over `unique_key` and `index_columns`. Options without a declared index get generated names, so old tables need no migration. | Accepting a second unique key, or a foreign key, as documentation only. A client would trust it. |
+
+## What the real tools found
+
+- Npgsql joins `pg_type.typreceive` to `pg_proc.oid`, and ADBC reads the same column as a function's name. `CatalogColumns` lets it be both.
+  The first `regprocout` cast its argument to text, which called it again until the nesting limit.
+- We first returned `pg_index.indkey` as text with spaces. psqlODBC converts it by its type OID, and reported 8,243 rows
+  for an index of two columns. It is now sent as `int2vector`.
+- ADBC 0.11 lists a table's columns in the order in which its join returns them, which in Wharf is by type. We left that.
+- Superset 4.1 shows no primary key. We took that for a fault of the catalog, but Superset converts the list of columns to `None` itself.

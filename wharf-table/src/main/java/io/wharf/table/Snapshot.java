@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.ViewDefinition;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -117,12 +117,21 @@ public final class Snapshot {
     return access;
   }
 
-/** Returns the changes that drop the views and tables of the schemas that {@code schemaFilter} accepts. */
-public List<Change> planRelationDrops(Predicate<String> schemaFilter) {
-return Stream.<Change>concat(
-getViews().stream().filter(view -> schemaFilter.test(view.schemaName())).map(view -> new Change.DropView(view.schemaName(), view.name())),
-getTables().stream().map(TableState::getDefinition).filter(table -> schemaFilter.test(table.schemaName())).map(table -> new Change.DropTable(table.id()))).toList();
-}
+  /**
+   * Returns the changes that drop the views and tables of the schemas that {@code schemaFilter}
+   * accepts.
+   */
+  public List<Change> planRelationDrops(Predicate<String> schemaFilter) {
+    return Stream.<Change>concat(
+            getViews().stream()
+                .filter(view -> schemaFilter.test(view.schemaName()))
+                .map(view -> new Change.DropView(view.schemaName(), view.name())),
+            getTables().stream()
+                .map(TableState::getDefinition)
+                .filter(table -> schemaFilter.test(table.schemaName()))
+                .map(table -> new Change.DropTable(table.id())))
+        .toList();
+  }
 
   public Set<String> getSchemaNames() {
     return namespace.schemaNames();

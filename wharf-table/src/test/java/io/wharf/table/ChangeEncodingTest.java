@@ -66,7 +66,10 @@ class ChangeEncodingTest {
 
   @Test
   void keepsTheEncodingOfEveryChange() throws IOException {
-    assertEncoding(new Change.CreateSchema("s"), "120173"); assertEncoding(new Change.SetComment(Securable.ofSchema("s"), "c", "t"), "a201150a0b0a06534348454d411a017332060a0163120174");
+    assertEncoding(new Change.CreateSchema("s"), "120173");
+    assertEncoding(
+        new Change.SetComment(Securable.ofSchema("s"), "c", "t"),
+        "a201150a0b0a06534348454d411a017332060a0163120174");
     assertEncoding(new Change.DropSchema("s"), "1a0173");
     assertEncoding(new Change.DropTable(7), "310700000000000000");
     assertEncoding(new Change.DropRole("r"), "a201031a0172");

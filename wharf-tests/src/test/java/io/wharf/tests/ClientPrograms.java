@@ -40,11 +40,20 @@ final class ClientPrograms {
         .environment()
         .putAll(
             Map.of(
-                "PGHOST", "127.0.0.1",
-                "PGPORT", Integer.toString(cluster.getPort(0)),
-                "PGUSER", "wharf", "PYTHONDONTWRITEBYTECODE", "1", "PYTHONPATH", SCRIPTS.resolve("dbt/adapter").toString(),
-                "PGDATABASE", "wharf",
-                "NODE_PATH", TOOLS.resolve("clients/lib/node_modules").toString()));
+                "PGHOST",
+                "127.0.0.1",
+                "PGPORT",
+                Integer.toString(cluster.getPort(0)),
+                "PGUSER",
+                "wharf",
+                "PYTHONDONTWRITEBYTECODE",
+                "1",
+                "PYTHONPATH",
+                SCRIPTS.resolve("dbt/adapter").toString(),
+                "PGDATABASE",
+                "wharf",
+                "NODE_PATH",
+                TOOLS.resolve("clients/lib/node_modules").toString()));
     Process process = builder.start();
     List<String> output = process.inputReader().lines().toList();
     assertThat(process.waitFor()).as(String.join("\n", output)).isZero();

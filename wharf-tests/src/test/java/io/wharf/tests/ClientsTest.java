@@ -260,19 +260,32 @@ final class ClientsTest {
   }
 
   @Test
-void jdbcAndPsqlDescribeKeysAndCommentsOnAnotherCoordinator() throws Exception {
-runPsql("CREATE TABLE keyed (a int, b int, PRIMARY KEY (b, a))", "CREATE INDEX ON keyed (a)", "COMMENT ON TABLE keyed IS 'note'");
-try (Connection connection = cluster.connect(1)) {
-DatabaseMetaData metadata = connection.getMetaData();
-assertThat(readRows(metadata.getPrimaryKeys(null, "public", "keyed"), "COLUMN_NAME", "KEY_SEQ")).containsExactly("b|1", "a|2");
-assertThat(readRows(metadata.getIndexInfo(null, "public", "keyed", false, true), "INDEX_NAME", "COLUMN_NAME")).containsExactly("keyed_pkey|b", "keyed_pkey|a", "keyed_a_idx|a");
-assertThat(readRows(metadata.getTables(null, "public", "keyed", null), "REMARKS")).containsExactly("note");
-}
-assertThat(runPsql("\\di keyed*")).containsExactly("public|keyed_a_idx|index|wharf|keyed", "public|keyed_pkey|index|wharf|keyed");
-runPsql("\\d+ keyed*");
-}
+  void jdbcAndPsqlDescribeKeysAndCommentsOnAnotherCoordinator() throws Exception {
+    runPsql(
+        "CREATE TABLE keyed (a int, b int, PRIMARY KEY (b, a))",
+        "CREATE INDEX ON keyed (a)",
+        "COMMENT ON TABLE keyed IS 'note'");
+    try (Connection connection = cluster.connect(1)) {
+      DatabaseMetaData metadata = connection.getMetaData();
+      assertThat(
+              readRows(metadata.getPrimaryKeys(null, "public", "keyed"), "COLUMN_NAME", "KEY_SEQ"))
+          .containsExactly("b|1", "a|2");
+      assertThat(
+              readRows(
+                  metadata.getIndexInfo(null, "public", "keyed", false, true),
+                  "INDEX_NAME",
+                  "COLUMN_NAME"))
+          .containsExactly("keyed_pkey|b", "keyed_pkey|a", "keyed_a_idx|a");
+      assertThat(readRows(metadata.getTables(null, "public", "keyed", null), "REMARKS"))
+          .containsExactly("note");
+    }
+    assertThat(runPsql("\\di keyed*"))
+        .containsExactly(
+            "public|keyed_a_idx|index|wharf|keyed", "public|keyed_pkey|index|wharf|keyed");
+    runPsql("\\d+ keyed*");
+  }
 
-@Test
+  @Test
   void jdbcRunsBatchesAndArrayParameters() throws SQLException {
     try (Connection connection = cluster.connect(0)) {
       execute(connection, "CREATE TABLE batched (id bigint)");

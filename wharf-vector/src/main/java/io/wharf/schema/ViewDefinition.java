@@ -18,7 +18,9 @@ public record ViewDefinition(
     List<String> columnNames,
     String queryText,
     @Nullable List<Source> sources) {
-public boolean isTemporary() { return TableDefinition.isTemporarySchema(schemaName); }
+  public boolean isTemporary() {
+    return TableDefinition.isTemporarySchema(schemaName);
+  }
 
   /**
    * The columns that the FROM entry at the 0-based {@code offset} of the query's text had.

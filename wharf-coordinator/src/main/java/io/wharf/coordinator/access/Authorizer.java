@@ -133,8 +133,10 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
 
   @Override
   public void requireOwner(ViewDefinition view) {
-    if (!isTemporary(view)) { requireOnSchema(view.schemaName(), Privilege.USAGE);
-    requireOwner(identifyView(view), "view " + view.name()); }
+    if (!isTemporary(view)) {
+      requireOnSchema(view.schemaName(), Privilege.USAGE);
+      requireOwner(identifyView(view), "view " + view.name());
+    }
   }
 
   void requireOwner(Securable object, String description) {
@@ -192,5 +194,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
     return table.schemaName().equals(temporarySchemaName);
   }
 
-private boolean isTemporary(ViewDefinition view) { return view.schemaName().equals(temporarySchemaName); }
+  private boolean isTemporary(ViewDefinition view) {
+    return view.schemaName().equals(temporarySchemaName);
+  }
 }

@@ -198,7 +198,8 @@ public record PrivilegeCommands(Authorizer user) {
 
   private Securable identifyOwned(Catalog.Relation relation) {
     if (relation instanceof Catalog.View(ViewDefinition view)) {
-      requirePermanent(view.schemaName(), view.name()); user.requireOwner(view);
+      requirePermanent(view.schemaName(), view.name());
+      user.requireOwner(view);
       return Securable.ofView(view);
     }
     TableDefinition table = ((Catalog.Table) relation).definition();
@@ -207,5 +208,12 @@ public record PrivilegeCommands(Authorizer user) {
     return Securable.ofTable(table.id());
   }
 
-private static void requirePermanent(String schemaName, String name) { if (TableDefinition.isTemporarySchema(schemaName)) { throw WharfException.format( SqlState.FEATURE_NOT_SUPPORTED, "temporary relation \"%s\" is private to its session, and has no privileges", name); } }
+  private static void requirePermanent(String schemaName, String name) {
+    if (TableDefinition.isTemporarySchema(schemaName)) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "temporary relation \"%s\" is private to its session, and has no privileges",
+          name);
+    }
+  }
 }

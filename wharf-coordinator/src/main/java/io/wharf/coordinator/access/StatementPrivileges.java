@@ -1,10 +1,10 @@
 package io.wharf.coordinator.access;
 
-import io.wharf.schema.ViewDefinition;
-import io.wharf.sql.binder.Catalog;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.Catalog;
 import io.wharf.table.model.Securable;
 
 /**
@@ -27,8 +27,8 @@ public final class StatementPrivileges {
           BoundStatement.Session _ -> {}
       // These depend on roles and sessions, and are checked as those are resolved.
       case BoundStatement.ChangeAccess _, BoundStatement.SignalSessions _ -> {}
-case BoundStatement.Comment comment -> checkComment(comment, user);
-case BoundStatement.DropIndexes drop -> drop.tables().forEach(user::requireOwner);
+      case BoundStatement.Comment comment -> checkComment(comment, user);
+      case BoundStatement.DropIndexes drop -> drop.tables().forEach(user::requireOwner);
       case BoundStatement.Explain explain -> check(explain.statement(), user);
       case BoundStatement.Execute execute -> check(execute.statement(), user);
       case BoundStatement.CopyFrom copy -> {
@@ -105,15 +105,27 @@ case BoundStatement.DropIndexes drop -> drop.tables().forEach(user::requireOwner
     }
   }
 
-private static void checkComment(BoundStatement.Comment comment, Authorizer user) {
-if (comment.relation() instanceof Catalog.Table(TableDefinition table)) { user.requireOwner(table); }
-else if (comment.relation() instanceof Catalog.View(ViewDefinition view)) { user.requireOwner(view); }
-else { user.requireOwner(identifyTarget(comment), comment.schemaName() == null ? "database wharf" : "schema " + comment.schemaName()); }
-}
+  private static void checkComment(BoundStatement.Comment comment, Authorizer user) {
+    if (comment.relation() instanceof Catalog.Table(TableDefinition table)) {
+      user.requireOwner(table);
+    } else if (comment.relation() instanceof Catalog.View(ViewDefinition view)) {
+      user.requireOwner(view);
+    } else {
+      user.requireOwner(
+          identifyTarget(comment),
+          comment.schemaName() == null ? "database wharf" : "schema " + comment.schemaName());
+    }
+  }
 
-public static Securable identifyTarget(BoundStatement.Comment comment) {
-if (comment.relation() instanceof Catalog.Table(TableDefinition table)) { return Securable.ofTable(table.id()); }
-if (comment.relation() instanceof Catalog.View(ViewDefinition view)) { return Securable.ofView(view); }
-return comment.schemaName() == null ? Securable.DATABASE : Securable.ofSchema(comment.schemaName());
-}
+  public static Securable identifyTarget(BoundStatement.Comment comment) {
+    if (comment.relation() instanceof Catalog.Table(TableDefinition table)) {
+      return Securable.ofTable(table.id());
+    }
+    if (comment.relation() instanceof Catalog.View(ViewDefinition view)) {
+      return Securable.ofView(view);
+    }
+    return comment.schemaName() == null
+        ? Securable.DATABASE
+        : Securable.ofSchema(comment.schemaName());
+  }
 }

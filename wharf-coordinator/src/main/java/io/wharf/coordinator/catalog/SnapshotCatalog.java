@@ -71,11 +71,15 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   @Override
-public List<TableDefinition> listTables(String schemaName) {
-return snapshot.getTables().stream().map(TableState::getDefinition).filter(table -> table.schemaName().equals(schemaName) && TableKind.of(table) == TableKind.USER).toList();
-}
+  public List<TableDefinition> listTables(String schemaName) {
+    return snapshot.getTables().stream()
+        .map(TableState::getDefinition)
+        .filter(
+            table -> table.schemaName().equals(schemaName) && TableKind.of(table) == TableKind.USER)
+        .toList();
+  }
 
-/** An ERASE also hides rows from the transactions that began before it. */
+  /** An ERASE also hides rows from the transactions that began before it. */
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {
     if (erasureSnapshot == null) {

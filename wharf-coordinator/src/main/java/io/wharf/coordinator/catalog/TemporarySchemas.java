@@ -7,7 +7,6 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.Snapshot;
-import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Coordinators;
@@ -59,7 +58,8 @@ public final class TemporarySchemas {
   private void dropOrphanedRelations() {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     Change[] drops =
-        snapshot.planRelationDrops(name -> isOrphaned(name, snapshot.getCoordinators()))
+        snapshot
+            .planRelationDrops(name -> isOrphaned(name, snapshot.getCoordinators()))
             .toArray(Change[]::new);
     if (drops.length > 0) {
       commits.commit(CommitRequest.of(snapshot.getSequence(), "DROP TABLE", drops), Duration.ZERO);

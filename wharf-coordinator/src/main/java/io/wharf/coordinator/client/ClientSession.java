@@ -70,11 +70,11 @@ public interface ClientSession extends AutoCloseable {
 
   TransactionStatus getTransactionStatus();
 
-/** Returns null if DECLARE has created no open cursor with this name. */
-@Nullable List<ResultColumn> findCursorColumns(String name);
+  /** Returns null if DECLARE has created no open cursor with this name. */
+  @Nullable List<ResultColumn> findCursorColumns(String name);
 
-/** Returns whether a cursor has unread rows, and so holds a snapshot and resources. */
-boolean hasRunningCursor();
+  /** Returns whether a cursor has unread rows, and so holds a snapshot and resources. */
+  boolean hasRunningCursor();
 
   /**
    * Returns the settings that ParameterStatus reports. The same instance is returned until one

@@ -1,12 +1,12 @@
 package io.wharf.coordinator.session;
 
-import io.wharf.coordinator.transaction.Cursor;
-import io.wharf.coordinator.scheduler.Cancellation;
-import io.wharf.coordinator.statement.Results;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.StatementResult;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.statement.Results;
 import io.wharf.coordinator.statement.SessionContext;
 import io.wharf.coordinator.statement.StatementLifecycle;
+import io.wharf.coordinator.transaction.Cursor;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.coordinator.workload.SessionDirectory;
@@ -58,13 +58,22 @@ final class Session implements ClientSession, SessionDirectory.Member {
   @Override
   public Prepared prepare(Statement statement, String text, List<Type> declaredTypes) {
     requireUsableTransaction(statement);
-if (statement instanceof SessionCommand.DeclareCursor declaration) {
-return new Prepared(statement, text, prepare(declaration.query(), text, declaredTypes).parameterTypes(), null);
-}
-if (statement instanceof SessionCommand.Fetch fetch && fetch.returnsRows()) {
-return new Prepared(statement, text, List.of(), transactions.getCursors().getCursor(fetch.cursorName()).getColumns());
-}
-if (statement instanceof SessionCommand command) { return new Prepared(statement, text, List.of(), SessionCommandRunner.describe(command));
+    if (statement instanceof SessionCommand.DeclareCursor declaration) {
+      return new Prepared(
+          statement,
+          text,
+          prepare(declaration.query(), text, declaredTypes).parameterTypes(),
+          null);
+    }
+    if (statement instanceof SessionCommand.Fetch fetch && fetch.returnsRows()) {
+      return new Prepared(
+          statement,
+          text,
+          List.of(),
+          transactions.getCursors().getCursor(fetch.cursorName()).getColumns());
+    }
+    if (statement instanceof SessionCommand command) {
+      return new Prepared(statement, text, List.of(), SessionCommandRunner.describe(command));
     }
     BoundStatement bound;
     try {
@@ -108,18 +117,25 @@ if (statement instanceof SessionCommand command) { return new Prepared(statement
       @Nullable List<ResultColumn> expectedColumns,
       WriteIntent.Delivery delivery) {
     requireUsableTransaction(source.statement());
-if (source.statement() instanceof SessionCommand.DeclareCursor declaration) {
-if (!declaration.withHold()) { transactions.requireExplicit("DECLARE CURSOR"); }
-SourceStatement query = new SourceStatement(declaration.query(), source.text());
-transactions.getCursors().declareCursor(declaration, () -> execute(query, displayedText, parameters, null, delivery));
-detachCancellation();
-return Results.ofTag("DECLARE CURSOR");
-}
-if (source.statement() instanceof SessionCommand.Fetch fetch) {
-Cursor cursor = transactions.getCursors().getCursor(fetch.cursorName());
-if (expectedColumns != null) { ResultColumn.requireUnchanged(expectedColumns, cursor.getColumns()); }
-return cursor.startFetch(fetch, this::detachCancellation);
-}
+    if (source.statement() instanceof SessionCommand.DeclareCursor declaration) {
+      if (!declaration.withHold()) {
+        transactions.requireExplicit("DECLARE CURSOR");
+      }
+      SourceStatement query = new SourceStatement(declaration.query(), source.text());
+      transactions
+          .getCursors()
+          .declareCursor(
+              declaration, () -> execute(query, displayedText, parameters, null, delivery));
+      detachCancellation();
+      return Results.ofTag("DECLARE CURSOR");
+    }
+    if (source.statement() instanceof SessionCommand.Fetch fetch) {
+      Cursor cursor = transactions.getCursors().getCursor(fetch.cursorName());
+      if (expectedColumns != null) {
+        ResultColumn.requireUnchanged(expectedColumns, cursor.getColumns());
+      }
+      return cursor.startFetch(fetch, this::detachCancellation);
+    }
     if (source.statement() instanceof SessionCommand command) {
       return activity.runCommand(
           command, displayedText, () -> commands.run(command, statements.beginSessionCommand()));
@@ -131,18 +147,22 @@ return cursor.startFetch(fetch, this::detachCancellation);
   }
 
   /** A cancel request that arrives between two fetches must not end the cursor's query. */
-private void detachCancellation() { Cancellation _ = statements.beginSessionCommand(); }
+  private void detachCancellation() {
+    Cancellation _ = statements.beginSessionCommand();
+  }
 
-@Override
-public @Nullable List<ResultColumn> findCursorColumns(String name) {
-Cursor cursor = transactions.getCursors().findCursor(name);
-return cursor == null ? null : cursor.getColumns();
-}
+  @Override
+  public @Nullable List<ResultColumn> findCursorColumns(String name) {
+    Cursor cursor = transactions.getCursors().findCursor(name);
+    return cursor == null ? null : cursor.getColumns();
+  }
 
-@Override
-public boolean hasRunningCursor() { return transactions.getCursors().hasRunningQuery(); }
+  @Override
+  public boolean hasRunningCursor() {
+    return transactions.getCursors().hasRunningQuery();
+  }
 
-private void requireUsableTransaction(Statement statement) {
+  private void requireUsableTransaction(Statement statement) {
     if (transactions.getStatus() == TransactionStatus.FAILED
         && !SessionCommandRunner.endsFailedTransaction(statement)) {
       throw new WharfException(

@@ -145,30 +145,45 @@ final class SessionCommandRunner {
       case SessionCommand.ResetVariable reset -> {
         resetSettings(
             reset.name() == null
-                ? transactions.getSettings().listDefined().stream().filter(setting -> !setting.equals(Setting.ROLE)).toList()
+                ? transactions.getSettings().listDefined().stream()
+                    .filter(setting -> !setting.equals(Setting.ROLE))
+                    .toList()
                 : List.of(Setting.get(reset.name())));
         return "RESET";
       }
       case SessionCommand.DiscardAll _ -> {
         transactions.requireNoTransactionBlock("DISCARD ALL");
-        transactions.getCursors().closeAll(); resetSettings(transactions.getSettings().listDefined());
+        transactions.getCursors().closeAll();
+        resetSettings(transactions.getSettings().listDefined());
         objects.discardTemporaryData();
         deallocate(null);
         return "DISCARD ALL";
       }
       case SessionCommand.Close(String name) -> {
         boolean wasPortal = channel.closePortals(name);
-if (name == null) { transactions.getCursors().closeAll(); } else if (!wasPortal) { transactions.getCursors().closeCursor(name); }
+        if (name == null) {
+          transactions.getCursors().closeAll();
+        } else if (!wasPortal) {
+          transactions.getCursors().closeCursor(name);
+        }
         return name == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
       }
-      case SessionCommand.NoOperation(String commandTag) -> { return commandTag; }
-case SessionCommand.DiscardTemporary _ -> { transactions.requireNoTransactionBlock("DISCARD TEMP"); objects.discardTemporaryData(); return "DISCARD TEMP"; }
+      case SessionCommand.NoOperation(String commandTag) -> {
+        return commandTag;
+      }
+      case SessionCommand.DiscardTemporary _ -> {
+        transactions.requireNoTransactionBlock("DISCARD TEMP");
+        objects.discardTemporaryData();
+        return "DISCARD TEMP";
+      }
       case SessionCommand.Deallocate deallocate -> {
         deallocate(deallocate.name());
         return deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
       }
       case SessionCommand.ShowVariable _, SessionCommand.ResolveIdempotencyKey _ ->
-          throw new IllegalArgumentException(command + " returns rows"); case SessionCommand.DeclareCursor _, SessionCommand.Fetch _ -> throw new IllegalArgumentException(command + " runs a query");
+          throw new IllegalArgumentException(command + " returns rows");
+      case SessionCommand.DeclareCursor _, SessionCommand.Fetch _ ->
+          throw new IllegalArgumentException(command + " runs a query");
     }
   }
 

@@ -22,7 +22,7 @@ public record SessionSettings(Settings startup, Settings session, Settings curre
     return new SessionSettings(
         startup,
         // A custom setting stays defined after SET LOCAL.
-session.with(setting, local ? session.get(setting) : newValue),
+        session.with(setting, local ? session.get(setting) : newValue),
         current.with(setting, newValue));
   }
 

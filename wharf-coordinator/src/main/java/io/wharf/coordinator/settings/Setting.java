@@ -34,10 +34,11 @@ public record Setting(
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
   private static final int MAX_CUSTOM_VALUE_LENGTH = 16 << 10;
 
-/** The prefix {@code wharf} is reserved, so that a misspelled setting is an error. */
-private static final Pattern CUSTOM_NAME = Pattern.compile("(?!wharf\\.)[\\w$]{1,63}\\.[\\w$.]{1,191}");
+  /** The prefix {@code wharf} is reserved, so that a misspelled setting is an error. */
+  private static final Pattern CUSTOM_NAME =
+      Pattern.compile("(?!wharf\\.)[\\w$]{1,63}\\.[\\w$.]{1,191}");
 
-private static final Pattern SIZE = Pattern.compile("(\\d{1,10}) *(kB|MB|GB|TB)?");
+  private static final Pattern SIZE = Pattern.compile("(\\d{1,10}) *(kB|MB|GB|TB)?");
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d)?");
 
   public static final Setting SERVER_VERSION = new Setting("server_version", "17.0", true, null);
@@ -122,7 +123,7 @@ private static final Pattern SIZE = Pattern.compile("(\\d{1,10}) *(kB|MB|GB|TB)?
           new Setting("integer_datetimes", "on", true, null),
           new Setting("IntervalStyle", "postgres", true, choose("postgres")),
           new Setting("jit", "off", false, choose("off")),
-new Setting("max_identifier_length", "63", false, null),
+          new Setting("max_identifier_length", "63", false, null),
           new Setting("max_index_keys", "32", false, null),
           new Setting("default_table_access_method", "wharf", false, null),
           new Setting("password_encryption", "scram-sha-256", false, choose("scram-sha-256")),
@@ -136,19 +137,27 @@ new Setting("max_identifier_length", "63", false, null),
               Collectors.toMap(
                   setting -> setting.name().toLowerCase(Locale.ROOT), setting -> setting));
 
-  /** Returns null unless {@code name}, in any letter case, is built in or valid for a custom setting. */
-public static @Nullable Setting find(String name) {
-String lowerCaseName = name.toLowerCase(Locale.ROOT);
-Setting builtIn = BY_NAME.get(lowerCaseName);
-return builtIn == null && CUSTOM_NAME.matcher(lowerCaseName).matches() ? new Setting(lowerCaseName, "", false, Setting::validateCustomValue) : builtIn;
-}
+  /**
+   * Returns null unless {@code name}, in any letter case, is built in or valid for a custom
+   * setting.
+   */
+  public static @Nullable Setting find(String name) {
+    String lowerCaseName = name.toLowerCase(Locale.ROOT);
+    Setting builtIn = BY_NAME.get(lowerCaseName);
+    return builtIn == null && CUSTOM_NAME.matcher(lowerCaseName).matches()
+        ? new Setting(lowerCaseName, "", false, Setting::validateCustomValue)
+        : builtIn;
+  }
 
-/** Returns whether a client defines this setting, by giving it a value. */
-boolean isCustom() { return !BY_NAME.containsKey(name.toLowerCase(Locale.ROOT)); }
+  /** Returns whether a client defines this setting, by giving it a value. */
+  boolean isCustom() {
+    return !BY_NAME.containsKey(name.toLowerCase(Locale.ROOT));
+  }
 
-static WharfException createUnrecognizedError(String name) {
-return WharfException.format(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name);
-}
+  static WharfException createUnrecognizedError(String name) {
+    return WharfException.format(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name);
+  }
 
   public static Setting get(String name) {
     Setting setting = find(name);
@@ -216,11 +225,14 @@ return WharfException.format(SqlState.UNDEFINED_OBJECT, "unrecognized configurat
   }
 
   private static String validateCustomValue(String text) {
-if (text.length() > MAX_CUSTOM_VALUE_LENGTH) { throw new IllegalArgumentException("expected at most " + MAX_CUSTOM_VALUE_LENGTH + " characters"); }
-return text;
-}
+    if (text.length() > MAX_CUSTOM_VALUE_LENGTH) {
+      throw new IllegalArgumentException(
+          "expected at most " + MAX_CUSTOM_VALUE_LENGTH + " characters");
+    }
+    return text;
+  }
 
-private static String validateSizeLimit(String text) {
+  private static String validateSizeLimit(String text) {
     long _ = parseSizeLimit(text);
     return text;
   }

@@ -1,7 +1,6 @@
 package io.wharf.coordinator.settings;
 
 import io.wharf.error.SqlState;
-import java.util.stream.Stream;
 import io.wharf.error.WharfException;
 import io.wharf.text.DateOrder;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The values of all settings, with those that statements read already parsed. Immutable. */
 public final class Settings {
@@ -18,7 +18,7 @@ public final class Settings {
 
   private static final int MAX_VALUE_COUNT = 256;
 
-private final Map<String, String> valuesByName;
+  private final Map<String, String> valuesByName;
   public final ZoneId timeZone;
 
   /** MDY is also the default, which no user chose, so it does not decide an ambiguous date. */
@@ -76,20 +76,27 @@ private final Map<String, String> valuesByName;
   }
 
   /** Returns false for a custom setting that has never had a value. */
-public boolean isDefined(Setting setting) { return !setting.isCustom() || valuesByName.containsKey(setting.name()); }
+  public boolean isDefined(Setting setting) {
+    return !setting.isCustom() || valuesByName.containsKey(setting.name());
+  }
 
-/** Returns the value that SHOW reports, or throws 42704. */
-public String getDefinedValue(String name) {
-Setting setting = Setting.get(name);
-if (!isDefined(setting)) { throw Setting.createUnrecognizedError(name); }
-return get(setting);
-}
+  /** Returns the value that SHOW reports, or throws 42704. */
+  public String getDefinedValue(String name) {
+    Setting setting = Setting.get(name);
+    if (!isDefined(setting)) {
+      throw Setting.createUnrecognizedError(name);
+    }
+    return get(setting);
+  }
 
-public List<Setting> listDefined() {
-return Stream.concat(Setting.ALL.stream(), valuesByName.keySet().stream().map(Setting::get).filter(Setting::isCustom)).toList();
-}
+  public List<Setting> listDefined() {
+    return Stream.concat(
+            Setting.ALL.stream(),
+            valuesByName.keySet().stream().map(Setting::get).filter(Setting::isCustom))
+        .toList();
+  }
 
-public boolean readsFreshSnapshots() {
+  public boolean readsFreshSnapshots() {
     return get(Setting.READ_MODE).equals("fresh");
   }
 
@@ -101,10 +108,16 @@ public boolean readsFreshSnapshots() {
     if (setting.equals(Setting.DATE_STYLE) && value.equals("ISO")) {
       return this;
     }
-    if (get(setting).equals(value) && isDefined(setting)) { return this; }
-if (valuesByName.size() >= MAX_VALUE_COUNT && !isDefined(setting)) {
-throw WharfException.format(SqlState.PROGRAM_LIMIT_EXCEEDED, "cannot define parameter \"%s\": a session can set at most %d parameters", setting.name(), MAX_VALUE_COUNT);
-}
+    if (get(setting).equals(value) && isDefined(setting)) {
+      return this;
+    }
+    if (valuesByName.size() >= MAX_VALUE_COUNT && !isDefined(setting)) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "cannot define parameter \"%s\": a session can set at most %d parameters",
+          setting.name(),
+          MAX_VALUE_COUNT);
+    }
     Map<String, String> values = new HashMap<>(valuesByName);
     values.put(setting.name(), value);
     return new Settings(values);

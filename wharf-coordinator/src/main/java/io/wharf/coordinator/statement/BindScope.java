@@ -1,6 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.sql.ast.SessionCommand;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.progress.StatementProgress;
@@ -8,6 +7,7 @@ import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.system.SessionView;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.parser.SourceStatement;
@@ -107,7 +107,9 @@ record BindScope(
   @Override
   public @Nullable String findSetting(String name) {
     Setting setting = Setting.find(name);
-    return setting == null || !session.getSettings().isDefined(setting) ? null : session.getSettings().get(setting);
+    return setting == null || !session.getSettings().isDefined(setting)
+        ? null
+        : session.getSettings().get(setting);
   }
 
   @Override
@@ -132,6 +134,8 @@ record BindScope(
     StatementProgress.hideFromUser();
   }
 
-@Override
-public List<SessionCommand.DeclareCursor> listCursors() { return session.transactions().getCursors().listDeclarations(); }
+  @Override
+  public List<SessionCommand.DeclareCursor> listCursors() {
+    return session.transactions().getCursors().listDeclarations();
+  }
 }

@@ -8,7 +8,6 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.table.Snapshot;
-import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +97,9 @@ public final class DefinitionRunner {
 
   private static Stream<Change> dropSchema(StatementScope scope, String name, boolean cascade) {
     List<Change> changes = new ArrayList<>();
-    if (cascade) { changes.addAll(scope.catalog().getSnapshot().planRelationDrops(name::equals)); }
+    if (cascade) {
+      changes.addAll(scope.catalog().getSnapshot().planRelationDrops(name::equals));
+    }
     changes.add(new Change.DropSchema(name));
     return changes.stream();
   }

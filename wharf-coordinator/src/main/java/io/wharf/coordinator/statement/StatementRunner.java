@@ -1,7 +1,7 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.access.PrivilegeCommands;
+import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
@@ -92,9 +92,21 @@ public final class StatementRunner {
           definitions.define(
               scope, "CREATE TABLE", List.of(new Change.CreateTable(create.table())));
       case BoundStatement.AlterTable alter -> definitions.runAlterTable(scope, alter);
-      case BoundStatement.Comment comment -> definitions.define(scope, "COMMENT", List.of(new Change.SetComment(StatementPrivileges.identifyTarget(comment), comment.columnKey(), comment.text())));
-case BoundStatement.DropIndexes drop -> definitions.define(scope, "DROP INDEX", drop.tables().stream().<Change>map(Change.AlterTable::new).toList());
-case BoundStatement.AddFiles add -> definitions.runAddFiles(scope, add);
+      case BoundStatement.Comment comment ->
+          definitions.define(
+              scope,
+              "COMMENT",
+              List.of(
+                  new Change.SetComment(
+                      StatementPrivileges.identifyTarget(comment),
+                      comment.columnKey(),
+                      comment.text())));
+      case BoundStatement.DropIndexes drop ->
+          definitions.define(
+              scope,
+              "DROP INDEX",
+              drop.tables().stream().<Change>map(Change.AlterTable::new).toList());
+      case BoundStatement.AddFiles add -> definitions.runAddFiles(scope, add);
       case BoundStatement.ImportTable create -> definitions.runImportTable(scope, create);
       case BoundStatement.DropTables drop ->
           definitions.define(

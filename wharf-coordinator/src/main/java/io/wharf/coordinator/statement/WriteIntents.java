@@ -1,10 +1,10 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.schema.ViewDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
@@ -64,7 +64,8 @@ final class WriteIntents {
                 : executed.getClass().getSimpleName())
             + Lists.mapAll(targets, TableDefinition::id),
         !(executed instanceof BoundStatement.NoOperation)
-            && !changesOnlyTemporaryMetadata(executed) && (targets.isEmpty() || !durableTargets.isEmpty()),
+            && !changesOnlyTemporaryMetadata(executed)
+            && (targets.isEmpty() || !durableTargets.isEmpty()),
         executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
         delivery);
   }
@@ -91,15 +92,17 @@ final class WriteIntents {
   }
 
   private static boolean changesOnlyTemporaryMetadata(BoundStatement statement) {
-if (statement instanceof BoundStatement.DropViews(List<ViewDefinition> views)) {
-return !views.isEmpty() && views.stream().allMatch(ViewDefinition::isTemporary);
-}
-return (statement instanceof BoundStatement.CreateView create && create.view().isTemporary())
-|| (statement instanceof BoundStatement.RenameView rename && rename.view().isTemporary())
-|| (statement instanceof BoundStatement.Comment comment && comment.schemaName() != null && TableDefinition.isTemporarySchema(comment.schemaName()));
-}
+    if (statement instanceof BoundStatement.DropViews(List<ViewDefinition> views)) {
+      return !views.isEmpty() && views.stream().allMatch(ViewDefinition::isTemporary);
+    }
+    return (statement instanceof BoundStatement.CreateView create && create.view().isTemporary())
+        || (statement instanceof BoundStatement.RenameView rename && rename.view().isTemporary())
+        || (statement instanceof BoundStatement.Comment comment
+            && comment.schemaName() != null
+            && TableDefinition.isTemporarySchema(comment.schemaName()));
+  }
 
-private static boolean changesExistingTableRows(BoundStatement statement) {
+  private static boolean changesExistingTableRows(BoundStatement statement) {
     return statement instanceof BoundStatement.Modify
         || statement instanceof BoundStatement.CopyFrom
         || statement instanceof BoundStatement.Erase;
@@ -121,7 +124,8 @@ private static boolean changesExistingTableRows(BoundStatement statement) {
       case BoundStatement.DropTables drop -> drop.tables();
       case BoundStatement.Truncate truncate -> truncate.tables();
       case BoundStatement.DropIndexes drop -> drop.tables();
-case BoundStatement.ChangeAccess _, BoundStatement.Comment _,
+      case BoundStatement.ChangeAccess _,
+          BoundStatement.Comment _,
           BoundStatement.CreateSchema _,
           BoundStatement.DropSchemas _,
           BoundStatement.CreateView _,

@@ -1,16 +1,15 @@
 package io.wharf.coordinator.system;
 
-import java.util.Locale;
-import io.wharf.schema.TableIndex;
-import io.wharf.sql.ast.SessionCommand;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BuiltinCatalog;
 import io.wharf.sql.binder.Catalog;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -41,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * The system tables that describe schemas, relations, types and settings, on which {@link
  * BuiltinCatalog} is defined.
  *
- * <p>Invariant: the OIDs of a snapshot's relations and indexes are distinct. An OID is a hash of a table's id
- * or another object's name, so it is the same on all coordinators.
+ * <p>Invariant: the OIDs of a snapshot's relations and indexes are distinct. An OID is a hash of a
+ * table's id or another object's name, so it is the same on all coordinators.
  */
 final class CatalogTables {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogTables.class);
@@ -50,7 +50,8 @@ final class CatalogTables {
   /** PostgreSQL's types have lower OIDs. */
   private static final long FIRST_OID = 16384;
 
-  private record SchemaRow(long oid, String name, Ownership ownership, Map<String, String> comments) {}
+  private record SchemaRow(
+      long oid, String name, Ownership ownership, Map<String, String> comments) {}
 
   /** {@code rowCount} is 0 unless the relation is a stored table that the user may read. */
   private record RelationRow(
@@ -60,13 +61,21 @@ final class CatalogTables {
       Catalog.Relation relation,
       long rowCount,
       Ownership ownership,
-      boolean visible, Map<String, String> comments) {}
+      boolean visible,
+      Map<String, String> comments) {}
 
   private record ColumnRow(RelationRow relation, int position, Field field) {
-@Nullable String findComment() { return relation.comments().get(relation.relation() instanceof Catalog.Table ? Integer.toString(field.id()) : field.name()); }
-}
+    @Nullable String findComment() {
+      return relation
+          .comments()
+          .get(
+              relation.relation() instanceof Catalog.Table
+                  ? Integer.toString(field.id())
+                  : field.name());
+    }
+  }
 
-private record IndexColumnRow(long oid, TableIndex index, int keyPosition, ColumnRow column) {}
+  private record IndexColumnRow(long oid, TableIndex index, int keyPosition, ColumnRow column) {}
 
   private final Map<String, Map<String, Catalog.Relation>> builtinRelations =
       new HashMap<>(BuiltinCatalog.getRelations());
@@ -106,7 +115,8 @@ private record IndexColumnRow(long oid, TableIndex index, int keyPosition, Colum
                 Column.ofText("name", SchemaRow::name),
                 Column.ofText("owner", row -> row.ownership().ownerName()),
                 Column.ofBigint("owner_oid", row -> row.ownership().ownerId()),
-                Column.ofText("access_list", row -> row.ownership().accessList()), Column.ofText("comment", row -> row.comments().get("")))),
+                Column.ofText("access_list", row -> row.ownership().accessList()),
+                Column.ofText("comment", row -> row.comments().get("")))),
         new SystemTable<>(
             "system.relations",
             this::listRelations,
@@ -127,7 +137,8 @@ private record IndexColumnRow(long oid, TableIndex index, int keyPosition, Colum
                 Column.ofBigint("row_count", RelationRow::rowCount),
                 Column.ofText("owner", row -> row.ownership().ownerName()),
                 Column.ofBigint("owner_oid", row -> row.ownership().ownerId()),
-                Column.ofText("access_list", row -> row.ownership().accessList()), Column.ofText("comment", row -> row.comments().get("")),
+                Column.ofText("access_list", row -> row.ownership().accessList()),
+                Column.ofText("comment", row -> row.comments().get("")),
                 Column.ofText(
                     "options",
                     row ->
@@ -146,21 +157,32 @@ private record IndexColumnRow(long oid, TableIndex index, int keyPosition, Colum
                 Column.ofBigint(
                     "type_modifier", row -> PostgresType.getModifier(row.field().type())),
                 Column.ofBoolean("nullable", row -> row.field().nullable()),
-                Column.ofText("default_expression", row -> row.field().defaultExpression()), Column.ofText("comment", ColumnRow::findComment))),
-new SystemTable<>("system.index_columns", this::listIndexColumns, List.of(
-Column.ofBigint("index_oid", IndexColumnRow::oid),
-Column.ofText("index_name", row -> row.index().name()),
-Column.ofText("kind", row -> row.index().kind().name().toLowerCase(Locale.ROOT)),
-Column.ofBigint("relation_oid", row -> row.column().relation().oid()),
-Column.ofBigint("key_position", IndexColumnRow::keyPosition),
-Column.ofBigint("column_position", row -> row.column().position()),
-Column.ofText("column_name", row -> row.column().field().name()))),
-new SystemTable<SessionView>("system.databases", List::of, List.of(
-Column.ofText("name", SessionView::getDatabaseName),
-Column.ofText("comment", session -> getComments(session, Securable.DATABASE).get("")))),
-new SystemTable<>("system.cursors", SessionView::listCursors, List.of(
-Column.ofText("name", SessionCommand.DeclareCursor::name),
-Column.ofBoolean("with_hold", SessionCommand.DeclareCursor::withHold))),
+                Column.ofText("default_expression", row -> row.field().defaultExpression()),
+                Column.ofText("comment", ColumnRow::findComment))),
+        new SystemTable<>(
+            "system.index_columns",
+            this::listIndexColumns,
+            List.of(
+                Column.ofBigint("index_oid", IndexColumnRow::oid),
+                Column.ofText("index_name", row -> row.index().name()),
+                Column.ofText("kind", row -> row.index().kind().name().toLowerCase(Locale.ROOT)),
+                Column.ofBigint("relation_oid", row -> row.column().relation().oid()),
+                Column.ofBigint("key_position", IndexColumnRow::keyPosition),
+                Column.ofBigint("column_position", row -> row.column().position()),
+                Column.ofText("column_name", row -> row.column().field().name()))),
+        new SystemTable<SessionView>(
+            "system.databases",
+            List::of,
+            List.of(
+                Column.ofText("name", SessionView::getDatabaseName),
+                Column.ofText(
+                    "comment", session -> getComments(session, Securable.DATABASE).get("")))),
+        new SystemTable<>(
+            "system.cursors",
+            SessionView::listCursors,
+            List.of(
+                Column.ofText("name", SessionCommand.DeclareCursor::name),
+                Column.ofBoolean("with_hold", SessionCommand.DeclareCursor::withHold))),
         new SystemTable<TypeKind>(
             "system.types",
             _ -> List.of(TypeKind.values()),
@@ -197,7 +219,8 @@ Column.ofBoolean("with_hold", SessionCommand.DeclareCursor::withHold))),
                     new SchemaRow(
                         allocateOid(name, usedOids),
                         name,
-                        Ownership.of(Securable.ofSchema(name), name, session.getAccessPolicy()), getComments(session, Securable.ofSchema(name)))));
+                        Ownership.of(Securable.ofSchema(name), name, session.getAccessPolicy()),
+                        getComments(session, Securable.ofSchema(name)))));
   }
 
   /** Omits the temporary tables of other sessions. */
@@ -241,8 +264,11 @@ Column.ofBoolean("with_hold", SessionCommand.DeclareCursor::withHold))),
                                   ? schemaName + "." + name
                                   : Long.toString(table.getDefinition().id()),
                               usedOids);
-                      Securable object = table == null ? Securable.ofView(schemaName, name) : Securable.ofTable(table.getDefinition().id());
-rows.add(
+                      Securable object =
+                          table == null
+                              ? Securable.ofView(schemaName, name)
+                              : Securable.ofTable(table.getDefinition().id());
+                      rows.add(
                           new RelationRow(
                               oid,
                               Objects.requireNonNull(schemas.get(schemaName)),
@@ -251,11 +277,9 @@ rows.add(
                               table != null && user.canSelect(table.getDefinition())
                                   ? table.getLiveRowCount()
                                   : 0,
-                              Ownership.of(
-                                  object,
-                                  schemaName,
-                                  user),
-                              schemaName.equals(visibleSchemas.get(name)), getComments(session, object)));
+                              Ownership.of(object, schemaName, user),
+                              schemaName.equals(visibleSchemas.get(name)),
+                              getComments(session, object)));
                     }));
     return rows;
   }
@@ -283,24 +307,35 @@ rows.add(
   }
 
   private List<IndexColumnRow> listIndexColumns(SessionView session) {
-List<RelationRow> relations = listRelations(session);
-Set<Long> usedOids = relations.stream().map(RelationRow::oid).collect(Collectors.toCollection(HashSet::new));
-List<IndexColumnRow> rows = new ArrayList<>();
-for (RelationRow relation : relations) {
-if (relation.relation() instanceof Catalog.Table(TableDefinition table)) {
-for (TableIndex index : TableIndex.listAll(table)) {
-long oid = allocateOid(table.id() + "." + index.name(), usedOids);
-int keyPosition = 0;
-for (int fieldId : index.fieldIds()) {
-Field field = table.getField(fieldId);
-rows.add(new IndexColumnRow(oid, index, ++keyPosition, new ColumnRow(relation, table.fields().indexOf(field) + 1, field)));
-}}}}
-return rows;
-}
+    List<RelationRow> relations = listRelations(session);
+    Set<Long> usedOids =
+        relations.stream().map(RelationRow::oid).collect(Collectors.toCollection(HashSet::new));
+    List<IndexColumnRow> rows = new ArrayList<>();
+    for (RelationRow relation : relations) {
+      if (relation.relation() instanceof Catalog.Table(TableDefinition table)) {
+        for (TableIndex index : TableIndex.listAll(table)) {
+          long oid = allocateOid(table.id() + "." + index.name(), usedOids);
+          int keyPosition = 0;
+          for (int fieldId : index.fieldIds()) {
+            Field field = table.getField(fieldId);
+            rows.add(
+                new IndexColumnRow(
+                    oid,
+                    index,
+                    ++keyPosition,
+                    new ColumnRow(relation, table.fields().indexOf(field) + 1, field)));
+          }
+        }
+      }
+    }
+    return rows;
+  }
 
-private static Map<String, String> getComments(SessionView session, Securable object) { return session.getSnapshot().getAccess().getComments(object); }
+  private static Map<String, String> getComments(SessionView session, Securable object) {
+    return session.getSnapshot().getAccess().getComments(object);
+  }
 
-/** A view that no longer binds, because what it used was dropped, has no columns. */
+  /** A view that no longer binds, because what it used was dropped, has no columns. */
   private static List<ResultColumn> describeStoredView(ViewDefinition view, SessionView session) {
     try {
       return Binder.describeView(view, session);

@@ -1,8 +1,8 @@
 package io.wharf.coordinator.system;
 
-import io.wharf.sql.ast.SessionCommand;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.exec.copy.RejectedRow;
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BindContext;
 import io.wharf.table.Snapshot;
 import java.util.List;
@@ -29,6 +29,6 @@ public interface SessionView extends BindContext {
   /** Returns the rows that the session's last COPY FROM skipped. */
   List<RejectedRow> listRejectedRows();
 
-/** Returns the session's open cursors. */
-List<SessionCommand.DeclareCursor> listCursors();
+  /** Returns the session's open cursors. */
+  List<SessionCommand.DeclareCursor> listCursors();
 }

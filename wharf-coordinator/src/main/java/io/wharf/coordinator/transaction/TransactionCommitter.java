@@ -1,6 +1,5 @@
 package io.wharf.coordinator.transaction;
 
-import io.wharf.table.model.Securable;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.client.ClientChannel;
@@ -15,6 +14,7 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.Securable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -104,13 +104,16 @@ final class TransactionCommitter {
     return CommitRequest.of(request.snapshotSequence(), "COMMIT", changes.toArray(Change[]::new));
   }
 
-private static boolean changesTemporaryRelation(Change change, Set<Long> temporaryTableIds) {
-if (change instanceof Change.SetComment(Securable object, _, _)) {
-return temporaryTableIds.contains(object.tableId()) || TableDefinition.isTemporarySchema(object.schemaName());
-}
-return (change instanceof Change.TableChange tableChange && temporaryTableIds.contains(tableChange.tableId()))
-|| (change instanceof Change.CreateView create && create.definition().isTemporary())
-|| (change instanceof Change.ReplaceView replace && replace.definition().isTemporary())
-|| (change instanceof Change.DropView drop && TableDefinition.isTemporarySchema(drop.schemaName()));
-}
+  private static boolean changesTemporaryRelation(Change change, Set<Long> temporaryTableIds) {
+    if (change instanceof Change.SetComment(Securable object, _, _)) {
+      return temporaryTableIds.contains(object.tableId())
+          || TableDefinition.isTemporarySchema(object.schemaName());
+    }
+    return (change instanceof Change.TableChange tableChange
+            && temporaryTableIds.contains(tableChange.tableId()))
+        || (change instanceof Change.CreateView create && create.definition().isTemporary())
+        || (change instanceof Change.ReplaceView replace && replace.definition().isTemporary())
+        || (change instanceof Change.DropView drop
+            && TableDefinition.isTemporarySchema(drop.schemaName()));
+  }
 }

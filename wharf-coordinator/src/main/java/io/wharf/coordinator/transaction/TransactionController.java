@@ -43,7 +43,8 @@ public final class TransactionController {
       SessionSettings settings,
       boolean isKeyInDoubt,
       IdempotencyKeyState keyState,
-      @Nullable WriteResult lastWrite, long cursorDeclarationCount) {}
+      @Nullable WriteResult lastWrite,
+      long cursorDeclarationCount) {}
 
   private record Savepoint(String name, Transaction.Savepoint changes, RestorePoint state) {}
 
@@ -63,7 +64,8 @@ public final class TransactionController {
   private final TransactionCommitter committer;
   private final KeyAnnouncer keyAnnouncer;
   private final SessionUser user;
-  private final List<Savepoint> savepoints = new ArrayList<>(); private final Cursors cursors = new Cursors();
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final Cursors cursors = new Cursors();
 
   private volatile TransactionStatus status = TransactionStatus.IDLE;
   private volatile SessionSettings settings;
@@ -134,9 +136,11 @@ public final class TransactionController {
     }
   }
 
-  public Cursors getCursors() { return cursors; }
+  public Cursors getCursors() {
+    return cursors;
+  }
 
-public TransactionStatus getStatus() {
+  public TransactionStatus getStatus() {
     return status;
   }
 
@@ -444,14 +448,16 @@ public TransactionStatus getStatus() {
   }
 
   private RestorePoint captureState() {
-    return new RestorePoint(settings, isKeyInDoubt, keyState, lastWrite, cursors.getDeclarationCount());
+    return new RestorePoint(
+        settings, isKeyInDoubt, keyState, lastWrite, cursors.getDeclarationCount());
   }
 
   private void restoreState(RestorePoint state) {
     settings = state.settings();
     isKeyInDoubt = state.isKeyInDoubt();
     keyState = state.keyState();
-    lastWrite = state.lastWrite(); cursors.closeDeclaredSince(state.cursorDeclarationCount());
+    lastWrite = state.lastWrite();
+    cursors.closeDeclaredSince(state.cursorDeclarationCount());
   }
 
   private void endTransaction() {
@@ -466,11 +472,12 @@ public TransactionStatus getStatus() {
     savepoints.clear();
     updateSettings(SessionSettings::endTransaction);
     status = TransactionStatus.IDLE;
-    hasSetSessionKey = false; cursors.closeWithoutHold();
+    hasSetSessionKey = false;
+    cursors.closeWithoutHold();
   }
 
   /** Throws 25P01 outside BEGIN. */
-public void requireExplicit(String commandName) {
+  public void requireExplicit(String commandName) {
     if (!isExplicit()) {
       throw WharfException.format(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,

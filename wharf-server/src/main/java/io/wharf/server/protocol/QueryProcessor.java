@@ -76,9 +76,13 @@ final class QueryProcessor implements AutoCloseable {
     }
   }
 
-  /** Returns whether no transaction is open, implicit or explicit, and no cursor has unread rows. */
+  /**
+   * Returns whether no transaction is open, implicit or explicit, and no cursor has unread rows.
+   */
   boolean isBetweenTransactions() {
-    return !isInCycle && session.getTransactionStatus() == TransactionStatus.IDLE && !session.hasRunningCursor();
+    return !isInCycle
+        && session.getTransactionStatus() == TransactionStatus.IDLE
+        && !session.hasRunningCursor();
   }
 
   /** Returns how long the client may take to send its next message, or zero for no limit. */
@@ -237,13 +241,22 @@ final class QueryProcessor implements AutoCloseable {
             }
           });
       describeRows(statement.getResultColumns(), Formats.TEXT);
-    } else { describePortal(message.readString()); } }
+    } else {
+      describePortal(message.readString());
+    }
+  }
 
-/** As in PostgreSQL, a cursor can be described as a portal. */
-private void describePortal(String name) {
-List<ResultColumn> cursorColumns = portals.containsKey(name) ? null : session.findCursorColumns(name);
-if (cursorColumns != null) { describeRows(cursorColumns, Formats.TEXT); } else {
-Portal portal = getPortal(name); describeRows(portal.getStatement().getResultColumns(), portal.getResultFormats()); } }
+  /** As in PostgreSQL, a cursor can be described as a portal. */
+  private void describePortal(String name) {
+    List<ResultColumn> cursorColumns =
+        portals.containsKey(name) ? null : session.findCursorColumns(name);
+    if (cursorColumns != null) {
+      describeRows(cursorColumns, Formats.TEXT);
+    } else {
+      Portal portal = getPortal(name);
+      describeRows(portal.getStatement().getResultColumns(), portal.getResultFormats());
+    }
+  }
 
   /** Writes RowDescription, or NoData if {@code columns} is null. */
   private void describeRows(@Nullable List<ResultColumn> columns, Formats formats) {

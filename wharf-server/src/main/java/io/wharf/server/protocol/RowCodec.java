@@ -1,6 +1,5 @@
 package io.wharf.server.protocol;
 
-import java.nio.charset.StandardCharsets;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.ResultColumn;
@@ -22,6 +21,7 @@ import io.wharf.vector.ColumnVector;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -198,7 +198,12 @@ final class RowCodec {
       MessageWriter.appendString(body, columns.get(i).name());
       NetworkOrder.appendInt(body, 0); // No source table,
       NetworkOrder.appendShort(body, 0); // and no source column.
-      NetworkOrder.appendInt(body, type.variant() == Type.Variant.INT2VECTOR ? TypeOids.INT2VECTOR : TypeOids.getOid(type.kind())); NetworkOrder.appendShort(body, PostgresType.of(type.kind()).length());
+      NetworkOrder.appendInt(
+          body,
+          type.variant() == Type.Variant.INT2VECTOR
+              ? TypeOids.INT2VECTOR
+              : TypeOids.getOid(type.kind()));
+      NetworkOrder.appendShort(body, PostgresType.of(type.kind()).length());
       NetworkOrder.appendInt(body, PostgresType.getModifier(type));
       NetworkOrder.appendShort(body, formats.isBinary(i) ? 1 : 0);
     }
@@ -220,9 +225,11 @@ final class RowCodec {
       } else if (formats.isBinary(i) && !columns.get(i).type().isBlankPadded()) {
         binaryCodec.encode(columns.get(i).type(), column, row, body);
       } else if (columns.get(i).type().variant() == Type.Variant.INT2VECTOR) {
-byte[] text = String.join(" ", ArrayText.parse(column.getValue(row).toString())).getBytes(StandardCharsets.UTF_8);
-body.append(text, 0, text.length);
-} else {
+        byte[] text =
+            String.join(" ", ArrayText.parse(column.getValue(row).toString()))
+                .getBytes(StandardCharsets.UTF_8);
+        body.append(text, 0, text.length);
+      } else {
         textCodec.format(columns.get(i).type(), column, row, body);
       }
       NetworkOrder.setInt(body, start - 4, body.getLength() - start);

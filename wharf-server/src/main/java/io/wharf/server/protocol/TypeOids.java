@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
 
 /** The types of parameters that clients declare by OID. */
 final class TypeOids {
-  static final int OID = 26; static final int INT2VECTOR = 22;
+  static final int OID = 26;
+  static final int INT2VECTOR = 22;
 
   private static final int CHAR = 18;
   private static final int NAME = 19;

@@ -284,9 +284,13 @@ final class FakeSession implements ClientSession {
     closed.countDown();
   }
 
-@Override
-public List<ResultColumn> findCursorColumns(String name) { return null; }
+  @Override
+  public List<ResultColumn> findCursorColumns(String name) {
+    return null;
+  }
 
-@Override
-public boolean hasRunningCursor() { return false; }
+  @Override
+  public boolean hasRunningCursor() {
+    return false;
+  }
 }

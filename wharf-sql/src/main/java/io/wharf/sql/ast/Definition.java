@@ -23,7 +23,8 @@ public sealed interface Definition extends Statement {
       QualifiedName name, boolean temporary, boolean ifNotExists, Map<String, String> options) {}
 
   /** CREATE TABLE. */
-  record CreateTable(TableHeader header, List<ColumnDefinition> columns, List<AddIndex> keys) implements Definition {}
+  record CreateTable(TableHeader header, List<ColumnDefinition> columns, List<AddIndex> keys)
+      implements Definition {}
 
   /** CREATE TABLE with the columns of {@code source}. */
   record CreateTableLike(
@@ -41,7 +42,8 @@ public sealed interface Definition extends Statement {
    */
   record CreateView(
       QualifiedName name,
-      boolean orReplace, boolean temporary,
+      boolean orReplace,
+      boolean temporary,
       List<String> columnNames,
       Query query,
       String queryText,
@@ -75,40 +77,49 @@ public sealed interface Definition extends Statement {
   record ImportTable(TableHeader header, String location) implements Definition {}
 
   /** The kinds of object that can have a comment. */
-enum CommentTarget { DATABASE, SCHEMA, TABLE, VIEW, COLUMN }
+  enum CommentTarget {
+    DATABASE,
+    SCHEMA,
+    TABLE,
+    VIEW,
+    COLUMN
+  }
 
-/**
- * COMMENT ON.
- *
- * @param name that of the object, or of a column's relation
- * @param columnName null unless {@code target} is a column
- * @param text empty to remove the comment
- */
-record Comment(CommentTarget target, QualifiedName name, @Nullable String columnName, String text) implements Definition {}
+  /**
+   * COMMENT ON.
+   *
+   * @param name that of the object, or of a column's relation
+   * @param columnName null unless {@code target} is a column
+   * @param text empty to remove the comment
+   */
+  record Comment(CommentTarget target, QualifiedName name, @Nullable String columnName, String text)
+      implements Definition {}
 
-/** CREATE INDEX. */
-record CreateIndex(QualifiedName table, AddIndex index, boolean ifNotExists) implements Definition {}
+  /** CREATE INDEX. */
+  record CreateIndex(QualifiedName table, AddIndex index, boolean ifNotExists)
+      implements Definition {}
 
-/** DROP INDEX. */
-record DropIndexes(List<QualifiedName> names, boolean ifExists) implements Definition {}
+  /** DROP INDEX. */
+  record DropIndexes(List<QualifiedName> names, boolean ifExists) implements Definition {}
 
-/** One action of ALTER TABLE. */
+  /** One action of ALTER TABLE. */
   sealed interface Alteration {}
 
   /** ADD COLUMN. */
   record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
 
   /**
- * An index, or a PRIMARY KEY or UNIQUE constraint.
- *
- * @param name null to generate one
- */
-record AddIndex(@Nullable String name, TableIndex.Kind kind, List<String> columnNames) implements Alteration {}
+   * An index, or a PRIMARY KEY or UNIQUE constraint.
+   *
+   * @param name null to generate one
+   */
+  record AddIndex(@Nullable String name, TableIndex.Kind kind, List<String> columnNames)
+      implements Alteration {}
 
-/** DROP CONSTRAINT. */
-record DropConstraint(String name, boolean ifExists) implements Alteration {}
+  /** DROP CONSTRAINT. */
+  record DropConstraint(String name, boolean ifExists) implements Alteration {}
 
-/** DROP COLUMN. */
+  /** DROP COLUMN. */
   record DropColumn(String columnName, boolean ifExists) implements Alteration {}
 
   /** RENAME COLUMN. */

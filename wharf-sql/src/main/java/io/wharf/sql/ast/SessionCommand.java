@@ -63,19 +63,24 @@ public sealed interface SessionCommand extends Statement {
   record ResolveIdempotencyKey(String key) implements SessionCommand {}
 
   /** DECLARE CURSOR, which outlives its transaction if {@code withHold}. */
-record DeclareCursor(String name, boolean withHold, Query query) implements SessionCommand {}
+  record DeclareCursor(String name, boolean withHold, Query query) implements SessionCommand {}
 
-/** How the count of a FETCH is read: as a number of rows, or as the position of one row. */
-enum FetchDirection { FORWARD, ABSOLUTE, RELATIVE }
+  /** How the count of a FETCH is read: as a number of rows, or as the position of one row. */
+  enum FetchDirection {
+    FORWARD,
+    ABSOLUTE,
+    RELATIVE
+  }
 
-/**
- * FETCH if {@code returnsRows}, else MOVE.
- *
- * @param count negative for BACKWARD, and of magnitude {@link Long#MAX_VALUE} for ALL
- */
-record Fetch(String cursorName, FetchDirection direction, long count, boolean returnsRows) implements SessionCommand {}
+  /**
+   * FETCH if {@code returnsRows}, else MOVE.
+   *
+   * @param count negative for BACKWARD, and of magnitude {@link Long#MAX_VALUE} for ALL
+   */
+  record Fetch(String cursorName, FetchDirection direction, long count, boolean returnsRows)
+      implements SessionCommand {}
 
-/**
+  /**
    * CLOSE.
    *
    * @param name null for ALL
@@ -83,12 +88,12 @@ record Fetch(String cursorName, FetchDirection direction, long count, boolean re
   record Close(@Nullable String name) implements SessionCommand {}
 
   /** UNLISTEN, DISCARD PLANS or DISCARD SEQUENCES, which reset state that no session has. */
-record NoOperation(String commandTag) implements SessionCommand {}
+  record NoOperation(String commandTag) implements SessionCommand {}
 
   /** DISCARD TEMPORARY. */
-record DiscardTemporary() implements SessionCommand {}
+  record DiscardTemporary() implements SessionCommand {}
 
-/** DISCARD ALL. */
+  /** DISCARD ALL. */
   record DiscardAll() implements SessionCommand {}
 
   /**

@@ -60,7 +60,14 @@ final class ArrayBinder {
       Expression inRange =
           new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, subscript, length);
       return PlanBuilders.createCase(
-          List.of(new Expression.When(inRange, scope.state().getCatalogColumns().shiftSubscript(arguments.getFirst(), subscript, -1))), PlanBuilders.createNull(Type.INTEGER));
+          List.of(
+              new Expression.When(
+                  inRange,
+                  scope
+                      .state()
+                      .getCatalogColumns()
+                      .shiftSubscript(arguments.getFirst(), subscript, -1))),
+          PlanBuilders.createNull(Type.INTEGER));
     }
     Expression element = ArrayCalls.getElement(array, subscript);
     return call.name().equals("unnest")
@@ -117,7 +124,12 @@ final class ArrayBinder {
   static Expression bindSubscript(Expr.Subscript subscript, Scope scope) {
     if (!(subscript.array() instanceof Expr.FunctionCall call && call.name().equals("array_agg"))) {
       Expression array = scope.bind(subscript.array());
-return ArrayCalls.getElement(array, scope.state().getCatalogColumns().shiftSubscript(array, scope.bind(subscript.subscript()), 1));
+      return ArrayCalls.getElement(
+          array,
+          scope
+              .state()
+              .getCatalogColumns()
+              .shiftSubscript(array, scope.bind(subscript.subscript()), 1));
     }
     BoundAggregate elements = bindElements(call, scope);
     Expression index = scope.bind(subscript.subscript());

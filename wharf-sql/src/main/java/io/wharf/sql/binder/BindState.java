@@ -26,7 +26,7 @@ final class BindState {
   private final VariableAllocator variables = new VariableAllocator(0);
   private final SharedOperands sharedOperands = new SharedOperands(variables);
   private final CatalogColumns catalogColumns = new CatalogColumns();
-private int nextScanId;
+  private int nextScanId;
   private int nextCteId;
   private int depth;
   private int relationCount;
@@ -171,5 +171,7 @@ private int nextScanId;
     }
   }
 
-CatalogColumns getCatalogColumns() { return catalogColumns; }
+  CatalogColumns getCatalogColumns() {
+    return catalogColumns;
+  }
 }

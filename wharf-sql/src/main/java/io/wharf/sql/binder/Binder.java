@@ -116,8 +116,13 @@ public final class Binder {
 
   static BoundStatement.Select bindSelect(Query query, BindState state) {
     BoundQuery rows = QueryBinder.bind(query, Scope.createRoot(state));
-List<NamedValue> columns = Lists.mapAll(rows.columns(), column -> new NamedValue(column.name(), CatalogCalls.convertResultColumn(column.value(), state)));
-BoundQuery bound = new BoundQuery(rows.plan(), columns).project(state);
+    List<NamedValue> columns =
+        Lists.mapAll(
+            rows.columns(),
+            column ->
+                new NamedValue(
+                    column.name(), CatalogCalls.convertResultColumn(column.value(), state)));
+    BoundQuery bound = new BoundQuery(rows.plan(), columns).project(state);
     return new BoundStatement.Select(
         new LogicalStatement.Query(
             bound.plan(), NamedValue.getNames(bound.columns()), state.getNextVariableId()),

@@ -140,32 +140,40 @@ public sealed interface BoundStatement {
   record Truncate(List<TableDefinition> tables) implements BoundStatement {}
 
   /**
-   * ALTER TABLE or CREATE INDEX. {@code table} has the id of {@code previous} and the next schema version.
+   * ALTER TABLE or CREATE INDEX. {@code table} has the id of {@code previous} and the next schema
+   * version.
    *
    * @param uniqueCheck null unless the statement sets a unique key
    */
   record AlterTable(
       TableDefinition previous,
       TableDefinition table,
-      LogicalStatement.@Nullable KeyLookup uniqueCheck, String commandTag) implements BoundStatement {}
+      LogicalStatement.@Nullable KeyLookup uniqueCheck,
+      String commandTag)
+      implements BoundStatement {}
 
-/** ALTER VIEW or ALTER TABLE with RENAME TO, on a view. */
+  /** ALTER VIEW or ALTER TABLE with RENAME TO, on a view. */
   record RenameView(ViewDefinition previous, ViewDefinition view, String commandTag)
       implements BoundStatement {}
 
   /**
- * COMMENT ON.
- *
- * @param schemaName null for the database
- * @param relation null for the database or a schema
- * @param columnKey empty for the object itself, else a table's field id or a view's column name
- */
-record Comment(@Nullable String schemaName, Catalog.@Nullable Relation relation, String columnKey, String text) implements BoundStatement {}
+   * COMMENT ON.
+   *
+   * @param schemaName null for the database
+   * @param relation null for the database or a schema
+   * @param columnKey empty for the object itself, else a table's field id or a view's column name
+   */
+  record Comment(
+      @Nullable String schemaName,
+      Catalog.@Nullable Relation relation,
+      String columnKey,
+      String text)
+      implements BoundStatement {}
 
-/** DROP INDEX, with the next definition of each table that loses an index. */
-record DropIndexes(List<TableDefinition> tables) implements BoundStatement {}
+  /** DROP INDEX, with the next definition of each table that loses an index. */
+  record DropIndexes(List<TableDefinition> tables) implements BoundStatement {}
 
-/** ALTER TABLE ... ADD FILES. */
+  /** ALTER TABLE ... ADD FILES. */
   record AddFiles(TableDefinition table, String pattern) implements BoundStatement {}
 
   /** CREATE TABLE ... FROM ICEBERG. {@code target} has an id and a name, but no columns. */

@@ -26,8 +26,8 @@ public interface Catalog {
 
   boolean hasSchema(String schemaName);
 
-/** Returns the stored tables of a schema. */
-List<TableDefinition> listTables(String schemaName);
+  /** Returns the stored tables of a schema. */
+  List<TableDefinition> listTables(String schemaName);
 
   /** Returns null if there is no such table. */
   @Nullable TableDefinition findDefinition(long tableId);

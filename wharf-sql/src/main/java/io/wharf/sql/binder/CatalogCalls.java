@@ -62,23 +62,28 @@ final class CatalogCalls {
   }
 
   /** Returns what the client receives for the result column {@code value}. */
-static Expression convertResultColumn(Expression value, BindState state) {
-return state.getCatalogColumns().isVector(value) ? new Expression.Cast(value, value.type().withVariant(Type.Variant.INT2VECTOR), true) : formatCatalogColumn(value, state);
-}
+  static Expression convertResultColumn(Expression value, BindState state) {
+    return state.getCatalogColumns().isVector(value)
+        ? new Expression.Cast(value, value.type().withVariant(Type.Variant.INT2VECTOR), true)
+        : formatCatalogColumn(value, state);
+  }
 
-/** Returns the text of {@code value} if it is one of the {@link CatalogColumns}, else itself. */
-private static Expression formatCatalogColumn(Expression value, BindState state) {
-String typeName = state.getCatalogColumns().findTypeName(value);
-return typeName == null ? value : call(typeName + "out", value, state);
-}
+  /** Returns the text of {@code value} if it is one of the {@link CatalogColumns}, else itself. */
+  private static Expression formatCatalogColumn(Expression value, BindState state) {
+    String typeName = state.getCatalogColumns().findTypeName(value);
+    return typeName == null ? value : call(typeName + "out", value, state);
+  }
 
-private static Expression display(Expr expression, Expression bound, BindState state) {
+  private static Expression display(Expr expression, Expression bound, BindState state) {
     String typeName =
         switch (expression) {
           case Expr.Cast cast when isReferenceType(cast.type()) -> cast.type().name();
           case Expr.FunctionCall call when call.name().startsWith("to_reg") ->
               call.name().substring("to_".length());
-          default -> state.getCatalogColumns().isVector(bound) ? null : state.getCatalogColumns().findTypeName(bound);
+          default ->
+              state.getCatalogColumns().isVector(bound)
+                  ? null
+                  : state.getCatalogColumns().findTypeName(bound);
         };
     return typeName == null ? bound : call(typeName + "out", bound, state);
   }

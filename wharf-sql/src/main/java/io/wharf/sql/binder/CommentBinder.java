@@ -1,42 +1,65 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.ast.Definition;
 import io.wharf.error.SqlState;
-import io.wharf.schema.TableDefinition;
 import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.ast.Definition;
+
 /** Binds COMMENT ON. */
 final class CommentBinder {
-private CommentBinder() {}
+  private CommentBinder() {}
 
-static BoundStatement bind(Definition.Comment comment, BindState state) {
-RelationResolver relations = state.getRelations();
-String name = comment.name().name();
-return switch (comment.target()) {
-case DATABASE -> { relations.checkDatabase(name); yield new BoundStatement.Comment(null, null, "", comment.text()); }
-case SCHEMA -> { relations.checkSchemaExists(name); RelationResolver.checkWritable(name); yield new BoundStatement.Comment(name, null, "", comment.text()); }
-case TABLE, VIEW, COLUMN -> {
-RelationResolver.Match match = relations.resolveRelation(comment.name(), state.getContext().getCatalog());
-RelationResolver.checkWritable(match.schemaName());
-yield new BoundStatement.Comment(match.schemaName(), match.relation(), resolveColumnKey(comment, match.relation(), state.getContext()), comment.text());
-}
-};
-}
+  static BoundStatement bind(Definition.Comment comment, BindState state) {
+    RelationResolver relations = state.getRelations();
+    String name = comment.name().name();
+    return switch (comment.target()) {
+      case DATABASE -> {
+        relations.checkDatabase(name);
+        yield new BoundStatement.Comment(null, null, "", comment.text());
+      }
+      case SCHEMA -> {
+        relations.checkSchemaExists(name);
+        RelationResolver.checkWritable(name);
+        yield new BoundStatement.Comment(name, null, "", comment.text());
+      }
+      case TABLE, VIEW, COLUMN -> {
+        RelationResolver.Match match =
+            relations.resolveRelation(comment.name(), state.getContext().getCatalog());
+        RelationResolver.checkWritable(match.schemaName());
+        yield new BoundStatement.Comment(
+            match.schemaName(),
+            match.relation(),
+            resolveColumnKey(comment, match.relation(), state.getContext()),
+            comment.text());
+      }
+    };
+  }
 
-private static String resolveColumnKey(Definition.Comment comment, Catalog.Relation relation, BindContext context) {
-String columnName = comment.columnName();
-if (columnName == null) {
-boolean expectsView = comment.target() == Definition.CommentTarget.VIEW;
-if (expectsView != (relation instanceof Catalog.View)) {
-throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s", comment.name(), expectsView ? "view" : "table");
-}
-return "";
-}
-if (relation instanceof Catalog.Table(TableDefinition table)) {
-return Integer.toString(TargetColumns.resolveField(table, columnName).id());
-}
-if (Binder.describeView(((Catalog.View) relation).definition(), context).stream().noneMatch(column -> column.name().equals(columnName))) {
-throw WharfException.format(SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist", columnName, comment.name());
-}
-return columnName;
-}
+  private static String resolveColumnKey(
+      Definition.Comment comment, Catalog.Relation relation, BindContext context) {
+    String columnName = comment.columnName();
+    if (columnName == null) {
+      boolean expectsView = comment.target() == Definition.CommentTarget.VIEW;
+      if (expectsView != (relation instanceof Catalog.View)) {
+        throw WharfException.format(
+            SqlState.WRONG_OBJECT_TYPE,
+            "\"%s\" is not a %s",
+            comment.name(),
+            expectsView ? "view" : "table");
+      }
+      return "";
+    }
+    if (relation instanceof Catalog.Table(TableDefinition table)) {
+      return Integer.toString(TargetColumns.resolveField(table, columnName).id());
+    }
+    if (Binder.describeView(((Catalog.View) relation).definition(), context).stream()
+        .noneMatch(column -> column.name().equals(columnName))) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist",
+          columnName,
+          comment.name());
+    }
+    return columnName;
+  }
 }

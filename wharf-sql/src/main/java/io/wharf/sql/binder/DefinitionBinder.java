@@ -1,7 +1,7 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.TableIndex;
 import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -27,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionBinder {
   private final BindState state;
   private final Catalog catalog;
-  private final RelationResolver relations; private final IndexBinder indexes;
+  private final RelationResolver relations;
+  private final IndexBinder indexes;
 
   DefinitionBinder(BindState state) {
     this.state = state;
     this.catalog = state.getContext().getCatalog();
-    this.relations = state.getRelations(); this.indexes = new IndexBinder(state);
+    this.relations = state.getRelations();
+    this.indexes = new IndexBinder(state);
   }
 
   static void checkDistinctNames(List<String> columnNames) {
@@ -55,9 +57,9 @@ final class DefinitionBinder {
       case Definition.DropRelations drop -> bindDropRelations(drop);
       case Definition.DropSchemas drop -> bindDropSchemas(drop);
       case Definition.AlterTable alter -> bindAlterTable(alter);
-case Definition.Comment comment -> CommentBinder.bind(comment, state);
-case Definition.CreateIndex create -> bindCreateIndex(create);
-case Definition.DropIndexes drop -> indexes.bindDropIndexes(drop);
+      case Definition.Comment comment -> CommentBinder.bind(comment, state);
+      case Definition.CreateIndex create -> bindCreateIndex(create);
+      case Definition.DropIndexes drop -> indexes.bindDropIndexes(drop);
       case Definition.AddFiles add ->
           add.ifExists() && relations.findRelation(add.name(), catalog) == null
               ? new BoundStatement.NoOperation("ALTER TABLE")
@@ -93,17 +95,16 @@ case Definition.DropIndexes drop -> indexes.bindDropIndexes(drop);
     if (definition == null) {
       return new BoundStatement.NoOperation("CREATE TABLE");
     }
-    List<String> primaryKey = create.keys().stream().filter(key -> key.kind() == TableIndex.Kind.PRIMARY_KEY).flatMap(key -> key.columnNames().stream()).toList();
-for (Definition.ColumnDefinition column : create.columns()) {
+    for (Definition.ColumnDefinition column : create.columns()) {
       definition.addColumn(
-          column.name(), TypeResolver.resolveType(column.type()), column.nullable() && !primaryKey.contains(column.name()));
+          column.name(), TypeResolver.resolveType(column.type()), column.nullable());
       if (column.defaultValue() != null) {
         setDefault(definition, column.name(), column.defaultValue());
       }
     }
     create.header().options().forEach(definition::setOption);
     create.keys().forEach(key -> indexes.addIndex(definition, key));
-return new BoundStatement.CreateTable(definition.build());
+    return new BoundStatement.CreateTable(definition.build());
   }
 
   private BoundStatement bindCreateTableLike(Definition.CreateTableLike create) {
@@ -120,7 +121,8 @@ return new BoundStatement.CreateTable(definition.build());
       }
     }
     if (create.copiesKeys()) {
-      definition.copyKeys(source); indexes.copyIndexes(definition, source);
+      definition.copyKeys(source);
+      indexes.copyIndexes(definition, source);
     }
     create.header().options().forEach(definition::setOption);
     return create.copiesKeys() && TableKeys.findEraseKey(source) != null
@@ -284,14 +286,17 @@ return new BoundStatement.CreateTable(definition.build());
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", alter.name());
     }
     return bindAlterations(relations.resolveTable(alter.name()), alter.alterations(), commandTag);
-}
+  }
 
-private BoundStatement bindCreateIndex(Definition.CreateIndex create) {
-TableDefinition table = relations.resolveTable(create.table());
-return create.ifNotExists() && indexes.isNameTaken(table, requireNonNull(create.index().name())) ? new BoundStatement.NoOperation("CREATE INDEX") : bindAlterations(table, List.of(create.index()), "CREATE INDEX");
-}
+  private BoundStatement bindCreateIndex(Definition.CreateIndex create) {
+    TableDefinition table = relations.resolveTable(create.table());
+    return create.ifNotExists() && indexes.isNameTaken(table, requireNonNull(create.index().name()))
+        ? new BoundStatement.NoOperation("CREATE INDEX")
+        : bindAlterations(table, List.of(create.index()), "CREATE INDEX");
+  }
 
-private BoundStatement bindAlterations(TableDefinition previous, List<Definition.Alteration> alterations, String commandTag) {
+  private BoundStatement bindAlterations(
+      TableDefinition previous, List<Definition.Alteration> alterations, String commandTag) {
     TableDefinitionBuilder definition = new TableDefinitionBuilder(previous);
     for (Definition.Alteration alteration : alterations) {
       switch (alteration) {
@@ -306,8 +311,8 @@ private BoundStatement bindAlterations(TableDefinition previous, List<Definition
           }
         }
         case Definition.AddIndex index -> indexes.addIndex(definition, index);
-case Definition.DropConstraint drop -> IndexBinder.dropConstraint(definition, drop);
-case Definition.RenameTable(String newName) -> {
+        case Definition.DropConstraint drop -> IndexBinder.dropConstraint(definition, drop);
+        case Definition.RenameTable(String newName) -> {
           checkNameAvailable(previous.schemaName(), newName);
           definition.rename(newName);
         }
@@ -335,7 +340,9 @@ case Definition.RenameTable(String newName) -> {
         previous,
         table,
         addsKey
-            ? KeyLookups.findDuplicate(table, PlanNode.Scan.CURRENT_VERSION, false, state) : null, commandTag);
+            ? KeyLookups.findDuplicate(table, PlanNode.Scan.CURRENT_VERSION, false, state)
+            : null,
+        commandTag);
   }
 
   private BoundStatement bindRenameView(

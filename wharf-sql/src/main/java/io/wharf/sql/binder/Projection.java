@@ -65,7 +65,8 @@ final class Projection {
       availableIds.clear(variable.id());
       output = variable;
     } else {
-      output = state.allocateVariable(name, resolved.type()); state.getCatalogColumns().registerCopy(resolved, output);
+      output = state.allocateVariable(name, resolved.type());
+      state.getCatalogColumns().registerCopy(resolved, output);
     }
     assignments.add(new Assignment(output, resolved));
     return output;

@@ -188,7 +188,10 @@ final class RelationBinder {
                   .project(state);
       BoundQuery query =
           relations.bindWithoutRecording(
-              () -> relations.bindViewQuery(view.schemaName(), new ViewSources(view), binder)); if (view.schemaName().equals(RelationResolver.CATALOG_SCHEMA)) { state.getCatalogColumns().registerColumns(query.columns()); }
+              () -> relations.bindViewQuery(view.schemaName(), new ViewSources(view), binder));
+      if (view.schemaName().equals(RelationResolver.CATALOG_SCHEMA)) {
+        state.getCatalogColumns().registerColumns(query.columns());
+      }
       return new BoundQuery(
           query.plan(), NamedValue.rename(query.columns(), view.columnNames(), view.name()));
     } catch (WharfException e) {

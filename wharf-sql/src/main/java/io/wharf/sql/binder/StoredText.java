@@ -130,7 +130,8 @@ final class StoredText {
                   "'" + value.replace("'", "''") + "'"));
         });
     for (RelationResolver.Reference reference : relations.getReferences()) {
-      if (!allowsTemporaryRelations && reference.schemaName().equals(context.getTemporarySchemaName())) {
+      if (!allowsTemporaryRelations
+          && reference.schemaName().equals(context.getTemporarySchemaName())) {
         throw WharfException.format(
             SqlState.FEATURE_NOT_SUPPORTED,
             "a permanent view cannot use the temporary relation \"%s\": use CREATE TEMPORARY VIEW",

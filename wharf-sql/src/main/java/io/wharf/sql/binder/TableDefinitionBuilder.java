@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.function.Predicate;
-import io.wharf.schema.TableIndex;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -11,6 +9,7 @@ import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableProperty;
 import io.wharf.sql.ast.Expr;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,9 +141,14 @@ final class TableDefinitionBuilder {
 
   void dropNotNull(String columnName) {
     Field field = resolveField(columnName);
-if (TableIndex.listDeclared(build()).stream().anyMatch(index -> index.kind() == TableIndex.Kind.PRIMARY_KEY && index.fieldIds().contains(field.id()))) {
-throw WharfException.format(SqlState.INVALID_TABLE_DEFINITION, "column \"%s\" is in a primary key", columnName);
-}
+    if (TableIndex.listDeclared(build()).stream()
+        .anyMatch(
+            index ->
+                index.kind() == TableIndex.Kind.PRIMARY_KEY
+                    && index.fieldIds().contains(field.id()))) {
+      throw WharfException.format(
+          SqlState.INVALID_TABLE_DEFINITION, "column \"%s\" is in a primary key", columnName);
+    }
     replaceField(field, columnName, true, field.defaultExpression());
   }
 
@@ -194,8 +199,11 @@ throw WharfException.format(SqlState.INVALID_TABLE_DEFINITION, "column \"%s\" is
       case "partitioning" ->
           partitioning = parseEntries(option, value, this::resolvePartitionField);
       case "sorted_by" -> sortFieldIds = parseEntries(option, value, this::resolveFieldId);
-      case "index_columns" -> { indexFieldIds = parseEntries(option, value, this::resolveFieldId);
-removeIndexNames(index -> !index.kind().isUnique() && !indexFieldIds.containsAll(index.fieldIds())); }
+      case "index_columns" -> {
+        indexFieldIds = parseEntries(option, value, this::resolveFieldId);
+        removeIndexNames(
+            index -> !index.kind().isUnique() && !indexFieldIds.containsAll(index.fieldIds()));
+      }
       case "unique_key" -> setUniqueKey(parseEntries(option, value, this::resolveFieldId));
       case "erase_key" -> setEraseKey(parseEntries(option, value, this::resolveFieldId));
       default -> {
@@ -236,19 +244,28 @@ removeIndexNames(index -> !index.kind().isUnique() && !indexFieldIds.containsAll
   }
 
   /** Replaces all indexes, and sets {@code unique_key} and {@code index_columns} to match. */
-void setIndexes(List<TableIndex> indexes, List<Integer> newIndexFieldIds) {
-removeIndexNames(_ -> true);
-setUniqueKey(indexes.stream().filter(index -> index.kind().isUnique()).map(TableIndex::fieldIds).findFirst().orElse(List.of()));
-indexes.forEach(index -> properties.put(index.getPropertyName(), index.formatPropertyValue()));
-indexFieldIds = newIndexFieldIds;
-}
+  void setIndexes(List<TableIndex> indexes, List<Integer> newIndexFieldIds) {
+    removeIndexNames(_ -> true);
+    setUniqueKey(
+        indexes.stream()
+            .filter(index -> index.kind().isUnique())
+            .map(TableIndex::fieldIds)
+            .findFirst()
+            .orElse(List.of()));
+    indexes.forEach(index -> properties.put(index.getPropertyName(), index.formatPropertyValue()));
+    indexFieldIds = newIndexFieldIds;
+  }
 
-private void removeIndexNames(Predicate<TableIndex> filter) {
-TableIndex.listDeclared(build()).stream().filter(filter).forEach(index -> properties.remove(index.getPropertyName()));
-}
+  private void removeIndexNames(Predicate<TableIndex> filter) {
+    TableIndex.listDeclared(build()).stream()
+        .filter(filter)
+        .forEach(index -> properties.remove(index.getPropertyName()));
+  }
 
-private void setUniqueKey(List<Integer> fieldIds) {
-removeIndexNames(index -> index.kind().isUnique() && !Set.copyOf(index.fieldIds()).equals(Set.copyOf(fieldIds)));
+  private void setUniqueKey(List<Integer> fieldIds) {
+    removeIndexNames(
+        index ->
+            index.kind().isUnique() && !Set.copyOf(index.fieldIds()).equals(Set.copyOf(fieldIds)));
     properties.put(
         TableKeys.UNIQUE_FIELD_IDS,
         fieldIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
@@ -324,18 +341,19 @@ removeIndexNames(index -> index.kind().isUnique() && !Set.copyOf(index.fieldIds(
     }
   }
 
-  int resolveKeyFieldId(String columnName) {       Field field = resolveField(columnName);
-      if (field.type().isArray() || field.type().isJson()) {
-        throw WharfException.format(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "column \"%s\" is of type %s, which cannot be a key",
-            field.name(),
-            field.type());
-      }
-      return field.id();
- }
+  int resolveKeyFieldId(String columnName) {
+    Field field = resolveField(columnName);
+    if (field.type().isArray() || field.type().isJson()) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "column \"%s\" is of type %s, which cannot be a key",
+          field.name(),
+          field.type());
+    }
+    return field.id();
+  }
 
-private int resolveFieldId(Expr entry) {
+  private int resolveFieldId(Expr entry) {
     if (entry instanceof Expr.ColumnReference column && column.qualifiers().isEmpty()) {
       return resolveKeyFieldId(column.name());
     }

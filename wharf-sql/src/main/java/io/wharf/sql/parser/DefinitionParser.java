@@ -1,7 +1,5 @@
 package io.wharf.sql.parser;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.AccessCommand;
@@ -15,15 +13,17 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.ast.TypeName;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
-/** Parses CREATE, DROP and ALTER.  */
+/** Parses CREATE, DROP and ALTER. */
 final class DefinitionParser {
-  
+
   private static final Set<String> UNSUPPORTED_OBJECTS =
       Keywords.splitWords(
           """
@@ -33,12 +33,14 @@ final class DefinitionParser {
           type unique unlogged view""");
 
   private final TokenStream tokens;
-  private final QueryParser queries; private final IndexParser indexes;
+  private final QueryParser queries;
+  private final IndexParser indexes;
   private final ExpressionParser expressions;
 
   DefinitionParser(TokenStream tokens, QueryParser queries) {
     this.tokens = tokens;
-    this.queries = queries; this.indexes = new IndexParser(tokens);
+    this.queries = queries;
+    this.indexes = new IndexParser(tokens);
     this.expressions = queries.getExpressionParser();
   }
 
@@ -50,10 +52,16 @@ final class DefinitionParser {
     if (!orReplace && tokens.accept("table")) {
       return parseCreateTable(temporary);
     }
-    if (tokens.accept("view")) { return parseCreateView(orReplace, temporary); }
-if (orReplace || temporary) { throw createObjectError("CREATE"); }
-if (tokens.isAt("index") || tokens.isAt("unique")) { return indexes.parseCreateIndex(); }
-if (tokens.accept("schema")) {
+    if (tokens.accept("view")) {
+      return parseCreateView(orReplace, temporary);
+    }
+    if (orReplace || temporary) {
+      throw createObjectError("CREATE");
+    }
+    if (tokens.isAt("index") || tokens.isAt("unique")) {
+      return indexes.parseCreateIndex();
+    }
+    if (tokens.accept("schema")) {
       boolean ifNotExists = parseIfNotExists();
       if (tokens.accept("authorization")) {
         String ownerName = tokens.expectIdentifier();
@@ -69,7 +77,10 @@ if (tokens.accept("schema")) {
   }
 
   Definition parseDrop() {
-    tokens.expect("drop"); if (tokens.accept("index")) { return indexes.parseDropIndexes(); }
+    tokens.expect("drop");
+    if (tokens.accept("index")) {
+      return indexes.parseDropIndexes();
+    }
     if (tokens.accept("schema")) {
       boolean ifExists = tokens.accept("if", "exists");
       List<String> names = tokens.parseList(tokens::expectIdentifier);
@@ -107,10 +118,14 @@ if (tokens.accept("schema")) {
       return new Definition.AddFiles(name, ifExists, tokens.expectLocation());
     }
     List<Alteration> alterations = new ArrayList<>();
-do {
-if (tokens.accept("add")) { alterations.addAll(parseAddition()); } else { alterations.add(parseAlteration()); }
-} while (tokens.accept(","));
-return new Definition.AlterTable(view, name, ifExists, alterations);
+    do {
+      if (tokens.accept("add")) {
+        alterations.addAll(parseAddition());
+      } else {
+        alterations.add(parseAlteration());
+      }
+    } while (tokens.accept(","));
+    return new Definition.AlterTable(view, name, ifExists, alterations);
   }
 
   private WharfException createObjectError(String command) {
@@ -151,10 +166,12 @@ return new Definition.AlterTable(view, name, ifExists, alterations);
     boolean namesOnly = tokens.peek(2).is(",") || tokens.peek(2).is(")");
     if (tokens.isAt("(") && !namesOnly) {
       List<ColumnDefinition> columns = new ArrayList<>();
-List<Definition.AddIndex> keys = new ArrayList<>();
-tokens.expect("(");
-do { parseTableElement(columns::add, keys::add); } while (tokens.accept(","));
-tokens.expect(")");
+      List<Definition.AddIndex> keys = new ArrayList<>();
+      tokens.expect("(");
+      do {
+        parseTableElement(columns::add, keys::add);
+      } while (tokens.accept(","));
+      tokens.expect(")");
       return new Definition.CreateTable(
           new TableHeader(name, temporary, ifNotExists, parseTableOptions()), columns, keys);
     }
@@ -196,20 +213,29 @@ tokens.expect(")");
   }
 
   /** Parses a table constraint, or a column with its constraints. */
-private void parseTableElement(Consumer<ColumnDefinition> columnConsumer, Consumer<Definition.AddIndex> keyConsumer) {
-tokens.refuse("like", "LIKE beside other columns");
-Definition.AddIndex key = indexes.parseKeyConstraint(null);
-if (key == null) { columnConsumer.accept(parseColumn(keyConsumer)); } else { keyConsumer.accept(key); }
-}
+  private void parseTableElement(
+      Consumer<ColumnDefinition> columnConsumer, Consumer<Definition.AddIndex> keyConsumer) {
+    tokens.refuse("like", "LIKE beside other columns");
+    Definition.AddIndex key = indexes.parseKeyConstraint(null);
+    if (key == null) {
+      columnConsumer.accept(parseColumn(keyConsumer));
+    } else {
+      keyConsumer.accept(key);
+    }
+  }
 
-private ColumnDefinition parseColumn(Consumer<Definition.AddIndex> keyConsumer) {
+  private ColumnDefinition parseColumn(Consumer<Definition.AddIndex> keyConsumer) {
     String name = tokens.expectIdentifier();
     TypeName type = new TypeParser(tokens).parseType();
     boolean declaredNull = false;
     boolean declaredNotNull = false;
     StoredExpression defaultValue = null;
     while (true) {
-      Definition.AddIndex key = indexes.parseKeyConstraint(name); tokens.refuse("generated", "a generated column"); if (key != null) { keyConsumer.accept(key); } else if (tokens.isAt("collate")) {
+      Definition.AddIndex key = indexes.parseKeyConstraint(name);
+      tokens.refuse("generated", "a generated column");
+      if (key != null) {
+        keyConsumer.accept(key);
+      } else if (tokens.isAt("collate")) {
         expressions.skipCollation();
       } else if (!declaredNull && tokens.accept("not", "null")) {
         declaredNotNull = true;
@@ -222,7 +248,6 @@ private ColumnDefinition parseColumn(Consumer<Definition.AddIndex> keyConsumer) 
       }
     }
   }
-
 
   private StoredExpression parseStoredExpression() {
     Token first = tokens.peek();
@@ -239,30 +264,38 @@ private ColumnDefinition parseColumn(Consumer<Definition.AddIndex> keyConsumer) 
     Query query = queries.parseQuery();
     tokens.refuse("with", "WITH CHECK OPTION");
     return new Definition.CreateView(
-        name, orReplace, temporary, columnNames, query, tokens.getTextFrom(first), first.position());
+        name,
+        orReplace,
+        temporary,
+        columnNames,
+        query,
+        tokens.getTextFrom(first),
+        first.position());
   }
 
   /** Parses what follows ADD. A column precedes its constraints. */
-private List<Alteration> parseAddition() {
-tokens.accept("column");
-boolean ifNotExists = parseIfNotExists();
-List<Alteration> additions = new ArrayList<>();
-parseTableElement(column -> additions.addFirst(new Definition.AddColumn(column, ifNotExists)), additions::add);
-if (ifNotExists && additions.getLast() instanceof Definition.AddIndex) {
-throw tokens.createUnsupportedError("IF NOT EXISTS with a key constraint");
-}
-return additions;
-}
+  private List<Alteration> parseAddition() {
+    tokens.accept("column");
+    boolean ifNotExists = parseIfNotExists();
+    List<Alteration> additions = new ArrayList<>();
+    parseTableElement(
+        column -> additions.addFirst(new Definition.AddColumn(column, ifNotExists)),
+        additions::add);
+    if (ifNotExists && additions.getLast() instanceof Definition.AddIndex) {
+      throw tokens.createUnsupportedError("IF NOT EXISTS with a key constraint");
+    }
+    return additions;
+  }
 
-private Alteration parseAlteration() {
-if (tokens.accept("drop", "constraint")) {
-boolean ifExists = tokens.accept("if", "exists");
-String constraintName = tokens.expectIdentifier();
-tokens.acceptEither("cascade", "restrict");
-return new Definition.DropConstraint(constraintName, ifExists);
-}
+  private Alteration parseAlteration() {
+    if (tokens.accept("drop", "constraint")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      String constraintName = tokens.expectIdentifier();
+      tokens.acceptEither("cascade", "restrict");
+      return new Definition.DropConstraint(constraintName, ifExists);
+    }
     if (tokens.accept("drop")) {
-      
+
       tokens.accept("column");
       boolean ifExists = tokens.accept("if", "exists");
       String columnName = tokens.expectIdentifier();

@@ -101,9 +101,9 @@ public final class Parser {
       case "drop" -> new DefinitionParser(tokens, queries).parseDrop();
       case "alter" -> new DefinitionParser(tokens, queries).parseAlter();
       case "comment" -> new CommentParser(tokens).parseComment();
-case "declare" -> new CursorParser(tokens, queries).parseDeclare();
-case "fetch", "move" -> new CursorParser(tokens, queries).parseFetch();
-case "copy" -> new CopyParser(tokens, queries).parseCopy();
+      case "declare" -> new CursorParser(tokens, queries).parseDeclare();
+      case "fetch", "move" -> new CursorParser(tokens, queries).parseFetch();
+      case "copy" -> new CopyParser(tokens, queries).parseCopy();
       case "explain" -> parseExplain();
       case "prepare" -> parsePrepare();
       case "execute" -> parseExecute();

@@ -63,9 +63,14 @@ final class SessionCommandParser {
       case "show" ->
           new SessionCommand.ShowVariable(tokens.accept("all") ? null : parseSettingName());
       case "discard" -> {
-        if (tokens.acceptEither("temp", "temporary")) { yield new SessionCommand.DiscardTemporary(); }
-if (tokens.isAt("plans") || tokens.isAt("sequences")) { yield new SessionCommand.NoOperation("DISCARD " + tokens.next().text().toUpperCase(Locale.ROOT)); }
-tokens.expect("all");
+        if (tokens.acceptEither("temp", "temporary")) {
+          yield new SessionCommand.DiscardTemporary();
+        }
+        if (tokens.isAt("plans") || tokens.isAt("sequences")) {
+          yield new SessionCommand.NoOperation(
+              "DISCARD " + tokens.next().text().toUpperCase(Locale.ROOT));
+        }
+        tokens.expect("all");
         yield new SessionCommand.DiscardAll();
       }
       default -> {
@@ -128,8 +133,10 @@ tokens.expect("all");
       return new SessionCommand.SetTransaction(parseTransactionModes(), true);
     }
     boolean local = !tokens.accept("session") && tokens.accept("local");
-    if (tokens.accept("authorization", "default")) { return new SessionCommand.SetVariable("role", List.of(), local); }
-tokens.refuse("authorization", "SET SESSION AUTHORIZATION");
+    if (tokens.accept("authorization", "default")) {
+      return new SessionCommand.SetVariable("role", List.of(), local);
+    }
+    tokens.refuse("authorization", "SET SESSION AUTHORIZATION");
     tokens.refuse("constraints", "SET CONSTRAINTS");
     if (tokens.accept("transaction")) {
       tokens.refuse("snapshot", "SET TRANSACTION SNAPSHOT");

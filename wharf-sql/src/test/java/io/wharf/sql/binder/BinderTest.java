@@ -61,10 +61,13 @@ class BinderTest {
     for (String sql :
         List.of(
             "CREATE TABLE x (a integer PRIMARY KEY, b integer UNIQUE)",
-"CREATE TABLE x (a integer PRIMARY KEY, b integer) WITH (unique_key = 'b')",
-"CREATE TABLE x (a integer PRIMARY KEY DEFERRABLE)",
-"CREATE TABLE x (a integer, CONSTRAINT k UNIQUE NULLS NOT DISTINCT (a))",
-"CREATE UNIQUE INDEX ON t (a) WHERE a > 0", "CREATE UNIQUE INDEX ON t (lower(c))", "CREATE INDEX ON t USING gin (a)", "DECLARE c SCROLL CURSOR FOR TABLE t",
+            "CREATE TABLE x (a integer PRIMARY KEY, b integer) WITH (unique_key = 'b')",
+            "CREATE TABLE x (a integer PRIMARY KEY DEFERRABLE)",
+            "CREATE TABLE x (a integer, CONSTRAINT k UNIQUE NULLS NOT DISTINCT (a))",
+            "CREATE UNIQUE INDEX ON t (a) WHERE a > 0",
+            "CREATE UNIQUE INDEX ON t (lower(c))",
+            "CREATE INDEX ON t USING gin (a)",
+            "DECLARE c SCROLL CURSOR FOR TABLE t",
             "CREATE TABLE x (a integer CHECK (a > 0))",
             "CREATE TABLE x (a integer REFERENCES t)",
             "CREATE TABLE x (a serial)",

@@ -203,8 +203,12 @@ public final class FakeSession implements BindContext, Catalog {
   @Override
   public void hideProgress() {}
 
-@Override
-public List<TableDefinition> listTables(String schemaName) {
-return relations.values().stream().filter(Table.class::isInstance).map(relation -> ((Table) relation).definition()).filter(table -> table.schemaName().equals(schemaName)).toList();
-}
+  @Override
+  public List<TableDefinition> listTables(String schemaName) {
+    return relations.values().stream()
+        .filter(Table.class::isInstance)
+        .map(relation -> ((Table) relation).definition())
+        .filter(table -> table.schemaName().equals(schemaName))
+        .toList();
+  }
 }

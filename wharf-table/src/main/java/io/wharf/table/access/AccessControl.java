@@ -30,7 +30,8 @@ public final class AccessControl {
       new AccessControl(
           TreePMap.singleton(Role.BUILT_IN.name(), Role.BUILT_IN)
               .plus(Role.MONITOR.name(), Role.MONITOR),
-          TreePMap.empty(), Comments.EMPTY);
+          TreePMap.empty(),
+          Comments.EMPTY);
 
   private final PMap<String, Role> rolesByName;
 
@@ -39,9 +40,11 @@ public final class AccessControl {
 
   private final Comments comments;
 
-private AccessControl(PMap<String, Role> rolesByName, PMap<Securable, AccessList> lists, Comments comments) {
+  private AccessControl(
+      PMap<String, Role> rolesByName, PMap<Securable, AccessList> lists, Comments comments) {
     this.rolesByName = rolesByName;
-    this.lists = lists; this.comments = comments;
+    this.lists = lists;
+    this.comments = comments;
   }
 
   /** Returns the state of a checkpoint, whose changes {@link #describeAsChanges} returned. */
@@ -50,7 +53,8 @@ private AccessControl(PMap<String, Role> rolesByName, PMap<Securable, AccessList
     for (Change.AccessChange change : changes) {
       access =
           change instanceof Change.PutRole(Role role)
-              ? new AccessControl(access.rolesByName.plus(role.name(), role), access.lists, access.comments)
+              ? new AccessControl(
+                  access.rolesByName.plus(role.name(), role), access.lists, access.comments)
               : access.apply(change, _ -> true);
     }
     return access;
@@ -72,7 +76,7 @@ private AccessControl(PMap<String, Role> rolesByName, PMap<Securable, AccessList
               .forEach((name, held) -> changes.add(new Change.Grant(object, name, held, true)));
         });
     changes.addAll(comments.describeAsChanges());
-return changes;
+    return changes;
   }
 
   public Collection<Role> getRoles() {
@@ -139,7 +143,10 @@ return changes;
   public AccessControl apply(Change.AccessChange change, Predicate<Securable> objectExists) {
     return switch (change) {
       case Change.PutRole(Role role) -> putRole(role);
-case Change.SetComment comment -> { requireObject(comment.object(), objectExists); yield withComments(comments.apply(comment)); }
+      case Change.SetComment comment -> {
+        requireObject(comment.object(), objectExists);
+        yield withComments(comments.apply(comment));
+      }
       case Change.DropRole(String name) -> dropRole(getRole(name));
       case Change.SetOwner(Securable object, String ownerName) -> {
         requireObject(object, objectExists);
@@ -161,19 +168,28 @@ case Change.SetComment comment -> { requireObject(comment.object(), objectExists
 
   /** Forgets a dropped object. A schema takes its default privileges with it. */
   public AccessControl removeObject(Securable object) {
-    AccessControl withoutLists = object.kind() == Securable.Kind.SCHEMA
-        ? removeLists(other -> other.schemaName().equals(object.schemaName()))
-        : putList(object, AccessList.getDefault(object)); return withoutLists.withComments(comments.removeObject(object));
+    AccessControl withoutLists =
+        object.kind() == Securable.Kind.SCHEMA
+            ? removeLists(other -> other.schemaName().equals(object.schemaName()))
+            : putList(object, AccessList.getDefault(object));
+    return withoutLists.withComments(comments.removeObject(object));
   }
 
   public AccessControl renameObject(Securable previous, Securable object) {
-    return removeObject(previous).putList(object, getList(previous)).withComments(comments.removeObject(previous).putTexts(object, comments.getTexts(previous)));
-}
+    return removeObject(previous)
+        .putList(object, getList(previous))
+        .withComments(
+            comments.removeObject(previous).putTexts(object, comments.getTexts(previous)));
+  }
 
-/** Returns the comments of {@code object}, by {@link Change.SetComment#columnKey}. */
-public Map<String, String> getComments(Securable object) { return comments.getTexts(object); }
+  /** Returns the comments of {@code object}, by {@link Change.SetComment#columnKey}. */
+  public Map<String, String> getComments(Securable object) {
+    return comments.getTexts(object);
+  }
 
-private AccessControl withComments(Comments newComments) { return new AccessControl(rolesByName, lists, newComments); }
+  private AccessControl withComments(Comments newComments) {
+    return new AccessControl(rolesByName, lists, newComments);
+  }
 
   private AccessControl putRole(Role role) {
     Role previous = findRole(role.name());
@@ -237,9 +253,8 @@ private AccessControl withComments(Comments newComments) { return new AccessCont
     }
     return new AccessControl(
         rolesByName,
-        list.equals(AccessList.getDefault(object))
-            ? lists.minus(object)
-            : lists.plus(object, list), comments);
+        list.equals(AccessList.getDefault(object)) ? lists.minus(object) : lists.plus(object, list),
+        comments);
   }
 
   private AccessControl removeLists(Predicate<Securable> filter) {

@@ -5,7 +5,6 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
 import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
-import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
@@ -32,8 +31,7 @@ final class PortableSnapshots {
    * @param locationsByName receives the location of each renamed file
    */
   static Snapshot detach(Snapshot snapshot, Map<String, String> locationsByName) {
-    List<Change> drops =
-        snapshot.planRelationDrops(TableDefinition::isTemporarySchema);
+    List<Change> drops = snapshot.planRelationDrops(TableDefinition::isTemporarySchema);
     Stored.Checkpoint.Builder checkpoint =
         toBuilder(snapshot.overlay(drops)).clearCommitter().clearCoordinators().clearReservations();
     for (Stored.Checkpoint.Table.Builder table : checkpoint.getTablesBuilderList()) {

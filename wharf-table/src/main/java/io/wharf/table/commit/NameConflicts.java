@@ -18,7 +18,10 @@ final class NameConflicts {
     if (committed instanceof Change.DropRole(String name)) {
       return changes.stream().anyMatch(change -> namesRole(change, name));
     }
-    Securable target = committed instanceof Change.Grant || committed instanceof Change.SetComment ? null : findTarget(committed);
+    Securable target =
+        committed instanceof Change.Grant || committed instanceof Change.SetComment
+            ? null
+            : findTarget(committed);
     return target != null
         && target.kind() != Securable.Kind.TABLE
         && changes.stream().anyMatch(change -> target.equals(findTarget(change)));
@@ -31,7 +34,8 @@ final class NameConflicts {
       case Change.Grant grant -> grant.granteeName().equals(roleName);
       case Change.PutRole put -> put.role().groupNames().contains(roleName);
       case Change.CreateSchema _,
-          Change.DropSchema _, Change.SetComment _,
+          Change.DropSchema _,
+          Change.SetComment _,
           Change.CreateTable _,
           Change.AlterTable _,
           Change.DropTable _,
@@ -65,7 +69,8 @@ final class NameConflicts {
       case Change.DropView drop -> Securable.ofView(drop.schemaName(), drop.name());
       case Change.ReplaceView(String name, var view) -> Securable.ofView(view.schemaName(), name);
       case Change.SetOwner set -> set.object();
-      case Change.Grant grant -> grant.object(); case Change.SetComment comment -> comment.object();
+      case Change.Grant grant -> grant.object();
+      case Change.SetComment comment -> comment.object();
       case Change.CreateSchema _,
           Change.CreateTable _,
           Change.AlterTable _,

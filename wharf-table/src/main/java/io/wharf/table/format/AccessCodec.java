@@ -20,8 +20,14 @@ public final class AccessCodec {
           case Change.DropRole(String name) -> stored.setDropRole(name);
           case Change.SetOwner(Securable object, String ownerName) ->
               stored.setObject(encodeObject(object)).setSetOwner(ownerName);
-          case Change.SetComment comment -> stored.setObject(encodeObject(comment.object())).setSetComment(Stored.AccessChange.Comment.newBuilder().setColumnKey(comment.columnKey()).setText(comment.text()));
-case Change.Grant grant ->
+          case Change.SetComment comment ->
+              stored
+                  .setObject(encodeObject(comment.object()))
+                  .setSetComment(
+                      Stored.AccessChange.Comment.newBuilder()
+                          .setColumnKey(comment.columnKey())
+                          .setText(comment.text()));
+          case Change.Grant grant ->
               stored
                   .setObject(encodeObject(grant.object()))
                   .setGrant(
@@ -39,8 +45,12 @@ case Change.Grant grant ->
       case PUT_ROLE -> new Change.PutRole(decodeRole(stored.getPutRole()));
       case DROP_ROLE -> new Change.DropRole(stored.getDropRole());
       case SET_OWNER -> new Change.SetOwner(decodeObject(stored.getObject()), stored.getSetOwner());
-      case SET_COMMENT -> new Change.SetComment(decodeObject(stored.getObject()), stored.getSetComment().getColumnKey(), stored.getSetComment().getText());
-case GRANT ->
+      case SET_COMMENT ->
+          new Change.SetComment(
+              decodeObject(stored.getObject()),
+              stored.getSetComment().getColumnKey(),
+              stored.getSetComment().getText());
+      case GRANT ->
           new Change.Grant(
               decodeObject(stored.getObject()),
               stored.getGrant().getGranteeName(),

@@ -64,13 +64,13 @@ public sealed interface Change {
       implements AccessChange {}
 
   /**
- * Sets a comment, or removes it if {@code text} is empty.
- *
- * @param columnKey empty for the object itself, else a table's field id or a view's column name
- */
-record SetComment(Securable object, String columnKey, String text) implements AccessChange {}
+   * Sets a comment, or removes it if {@code text} is empty.
+   *
+   * @param columnKey empty for the object itself, else a table's field id or a view's column name
+   */
+  record SetComment(Securable object, String columnKey, String text) implements AccessChange {}
 
-/** Drops a view. */
+  /** Drops a view. */
   record DropView(String schemaName, String name) implements Change {}
 
   /**

@@ -161,30 +161,34 @@ class SessionTest extends InProcessClusterTest {
     assertThat(sum).isEqualTo(4_501_500);
   }
 
-@Test
-void commentConflictsWithNoWriteOfRows() {
-first.execute("CREATE TABLE t AS SELECT 1 id", "BEGIN", "UPDATE t SET id = 2");
-second.execute("COMMENT ON COLUMN t.id IS 'key'");
-first.execute("COMMIT");
-assertDurableResult("SELECT id, col_description('t'::regclass, 1) FROM t", "2 key");
-}
+  @Test
+  void commentConflictsWithNoWriteOfRows() {
+    first.execute("CREATE TABLE t AS SELECT 1 id", "BEGIN", "UPDATE t SET id = 2");
+    second.execute("COMMENT ON COLUMN t.id IS 'key'");
+    first.execute("COMMIT");
+    assertDurableResult("SELECT id, col_description('t'::regclass, 1) FROM t", "2 key");
+  }
 
-@Test
-void temporaryViewIsPrivateAndEndsWithItsSession() throws InterruptedException {
-first.execute("CREATE TEMP VIEW scratch AS SELECT 1 id");
-String schemaName = first.query("SELECT (current_schemas(true))[1]");
-assertThat(second.tryExecute("TABLE " + schemaName + ".scratch")).isEqualTo("0A000");
-assertThat(cluster.getCommits().getFreshSnapshot().findView(schemaName, "scratch")).isNotNull();
-first.close();
-while (cluster.getCommits().getFreshSnapshot().findView(schemaName, "scratch") != null) { Thread.sleep(50); }
-}
+  @Test
+  void temporaryViewIsPrivateAndEndsWithItsSession() throws InterruptedException {
+    first.execute("CREATE TEMP VIEW scratch AS SELECT 1 id");
+    String schemaName = first.query("SELECT (current_schemas(true))[1]");
+    assertThat(second.tryExecute("TABLE " + schemaName + ".scratch")).isEqualTo("0A000");
+    assertThat(cluster.getCommits().getFreshSnapshot().findView(schemaName, "scratch")).isNotNull();
+    first.close();
+    while (cluster.getCommits().getFreshSnapshot().findView(schemaName, "scratch") != null) {
+      Thread.sleep(50);
+    }
+  }
 
-@Test
-void heldCursorOnTableIsUnaffectedByLaterChanges() {
-first.execute("CREATE TABLE streamed AS SELECT i, md5(i::text) FROM generate_series(1, 300000) i", "DECLARE held CURSOR WITH HOLD FOR TABLE streamed");
-assertThat(first.queryRows("FETCH 10 held")).hasSize(10);
-second.execute("DELETE FROM streamed WHERE i % 2 = 0", "OPTIMIZE streamed");
-first.cancel();
-assertThat(first.execute("MOVE ALL held")).isEqualTo(299_990);
-}
+  @Test
+  void heldCursorOnTableIsUnaffectedByLaterChanges() {
+    first.execute(
+        "CREATE TABLE streamed AS SELECT i, md5(i::text) FROM generate_series(1, 300000) i",
+        "DECLARE held CURSOR WITH HOLD FOR TABLE streamed");
+    assertThat(first.queryRows("FETCH 10 held")).hasSize(10);
+    second.execute("DELETE FROM streamed WHERE i % 2 = 0", "OPTIMIZE streamed");
+    first.cancel();
+    assertThat(first.execute("MOVE ALL held")).isEqualTo(299_990);
+  }
 }

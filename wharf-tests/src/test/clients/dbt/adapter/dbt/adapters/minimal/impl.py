@@ -44,7 +44,7 @@ class ConnectionManager(SQLConnectionManager):
         return psycopg2.extensions.string_types[type_code].name
 
 
-class Adapter(SQLAdapter):
+class MinimalAdapter(SQLAdapter):
     ConnectionManager = ConnectionManager
     CONSTRAINT_SUPPORT = dict.fromkeys(ConstraintType, ConstraintSupport.ENFORCED)
 
@@ -57,4 +57,4 @@ class Adapter(SQLAdapter):
 
 
 Plugin = AdapterPlugin(
-    Adapter, EnvironmentCredentials, str(pathlib.Path(__file__).parent / "include"), project_name="dbt_minimal")
+    MinimalAdapter, EnvironmentCredentials, str(pathlib.Path(__file__).parent / "include"), project_name="dbt_minimal")

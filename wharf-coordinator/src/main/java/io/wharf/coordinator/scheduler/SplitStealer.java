@@ -30,6 +30,14 @@ final class SplitStealer {
   /** A worker with more tasks of other statements is not idle. */
   private static final int MAX_IDLE_TASK_COUNT = 4;
 
+  /**
+   * A helper usually reads the store, which takes seconds and delays short queries. So before this
+   * age, an attempt must be a straggler by {@link #STRAGGLER_FACTOR}.
+   */
+  private static final long LONG_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int STRAGGLER_FACTOR = 2;
+
   private final NodeSelector nodes;
   private final TaskCommands commands;
 
@@ -48,8 +56,13 @@ final class SplitStealer {
     stage.stealingRoundNanos = nowNanos;
     int idleCount = listIdleWorkers(stage).size();
     int helperCount = countHelpers(stage, idleCount);
+    StageTimes times = StageTimes.measure(stage);
+    long minAgeNanos =
+        times != null
+            ? Math.min(LONG_ATTEMPT_NANOS, STRAGGLER_FACTOR * times.medianNanos())
+            : idleCount >= stage.listRunningAttempts().size() ? 0 : LONG_ATTEMPT_NANOS;
     stage.listRunningAttempts().stream()
-        .filter(attempt -> attempt.task.hedgedTask == null)
+        .filter(attempt -> attempt.task.hedgedTask == null && nowNanos - attempt.startNanos >= minAgeNanos)
         .filter(attempt -> nowNanos - attempt.splitRequestNanos >= REQUEST_INTERVAL_NANOS)
         .sorted(Comparator.comparingLong(attempt -> attempt.splitRequestNanos - nowNanos))
         .limit(idleCount)

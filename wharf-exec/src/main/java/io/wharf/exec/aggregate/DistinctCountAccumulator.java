@@ -15,8 +15,8 @@ final class DistinctCountAccumulator implements Accumulator {
   private static final int EAGER_WORDS_PER_VALUE = 64;
   private static final int COMPACT_WORDS_PER_VALUE = 2;
 
-  /** Fewer sets fit the CPU cache, and more would get too few values from each buffer. */
-  private static final int MIN_BUFFERED_GROUP_COUNT = 256;
+  /** Fewer sets soon become bitsets, and more would get too few values from each buffer. */
+  private static final int MIN_BUFFERED_GROUP_COUNT = EAGER_GROUP_COUNT + 1;
 
   private static final int MAX_BUFFERED_GROUP_COUNT = 8192;
 

@@ -1,5 +1,6 @@
 package io.wharf.error;
 
+import io.wharf.thread.BackgroundThreads;
 import java.util.function.Supplier;
 
 /**
@@ -20,10 +21,10 @@ public final class CancellationScope {
     getCheck().run();
   }
 
-  /** Runs {@code action} on a new virtual thread, in the caller's scope. */
+  /** Runs {@code action} on another thread, in the caller's scope and at its priority. */
   public static void startThread(Runnable action) {
     ScopedValue.Carrier carrier = ScopedValue.where(CHECK, getCheck());
-    Thread.startVirtualThread(() -> carrier.run(action));
+    BackgroundThreads.executeAtCallerPriority(() -> carrier.run(action));
   }
 
   private static Runnable getCheck() {

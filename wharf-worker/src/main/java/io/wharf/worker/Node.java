@@ -12,6 +12,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.table.Environment;
 import io.wharf.table.log.WarehouseIds;
+import io.wharf.thread.BackgroundThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +87,7 @@ public record Node(
                     warehouseId.toString(),
                     configuration.diskCacheBytes())
                 : null,
-            Thread::startVirtualThread);
+            BackgroundThreads::execute);
     CacheRegistry caches = new CacheRegistry(directoryId);
     TaskService tasks =
         new TaskService(

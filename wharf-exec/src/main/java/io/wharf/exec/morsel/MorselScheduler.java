@@ -3,6 +3,7 @@ package io.wharf.exec.morsel;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.memory.HeapGuard;
+import io.wharf.thread.BackgroundThreads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -71,7 +72,6 @@ public final class MorselScheduler implements AutoCloseable {
   private final Condition slotReleased = lock.newCondition();
   private final Lane shortLane = new Lane();
   private final Lane longLane = new Lane();
-  private final ArrayDeque<PoolThread> idleThreads = new ArrayDeque<>();
 
   private int nextThreadId;
 
@@ -97,6 +97,9 @@ public final class MorselScheduler implements AutoCloseable {
     final FairShareQueue<Entry> queue = new FairShareQueue<>();
     final AtomicInteger runningCount = new AtomicInteger();
     volatile boolean hasEntries;
+
+    /** A thread that has run a long job may have a lower priority, and runs no short one again. */
+    final ArrayDeque<PoolThread> idleThreads = new ArrayDeque<>();
   }
 
   /**
@@ -195,7 +198,8 @@ public final class MorselScheduler implements AutoCloseable {
     closed = true;
     lock.lock();
     try {
-      idleThreads.forEach(LockSupport::unpark);
+      shortLane.idleThreads.forEach(LockSupport::unpark);
+      longLane.idleThreads.forEach(LockSupport::unpark);
     } finally {
       lock.unlock();
     }
@@ -304,10 +308,10 @@ public final class MorselScheduler implements AutoCloseable {
     }
     lane.runningCount.incrementAndGet();
     // The most recently used thread has the warmest caches.
-    PoolThread thread = entry.thread() != null ? entry.thread() : idleThreads.pollFirst();
+    PoolThread thread = entry.thread() != null ? entry.thread() : lane.idleThreads.pollFirst();
     if (thread == null) {
       thread = new PoolThread(nextThreadId++);
-      thread.start();
+      BackgroundThreads.startAtNormalPriority(thread);
     }
     thread.assignJob(entry.job(), entry.level());
     return thread;
@@ -393,7 +397,7 @@ public final class MorselScheduler implements AutoCloseable {
     private boolean tryRetire() {
       lock.lock();
       try {
-        return idleThreads.remove(this);
+        return getLane(level).idleThreads.remove(this);
       } finally {
         lock.unlock();
       }
@@ -504,6 +508,9 @@ public final class MorselScheduler implements AutoCloseable {
     }
 
     private void startSlice() {
+      if (level > 0) {
+        BackgroundThreads.lowerCurrentThread();
+      }
       startNanos = System.nanoTime();
       checkpointNanos = startNanos;
       chargedNanos = startNanos;
@@ -525,7 +532,7 @@ public final class MorselScheduler implements AutoCloseable {
             Math.min(nowNanos - startNanos, MAX_CHARGE_NANOS));
         lane.runningCount.decrementAndGet();
         if (finished) {
-          idleThreads.addFirst(this);
+          lane.idleThreads.addFirst(this);
         }
         assignee = assignSlot(lane);
         // The end of a contention frees slots without an event of its own.

@@ -40,7 +40,7 @@ public final class StoreThrottle {
     contentionEndNanos = System.nanoTime() + CONTENTION_NANOS;
   }
 
-  /** Runs {@code action} on a new virtual thread, whose requests count as the caller's. */
+  /** Runs {@code action} on another thread, whose requests count as the caller's. */
   public static void startThread(Runnable action) {
     StoreThrottle throttle = findCurrent();
     CancellationScope.startThread(

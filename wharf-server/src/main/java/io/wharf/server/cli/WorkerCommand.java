@@ -2,6 +2,7 @@ package io.wharf.server.cli;
 
 import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.WorkerSupervisor;
+import io.wharf.thread.BackgroundThreads;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,9 @@ final class WorkerCommand extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerCommand.class);
   private static final int DEFAULT_CACHE_PERCENT = 45;
 
+  /** With more cores, long jobs leave some to short statements. */
+  private static final int MAX_SHARED_CORE_COUNT = 2;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfiguration configuration = createConfiguration(DEFAULT_CACHE_PERCENT);
@@ -22,6 +26,9 @@ final class WorkerCommand extends NodeCommand {
     prepareHeap();
     warmUp(configuration);
     NodeLifecycle lifecycle = new NodeLifecycle();
+    if (Runtime.getRuntime().availableProcessors() <= MAX_SHARED_CORE_COUNT) {
+      BackgroundThreads.enable();
+    }
     WorkerSupervisor worker = new WorkerSupervisor(configuration, lifecycle::registerHandler);
     LOG.info("worker {} started", address);
     return lifecycle.run(localDirectory, () -> worker.drain(getDrainTimeout()), worker::close);

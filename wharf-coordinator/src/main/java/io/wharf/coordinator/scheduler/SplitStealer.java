@@ -62,7 +62,9 @@ final class SplitStealer {
             ? Math.min(LONG_ATTEMPT_NANOS, STRAGGLER_FACTOR * times.medianNanos())
             : idleCount >= stage.listRunningAttempts().size() ? 0 : LONG_ATTEMPT_NANOS;
     stage.listRunningAttempts().stream()
-        .filter(attempt -> attempt.task.hedgedTask == null && nowNanos - attempt.startNanos >= minAgeNanos)
+        .filter(
+            attempt ->
+                attempt.task.hedgedTask == null && nowNanos - attempt.startNanos >= minAgeNanos)
         .filter(attempt -> nowNanos - attempt.splitRequestNanos >= REQUEST_INTERVAL_NANOS)
         .sorted(Comparator.comparingLong(attempt -> attempt.splitRequestNanos - nowNanos))
         .limit(idleCount)

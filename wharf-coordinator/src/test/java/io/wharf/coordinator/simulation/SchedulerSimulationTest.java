@@ -3,8 +3,8 @@ package io.wharf.coordinator.simulation;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** See {@link Seeds} for how to run more seeds, or to replay one. */
 class SchedulerSimulationTest {
@@ -32,10 +32,12 @@ class SchedulerSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {300, 1000})
-  void returnsEveryRowOnceOnLargeCluster(int workerCount) {
+  @CsvSource({"300, 3", "1000, 1"})
+  void returnsEveryRowOnceOnLargeCluster(int workerCount, int seedCount) {
     Seeds.assertAllPass(
-        1, loop -> new SchedulerScenario(loop, SchedulerBug.NONE, workerCount).run(), "RelayMerge");
+        seedCount,
+        loop -> new SchedulerScenario(loop, SchedulerBug.NONE, workerCount).run(),
+        "RelayMerge");
   }
 
   @Test

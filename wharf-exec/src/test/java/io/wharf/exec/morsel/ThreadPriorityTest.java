@@ -30,7 +30,7 @@ class ThreadPriorityTest {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:-UseDynamicNumberOfCompilerThreads",
- "-Djdk.virtualThreadScheduler.parallelism=1",
+                "-Djdk.virtualThreadScheduler.parallelism=1",
                 "-cp",
                 System.getProperty("java.class.path"),
                 getClass().getName())
@@ -63,7 +63,8 @@ class ThreadPriorityTest {
       Executor longJobs = scheduler.createExecutor(Priority.BACKGROUND);
       printPriority("long", longJobs);
       printPriority("short after long", job -> longJobs.execute(() -> shortJobs.execute(job)));
-      printPriority("request of long", job -> longJobs.execute(() -> StoreThrottle.startThread(job)));
+      printPriority(
+          "request of long", job -> longJobs.execute(() -> StoreThrottle.startThread(job)));
       CpuAccount account = new CpuAccount(CpuAccount.SYSTEM_USER, Priority.INTERACTIVE);
       printPriority(
           "demoted",
@@ -77,13 +78,19 @@ class ThreadPriorityTest {
                         job.run();
                       }));
       printPriority("short after demoted", scheduler.createExecutor(Priority.INTERACTIVE));
-      printPriority("request of short", job -> scheduler.createExecutor(Priority.INTERACTIVE).execute(() -> StoreThrottle.startThread(job)));
+      printPriority(
+          "request of short",
+          job ->
+              scheduler
+                  .createExecutor(Priority.INTERACTIVE)
+                  .execute(() -> StoreThrottle.startThread(job)));
     }
   }
 
   private static void printPriority(String label, Executor executor) {
     String status =
-        CompletableFuture.supplyAsync(() -> readStatus(Path.of("/proc/thread-self")), executor).join();
+        CompletableFuture.supplyAsync(() -> readStatus(Path.of("/proc/thread-self")), executor)
+            .join();
     System.out.println(label + ": " + describePriority(status));
   }
 
@@ -92,7 +99,8 @@ class ThreadPriorityTest {
   }
 
   private static int parseNice(String status) {
-    return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
+    return Integer.parseInt(
+        status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
   }
 
   private static String readStatus(Path thread) {

@@ -1,8 +1,8 @@
 package io.wharf.server.cli;
 
+import io.wharf.thread.BackgroundThreads;
 import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.WorkerSupervisor;
-import io.wharf.thread.BackgroundThreads;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

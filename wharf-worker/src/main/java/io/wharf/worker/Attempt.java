@@ -3,6 +3,7 @@ package io.wharf.worker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.exec.pipeline.OperatorStatistics;
 import io.wharf.exec.pipeline.TaskContext;
@@ -229,7 +230,8 @@ final class Attempt implements TaskContext {
     BatchSource source = sourceFactory.apply(leaf, this);
     if (source instanceof TableScan scan) {
       scans.add(scan);
-      if (!((PlanNode.Scan) leaf).replicated()) {
+      // A background scan releases no splits, because its helpers would read the store.
+      if (!((PlanNode.Scan) leaf).replicated() && statement.priority() != Priority.BACKGROUND) {
         setClaims(scan.getClaims());
       }
     } else if (source instanceof ExchangeSource input) {

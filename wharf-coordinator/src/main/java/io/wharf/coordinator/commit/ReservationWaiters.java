@@ -25,7 +25,7 @@ final class ReservationWaiters {
   private static final long MIN_RESUMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The whole cluster's interval after a long wait. Faster retries would delay other writers. */
-  private static final long MAX_RESUMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MAX_RESUMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Between those limits, a writer's interval is this fraction of its wait. */
   private static final int WAIT_TO_INTERVAL_RATIO = 100;

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.rollup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.protocol.rollup.RollupMessages;
@@ -9,6 +11,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class HotRollup {
   /** Once queries have used one partition in this many, the others get entries too. */
   private static final int MAX_PARTITIONS_PER_USED_PARTITION = 4;
+
+  /** Every write pays for a hot rollup, so one that is unused for this long is dropped. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   /** The cost of a partition whose entry a change has invalidated, and so may again. */
   private static final int RESCAN_CREDITS = 4;
@@ -169,6 +175,11 @@ final class HotRollup {
    */
   synchronized Set<Partition> updateTargets(long nowNanos) {
     lastUseNanos.values().removeIf(nanos -> nowNanos - nanos >= ChangeLog.IDLE_TIMEOUT.toNanos());
+    if (!lastUseNanos.isEmpty()
+        && nowNanos - requireNonNull(lastUseNanos.lastEntry()).getValue()
+            >= IDLE_TIMEOUT.toNanos()) {
+      lastUseNanos.clear();
+    }
     Set<Partition> targets = new LinkedHashSet<>(lastUseNanos.reversed().keySet());
     if (targets.size() * MAX_PARTITIONS_PER_USED_PARTITION >= table.getPartitionCount()) {
       targets.addAll(Objects.requireNonNullElse(table.listPartitions(), List.of()));

@@ -14,6 +14,7 @@ import io.wharf.sql.plan.Variable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +31,7 @@ final class HotRollups {
   /** Each costs a large write two scans of its changed rows. */
   private static final int MAX_ROLLUP_COUNT = 32;
 
-  /** A plan becomes hot at this many uses within {@link #COUNTING_PERIOD}, with any constants. */
+  /** A plan is hot at this many reads of one partition in a counting period, with any constants. */
   private static final int MIN_USE_COUNT = 16;
 
   private static final Duration COUNTING_PERIOD = Duration.ofMinutes(2);
@@ -49,21 +50,26 @@ final class HotRollups {
     private final Set<Variable> varyingColumns = new HashSet<>();
 
     @GuardedBy("this")
-    private int unservedCount;
+    private final Map<Partition, Integer> unservedCounts = new HashMap<>();
 
     QueryFamily(List<Expression> firstConjuncts) {
       this.firstConjuncts = firstConjuncts;
     }
 
     /** Returns the columns whose constants have varied if a new rollup is due, and else null. */
-    synchronized @Nullable List<Variable> recordUse(List<Expression> conjuncts, boolean isServed) {
+    synchronized @Nullable List<Variable> recordUse(
+        List<Expression> conjuncts, List<Partition> unservedPartitions) {
       varyingColumns.addAll(
           listLiftableColumns(
               conjuncts.stream().filter(conjunct -> !firstConjuncts.contains(conjunct)).toList()));
-      if (isServed || ++unservedCount < MIN_USE_COUNT) {
+      int useCount = 0;
+      for (Partition partition : unservedPartitions) {
+        useCount = Math.max(useCount, unservedCounts.merge(partition, 1, Integer::sum));
+      }
+      if (useCount < MIN_USE_COUNT) {
         return null;
       }
-      unservedCount = 0;
+      unservedCounts.clear();
       List<Variable> columns = new ArrayList<>(listLiftableColumns(conjuncts));
       columns.retainAll(varyingColumns);
       return columns;
@@ -128,7 +134,7 @@ final class HotRollups {
             .get(
                 HotRollup.Key.of(query, listLiftableColumns(query.conjuncts())),
                 _ -> new QueryFamily(query.conjuncts()))
-            .recordUse(query.conjuncts(), serving != null);
+            .recordUse(query.conjuncts(), serving == null ? partitions : List.of());
 
     if (serving != null) {
       serving.recordLocalUses(partitions, 1, clock.getNanos());

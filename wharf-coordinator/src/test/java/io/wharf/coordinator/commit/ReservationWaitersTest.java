@@ -27,7 +27,7 @@ class ReservationWaitersTest {
 
   /** The times are simulated. */
   @ParameterizedTest
-  @CsvSource({"1, 1000", "20, 2000"})
+  @CsvSource({"1, 1000", "20, 5000"})
   void writersResumeMoreSlowlyAfterALongerWait(int waitSeconds, long expectedMillis) {
     Seeds.runSeed(
         0,

@@ -12,7 +12,9 @@ import io.wharf.table.model.Change;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,11 @@ import org.roaringbitmap.RoaringBitmap;
 final class PositionLoader {
   private static final long CACHE_BYTES = 256 << 20;
   private static final int MAX_BOUNDED_POSITIONS = 20_000;
+
+  /** Vectors of one object share a read, if at most this many other bytes lie between them. */
+  private static final int MAX_GAP_BYTES = 64 << 10;
+
+  private static final int MAX_READ_BYTES = 2 << 20;
 
   private record LoadedMap(PositionMap map, int byteSize) {}
 
@@ -74,7 +81,48 @@ final class PositionLoader {
         }
       }
     }
-    environment.runInParallel(missing, this::loadVector);
+    environment.runInParallel(groupAdjacentVectors(missing), this::loadAdjacentVectors);
+  }
+
+  private static List<List<DeletionVectorReference>> groupAdjacentVectors(
+      List<DeletionVectorReference> references) {
+    references.sort(
+        Comparator.comparing(DeletionVectorReference::objectName)
+            .thenComparingLong(DeletionVectorReference::offset));
+    List<List<DeletionVectorReference>> groups = new ArrayList<>();
+    List<DeletionVectorReference> group = List.of();
+    for (DeletionVectorReference vector : references) {
+      if (group.isEmpty()
+          || !group.getFirst().objectName().equals(vector.objectName())
+          || vector.offset() - getEndOffset(group.getLast()) > MAX_GAP_BYTES
+          || getEndOffset(vector) - group.getFirst().offset() > MAX_READ_BYTES) {
+        group = new ArrayList<>();
+        groups.add(group);
+      }
+      group.add(vector);
+    }
+    return groups;
+  }
+
+  private void loadAdjacentVectors(List<DeletionVectorReference> group) throws IOException {
+    long startOffset = group.getFirst().offset();
+    byte[] bytes =
+        environment
+            .store()
+            .getRange(
+                group.getFirst().objectName(),
+                startOffset,
+                (int) (getEndOffset(group.getLast()) - startOffset));
+    for (DeletionVectorReference vector : group) {
+      int start = (int) (vector.offset() - startOffset);
+      vectors.put(
+          vector,
+          PuffinFiles.decode(Arrays.copyOfRange(bytes, start, start + vector.length()), vector));
+    }
+  }
+
+  private static long getEndOffset(DeletionVectorReference vector) {
+    return vector.offset() + vector.length();
   }
 
   /** Returns all positions of {@code set}, in a bitmap that must not be modified. */

@@ -180,15 +180,28 @@ public final class Validator {
       }
     }
     if (submission.refusal == null) {
+      boolean mayReadStore = positionLoader.equals(loader);
       try {
         submission.requireAboveWatermark(snapshot);
         Rebase rebase = new Rebase(submission.rebase);
+        if (mayReadStore) {
+          // Otherwise each commit would load a few of the vectors, in its own round trip.
+          for (Change change : rebase.getChanges()) {
+            if (change instanceof Change.WriteRows write) {
+              loader.prefetch(write.positionDeletes().values());
+            }
+          }
+        }
         commits.forEach(commit -> rebase.validateAgainst(commit, positionLoader));
         submission.rebase = rebase;
       } catch (DeferredException e) {
         throw e;
       } catch (RuntimeException e) {
-        submission.refuse(e);
+        if (mayReadStore) {
+          refuse(submission, WharfException.from(e));
+        } else {
+          submission.refuse(e);
+        }
       }
     }
     submission.sequence = snapshot.getSequence();

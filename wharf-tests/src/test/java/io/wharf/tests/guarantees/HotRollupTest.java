@@ -109,6 +109,22 @@ class HotRollupTest extends RollupTestBase {
   }
 
   @Test
+  void aPlanThatReadsEachPartitionRarelyDoesNotBecomeHot() {
+    createEvents("day");
+    double filledCount = sumMetric("wharf_rollup_filled_partitions_total");
+    for (int use = 0; use < 2 * USE_COUNT; use++) {
+      client.execute("SELECT sum(id) FROM events WHERE day = " + use % DAY_COUNT);
+    }
+
+    IntStream.range(0, USE_COUNT).forEach(site -> client.execute(QUERY.formatted(site)));
+    awaitEntries(PARTITION_COUNT);
+
+    assertHitsWithRightAnswers(QUERY.formatted(18));
+    assertThat(sumMetric("wharf_rollup_filled_partitions_total"))
+        .isEqualTo(filledCount + PARTITION_COUNT);
+  }
+
+  @Test
   void smallWritesShareTheirRows() {
     createHotRollup();
     double fetchedCount = sumMetric("wharf_rollup_fetched_files_total");

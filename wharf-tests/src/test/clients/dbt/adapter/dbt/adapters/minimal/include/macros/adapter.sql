@@ -34,3 +34,11 @@
     COMMENT ON COLUMN {{ relation }}.{{ name }} IS $text${{ column['description'] }}$text$;
   {% endfor %}
 {% endmacro %}
+
+{% macro minimal__create_table_as(temporary, relation, query) %}
+  CREATE {{ 'TEMPORARY' if temporary }} TABLE {{ relation }}
+  {% if config.get('contract').enforced %}
+    {{ get_assert_columns_equivalent(query) }}
+    {{ get_table_columns_and_constraints() }}; INSERT INTO {{ relation }}
+  {% else %} AS {% endif %} {{ query }};
+{% endmacro %}

@@ -57,7 +57,50 @@ itself on many machines.
   keeps out the plan's other filters that have at least half as much output.
 - The first wait for changed rows counted from the query. A fetcher that had fallen behind would then have added 200 ms to every query.
 
+## Hot rollups
+
+On 300 workers the design above mostly missed: D2 and D3 had a median of 140 ms, against 18 ms for D1. Their 60 and 40 filter values, 365 partitions and 4
+coordinators make 146,000 entries, each filled by a query that waited for it. The coordinators also sent about 1,600 fetch tasks a second, by calculation.
+
+| Option | Outcome |
+|---|---|
+| Lift every equality filter | Not built. D3's constant `status` would multiply its groups by 8. Only columns whose constants were seen to vary are lifted |
+| Update a lifted entry in each query | Not built. It copies 2,400 groups to change one. A query selects its groups first, and a background task folds the changes |
+| Carry the changed rows in the log entry | Rejected: it would store a deleted customer's values |
+| Key shared changes by commit id | Not built. It needs a hook at the commit, after the warming, and must follow savepoints. A key of files and positions needs neither |
+| Prepare the full states after a large write | Not built. That reads the whole table, and the commits in between must still be applied. Deltas read only the changed rows |
+| One signed delta instead of two | Not built. A sum's state is NULL at a count of zero, so it would lose an update |
+| Select removed rows by sending complemented bitmaps | Not built: about 115 MB for each rollup. Workers read the stored vectors instead |
+| Each coordinator fills a share of the partitions | Not built. Copying from the committer also refills a restarted coordinator |
+
+`mixed` at 40 queries/s, 12 million rows in 730 adopted files, 2 coordinators and 4 workers on 6 cores. Each figure covers 60 s that include the MERGE, in
+three alternating runs. **The machine was overloaded (load average 20 to 85), so only the counts are results.** All mechanisms changed together. Misses include D6's attempts.
+
+| | Before | Hot rollups |
+|---|--:|--:|
+| Admitted aggregations that scanned, of about 1,280 | 412, 416, 409 | 16, 24, 30 |
+| Tasks on workers, of all statements | 10,844, 10,860, 10,776 | 4,682, 4,653, 4,757 |
+| Megabytes to and from workers | 135, 138, 137 | 115, 114, 116 |
+| Files fetched after a commit | Not counted | 0, 0, 4 |
+| Partitions filled again after the MERGE | | 0, 0, 0 |
+| Wrong answers, of about 5,270 | 0, 0, 0 | 0, 0, 0 |
+
+Writes pay for it. In the first two pairs, the medians of the small writes were 15 to 30% higher, and the MERGE took 9 and 27% longer. In the third, under a changing load, they were 2 to 3 times as high.
+
+### What failed on 100 workers
+
+- **Wrong guess:** that a plan which has entries will be used again. The benchmark's checksum reads all 17 columns twice, so every change was fetched with
+  uncached strings for 10 minutes, which took about half of a worker's CPU. Columns now count only when a query finds an entry, and for 45 s.
+- The same checksum, run for each partition, then became hot by its number of uses. A plan must now repeat one partition.
+- The scans of the MERGE's removed rows took 19 to 24 s. Idle workers took over their splits, and read 0.4 to 6.7 GB from the store for each. Background scans now keep their splits.
+- Starting those scans before the new files are written would have gained 1.4 s, so it is not built.
+
+The simulation found that a coordinator with a full cache copied entries, evicted them and copied them again. A request now names the free bytes.
+
 ## Left open
 
-A partition that a large commit changed is scanned by each plan separately. A query grouped by partition merges its
+Each hot rollup scans a large write separately. A purge, or a change of a joined table, drops hot rollups, and refilling 365 partitions takes about 40 s of queries.
+Workers no longer see the columns that only hot rollups read as hot, so after 10 minutes they stop warming those in new files.
+
+A query grouped by partition merges its
 states once more than needed, to convert the sums from their invertible form.

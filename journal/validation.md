@@ -50,6 +50,23 @@ watches one predecessor, so a commit wakes one thread.
 A writer that waited for a reservation is validated again, rather than refused because the owner
 committed. It gets 40001 whenever the owner changed a row that it read, and commits otherwise.
 
+## Slow writes beside a MERGE
+
+On 300 workers, writes that shared no row with the MERGE had a p99 of 6.2 s. **Wrong guess:** their checks against its 80 million keys. The client's
+record showed that point updates had a p99 of 0.76 s. Every INSERT that took over 0.8 s overlapped a range UPDATE, and ended with its commit or its first attempt: 1,000 new rows of the newest day
+nearly always include its hub. They are true phantoms, so no finer check helps.
+
+| Option | Outcome |
+|---|---|
+| Order the UPDATE before the inserts | Rejected. A query may have seen the inserts without the UPDATE |
+| Scan the inserted files themselves at the end | Not built. Compaction may have removed them, and validation would need a list of exempt files |
+| **Move to a newer snapshot, and scan the files that are new in it** | Chosen. The first pass's rows are already deleted there, and validation is unchanged. It costs a long statement one more log entry |
+
+The other slow writes came just after the MERGE, when four coordinators together resumed 200 waiters a second. The rate now falls with the wait, to 10 a second in all.
+
+On 100 workers, about 13 s passed between the MERGE's last stage and its commit. By the source, the committer read each of 4,000 deletion vectors with its own request,
+and waited for some of them at each commit that it passed. It now reads each object once, in advance. This cause was not confirmed by a profile.
+
 ## Conservative cases
 
 ALTER TABLE and DROP TABLE conflict with every concurrent statement on the table, and TRUNCATE with

@@ -41,3 +41,29 @@ SELECT * FROM t ORDER BY id; -- rows: 1|{1.5,NULL} 2|{} 3|NULL
 INSERT INTO t VALUES (5, '{0.0000000001}'); -- error: 22003
 CREATE TABLE k (a int[]) WITH (unique_key = 'a'); -- error: 0A000
 CREATE TABLE k (a int[]) WITH (partitioning = 'a'); -- error: 0A000
+
+-- case: arrays compare by their elements
+CREATE TABLE t (id int, i int[], f float8[], x text[], w interval[]);
+INSERT INTO t VALUES (1, '{10}', '{0}', '{"a b"}', '{"1 day"}'), (2, '{9,1}', '{-0}', '{a,b}', '{24:00}'), (3, '{}', '{NaN}', '{NULL}', '{"1 mon"}'), (4, '{9}', '{-1.5}', '{a}', '{-01:00}'), (5, '{NULL}', '{1e300}', '{""}', NULL), (6, '{-100}', NULL, NULL, '{"30 days"}');
+SELECT array_agg(id ORDER BY i), array_agg(id ORDER BY f, id), array_agg(id ORDER BY x DESC), array_agg(id ORDER BY w, id) FROM t; -- rows: {3,6,4,2,1,5}|{4,1,2,5,3,6}|{6,3,1,2,4,5}|{4,1,2,3,6,5}
+SELECT i FROM t ORDER BY i DESC LIMIT 3; -- rows: {NULL} {10} {9,1}
+SELECT min(i), max(i), count(DISTINCT f), count(DISTINCT w) FROM t; -- rows: {}|{NULL}|4|3
+SELECT count(*) FROM t GROUP BY f ORDER BY f; -- rows: 1 2 1 1 1
+SELECT rank() OVER (ORDER BY w), count(*) OVER (PARTITION BY f) FROM t ORDER BY id; -- rows: 2|2 2|2 4|1 1|1 6|1 4|1
+SELECT count(*) FROM t a JOIN t b USING (w); -- rows: 9
+SELECT id FROM t WHERE i BETWEEN '{9}' AND '{10}' ORDER BY 1; -- rows: 1 2 4
+SELECT '{1.0}'::numeric[] = '{1.00}', '{0.05}'::numeric[] < '{0.5}', '{-12.5}'::numeric[] < '{-12}', nullif('{0}'::real[], '{-0}'); -- rows: t|t|t|NULL
+
+-- case: array operators and functions
+CREATE TABLE t (id int, i int[], n numeric(5,2)[], x text[]);
+INSERT INTO t VALUES (1, '{1,2,NULL,2}', '{1.5,2}', '{ab,"c d"}'), (2, '{}', '{}', '{}'), (3, NULL, NULL, NULL), (4, '{4,5}', '{4,NULL}', '{b}');
+SELECT i @> '{2,1}', i <@ ARRAY[4, 5, 6], i && '{5,NULL}', i @> '{NULL}', i @> '{}', n @> '{1.500}' FROM t ORDER BY id; -- rows: t|f|f|f|t|t f|t|f|f|t|f NULL|NULL|NULL|NULL|NULL|NULL f|t|t|f|t|f
+SELECT i[2:3], i[:1], i[2:], i[-1:0], i[NULL:1], array_ndims(i) FROM t ORDER BY id; -- rows: {2,NULL}|{1}|{2,NULL,2}|{}|NULL|1 {}|{}|{}|{}|NULL|NULL NULL|NULL|NULL|NULL|NULL|NULL {5}|{4}|{5}|{}|NULL|1
+SELECT array_position(i, 2), array_position(i, 2, 3), array_position(i, NULL), array_position(x, 'c d'), array_position(n, 2) FROM t ORDER BY id; -- rows: 2|4|3|2|2 NULL|NULL|NULL|NULL|NULL NULL|NULL|NULL|NULL|NULL NULL|NULL|NULL|NULL|NULL
+SELECT array_append(i, id), array_prepend('{', x), array_remove(i, 2), array_remove(i, NULL), array_replace(x, 'ab', NULL), array_append(n, 0.125) FROM t ORDER BY id; -- rows: {1,2,NULL,2,1}|{"{",ab,"c d"}|{1,NULL}|{1,2,2}|{NULL,"c d"}|{1.50,2.00,0.125} {2}|{"{"}|{}|{}|{}|{0.125} {3}|{"{"}|NULL|NULL|NULL|{0.125} {4,5,4}|{"{",b}|{4,5}|{4,5}|{b}|{4.00,NULL,0.125}
+SELECT array_to_string(i, '-', '?'), array_to_string(i, '-', NULL), array_to_string(i, NULL) FROM t ORDER BY id; -- rows: 1-2-?-2|1-2-2|NULL ||NULL NULL|NULL|NULL 4-5|4-5|NULL
+SELECT id = ANY (n), 1.5 = ANY (n), 2.0 = ANY (i), id::float8 <> ALL (i), id < ALL (i), id >= ANY (i), 'abc' LIKE ANY (x || 'a%'::text) FROM t ORDER BY id; -- rows: f|t|t|f|f|t|t f|f|f|t|t|f|t NULL|NULL|NULL|NULL|NULL|NULL|t t|NULL|f|f|f|t|t
+SELECT id, e, ordinality FROM t LEFT JOIN LATERAL unnest(x) WITH ORDINALITY e ON true ORDER BY 1, 3; -- rows: 1|ab|1 1|c d|2 2|NULL|NULL 3|NULL|NULL 4|b|1
+SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a']) WITH ORDINALITY u(a, b, c); -- rows: 1|a|1 2|NULL|2
+SELECT array_agg(DISTINCT e) FROM t, unnest(i) e; -- rows: {1,2,4,5,NULL}
+SELECT i @> x FROM t; -- error: 42883

@@ -119,10 +119,3 @@ SELECT f, f < 1e300, f * 1e40, f IN (1e40, 1e41), coalesce(f, -1e308) FROM t ORD
 SELECT 1e40 + 1; -- error: 22003
 SELECT 1e40 + 1 = 1e40; -- error: 22003
 SELECT 1 + 1e-40 > 1; -- error: 22003
-
--- Wharf-only case: arrays whose equal values have several texts cannot be grouped
-CREATE VIEW v (a) AS VALUES ('{0}'::float8[]), ('{-0}');
-SELECT DISTINCT a FROM v; -- error: 0A000
-SELECT count(DISTINCT a) FROM v; -- error: 0A000
-SELECT count(*) OVER (PARTITION BY a) FROM v; -- error: 0A000
-SELECT DISTINCT ARRAY[a[1]::integer] FROM v; -- rows: {0}

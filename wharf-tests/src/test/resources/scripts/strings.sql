@@ -30,3 +30,11 @@ SELECT regexp_replace('été à Nîmes', '\y', '/', 'g'), substring('été à N�
 
 -- Wharf-only case: backtracking for a Unicode word boundary is bounded
 SELECT repeat('é', 60) ~ ('\y' || repeat('é*', 30) || 'x'); -- error: 2201B
+
+-- Wharf-only case: letter cases and character classes are refused under COLLATE "C"
+SELECT upper('é' COLLATE "C"); -- error: 0A000
+SELECT lower(('É' COLLATE "POSIX") || 'a'); -- error: 0A000
+SELECT 'é' ~ '\w' COLLATE "C"; -- error: 0A000
+SELECT 'é' COLLATE "C" ILIKE 'É'; -- error: 0A000
+SELECT regexp_replace('é' COLLATE "C", '[[:alpha:]]', ''); -- error: 0A000
+SELECT upper('é') COLLATE "C", 'a' COLLATE "C" ~ '^a', 'é' ~ '\w' COLLATE pg_catalog.default, 'a' COLLATE "C" < upper('é'); -- rows: É|t|t|t

@@ -328,8 +328,7 @@ final class ClientsTest {
                   connection,
                   "SELECT x = ANY (ARRAY[1, nullif(x, 3) - 1] || 5) FROM generate_series(1, 3) x ORDER BY x"))
           .containsExactly("t", "f", null);
-      assertFails(connection, "SELECT ARRAY[9] < ARRAY[10]", "0A000");
-      assertFails(connection, "SELECT ARRAY[9] ORDER BY 1", "0A000");
+      assertFails(connection, "SELECT ARRAY[ARRAY[9], ARRAY[10]]", "0A000");
     }
   }
 

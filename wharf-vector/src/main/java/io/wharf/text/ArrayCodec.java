@@ -22,7 +22,7 @@ public final class ArrayCodec {
   /** Appends the elements of the array {@code data[start, end)}, and returns their number. */
   public int parseElements(
       Type elementType, byte[] data, int start, int end, ColumnBuilder output) {
-    elements.parse(data, start, end);
+    elements.split(data, start, end);
     for (int index = 0; index < elements.getCount(); index++) {
       parseElement(elementType, index, output);
     }

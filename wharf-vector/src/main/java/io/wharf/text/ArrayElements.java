@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** The unescaped elements of one {@link ArrayText}, numbered from 0. Reusable, not thread-safe. */
 public final class ArrayElements {
   private final TextBuffer content = new TextBuffer();
-  private int[] offsets = new int[8];
+  private byte[] source = {};
+  private int[] starts = new int[8];
+  private int[] ends = new int[8];
   private boolean[] nulls = new boolean[8];
   private int count;
 
@@ -25,6 +27,31 @@ public final class ArrayElements {
           "malformed array literal: \"%s\"",
           Utf8.decode(data, start, end));
     }
+    source = content.getData();
+  }
+
+  /**
+   * Like {@link #parse} for the value of an array, which is valid and has no spare spaces. The
+   * elements may refer to {@code data}.
+   */
+  public void split(byte[] data, int start, int end) {
+    source = data;
+    count = 0;
+    for (int position = start + 1; position < end - 1; ) {
+      if (data[position] == '"') {
+        int quote = Delimiters.findEither(data, position + 1, end, '"', '\\');
+        if (data[quote] != '"') {
+          parse(data, start, end);
+          return;
+        }
+        addElement(position + 1, quote, false);
+        position = quote + 2;
+      } else {
+        int comma = Delimiters.find(data, position, end - 1, ',');
+        addElement(position, comma, data[position] == 'N' && isNullKeyword(data, position, comma));
+        position = comma + 1;
+      }
+    }
   }
 
   public int getCount() {
@@ -36,15 +63,25 @@ public final class ArrayElements {
   }
 
   public byte[] getData() {
-    return content.getData();
+    return source;
   }
 
   public int getStart(int index) {
-    return offsets[index];
+    return starts[index];
   }
 
   public int getEnd(int index) {
-    return offsets[index + 1];
+    return ends[index];
+  }
+
+  /** Appends the element at {@code index} to the unfinished array in {@code output}. */
+  public void appendElement(int index, TextBuffer output) {
+    ArrayText.startElement(output);
+    if (nulls[index]) {
+      ArrayText.appendNull(output);
+    } else {
+      ArrayText.appendElement(getData(), getStart(index), getEnd(index), output);
+    }
   }
 
   /** Returns the elements as strings, where null is NULL. */
@@ -112,13 +149,19 @@ public final class ArrayElements {
   }
 
   private void finishElement(boolean isNull) {
-    if (count + 1 == offsets.length) {
-      HeapGuard.requireSpace(10L * offsets.length);
-      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
-      nulls = Arrays.copyOf(nulls, offsets.length);
+    addElement(count == 0 ? 0 : ends[count - 1], content.getLength(), isNull);
+  }
+
+  private void addElement(int start, int end, boolean isNull) {
+    if (count == starts.length) {
+      HeapGuard.requireSpace(18L * count);
+      starts = Arrays.copyOf(starts, 2 * count);
+      ends = Arrays.copyOf(ends, starts.length);
+      nulls = Arrays.copyOf(nulls, starts.length);
     }
+    starts[count] = start;
+    ends[count] = end;
     nulls[count++] = isNull;
-    offsets[count] = content.getLength();
   }
 
   private static int skipSpaces(byte[] data, int start, int end) {
@@ -145,7 +188,7 @@ public final class ArrayElements {
     return value == ',' || value == '"' || value == '\\' || value == '{' || value == '}';
   }
 
-  static boolean isNullKeyword(byte[] data, int start, int end) {
+  public static boolean isNullKeyword(byte[] data, int start, int end) {
     return end - start == 4
         && (data[start] | 0x20) == 'n'
         && (data[start + 1] | 0x20) == 'u'

@@ -49,6 +49,29 @@ public final class ArrayText {
     }
   }
 
+  /**
+   * Returns the index after the element of an array value that starts at {@code start}, with its
+   * quotes.
+   */
+  public static int findElementEnd(byte[] data, int start, int closingBraceIndex) {
+    return data[start] == '"'
+        ? JsonText.findStringEnd(data, start)
+        : Delimiters.find(data, start, closingBraceIndex, ',');
+  }
+
+  /** Returns the number of elements of the array value {@code data[start, end)}. */
+  public static int countElements(byte[] data, int start, int end) {
+    int commaCount = Delimiters.countUnquoted(data, start, end, ',');
+    if (commaCount >= 0) {
+      return commaCount + Math.min(end - start - "{}".length(), 1);
+    }
+    int count = 0;
+    for (int position = start + 1; position < end - 1; count++) {
+      position = findElementEnd(data, position, end - 1) + 1;
+    }
+    return count;
+  }
+
   public static void appendNull(TextBuffer output) {
     output.append(NULL, 0, NULL.length);
   }

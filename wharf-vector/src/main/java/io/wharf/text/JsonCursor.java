@@ -9,6 +9,8 @@ public final class JsonCursor {
   private int keyStart;
   private int keyEnd;
   private int start;
+
+  /** The end of the value, or 0 until it is needed. */
   private int end;
 
   /** Moves before the first member of the container whose bracket is at {@code containerStart}. */
@@ -21,7 +23,7 @@ public final class JsonCursor {
 
   /** Moves to the next member, or returns false if there is none. */
   public boolean advance() {
-    int position = JsonText.skipSpaces(data, end);
+    int position = JsonText.skipSpaces(data, getEnd());
     if (data[position] == ',') {
       position = JsonText.skipSpaces(data, position + 1);
     } else if (JsonText.isClosing(data[position])) {
@@ -33,7 +35,7 @@ public final class JsonCursor {
       position = JsonText.skipSpaces(data, JsonText.skipSpaces(data, keyEnd) + 1);
     }
     start = position;
-    end = JsonText.findValueEnd(data, position, data.length);
+    end = 0;
     return true;
   }
 
@@ -46,9 +48,17 @@ public final class JsonCursor {
     return count;
   }
 
-  /** Returns whether the key, with its quotes, is spelled as {@code key[from, to)}. */
-  public boolean hasKey(byte[] key, int from, int to) {
-    return keyEnd - keyStart == to - from && Arrays.equals(data, keyStart, keyEnd, key, from, to);
+  /**
+   * Moves to the member of a jsonb object whose key, with its quotes, is {@code key[from, to)}, or
+   * returns false.
+   */
+  public boolean seekKey(byte[] key, int from, int to) {
+    while (advance()) {
+      if (keyEnd - keyStart == to - from && Arrays.equals(data, keyStart, keyEnd, key, from, to)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the index of the opening quote of the member's key. */
@@ -66,6 +76,9 @@ public final class JsonCursor {
   }
 
   public int getEnd() {
+    if (end == 0) {
+      end = JsonText.findValueEnd(data, start, data.length);
+    }
     return end;
   }
 }

@@ -84,19 +84,40 @@ public final class JsonText {
     return position;
   }
 
+  /**
+   * Returns the start of the value of {@code key}, which has its quotes, in the jsonb at {@code
+   * start}, or -1.
+   */
+  public static int findJsonbMember(byte[] data, int start, byte[] key) {
+    if (data[start] != '{' || data[start + 1] == '}') {
+      return -1;
+    }
+    for (int keyStart = start + 1; ; ) {
+      int keyEnd = findStringEnd(data, keyStart);
+      int valueStart = keyEnd + ": ".length();
+      if (keyEnd - keyStart == key.length
+          && Arrays.equals(data, keyStart, keyEnd, key, 0, key.length)) {
+        return valueStart;
+      }
+      int valueEnd = findValueEnd(data, valueStart, data.length);
+      if (data[valueEnd] == '}') {
+        return -1;
+      }
+      keyStart = valueEnd + ", ".length();
+    }
+  }
+
   static boolean isClosing(byte value) {
     return value == '}' || value == ']';
   }
 
   /** Returns the index after the quote that closes the one at {@code start}. */
   static int findStringEnd(byte[] data, int start) {
-    int position = start + 1;
-    for (byte value = data[position++]; value != '"'; value = data[position++]) {
-      if (value == '\\') {
-        position++;
-      }
+    int position = Delimiters.findEither(data, start + 1, data.length, '"', '\\');
+    while (data[position] == '\\') {
+      position = Delimiters.findEither(data, position + 2, data.length, '"', '\\');
     }
-    return position;
+    return position + 1;
   }
 
   public static void appendNull(TextBuffer output) {
@@ -196,11 +217,7 @@ public final class JsonText {
   }
 
   private static int findBackslash(byte[] data, int start, int end) {
-    int position = start;
-    while (position < end && data[position] != '\\') {
-      position++;
-    }
-    return position;
+    return Delimiters.find(data, start, end, '\\');
   }
 
   /** Compares the texts of two keys in jsonb's order: by length, then by bytes. */

@@ -2,8 +2,6 @@ package io.wharf.text;
 
 import io.wharf.memory.HeapGuard;
 import java.util.Arrays;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Writes the punctuation of jsonb objects, which may be within each other, and sorts their members.
@@ -20,6 +18,7 @@ public final class JsonbObjectWriter {
   private int[] keyStarts = new int[16];
 
   private int[] keyEnds = new int[16];
+  private boolean[] escapeFlags = new boolean[16];
   private int memberCount;
 
   public JsonbObjectWriter(TextBuffer output) {
@@ -50,12 +49,15 @@ public final class JsonbObjectWriter {
       HeapGuard.requireSpace(64L * keyStarts.length);
       keyStarts = Arrays.copyOf(keyStarts, 2 * keyStarts.length);
       keyEnds = Arrays.copyOf(keyEnds, keyStarts.length);
+      escapeFlags = Arrays.copyOf(escapeFlags, keyStarts.length);
     }
     appendSeparator();
     keyStarts[memberCount] = output.getLength();
   }
 
   public void finishKey() {
+    escapeFlags[memberCount] =
+        JsonText.hasEscapes(output.getData(), keyStarts[memberCount], output.getLength());
     keyEnds[memberCount++] = output.getLength();
     output.appendByte(':');
     output.appendByte(' ');
@@ -80,16 +82,22 @@ public final class JsonbObjectWriter {
   }
 
   private void sortMembers(int firstMember) {
-    Set<Integer> members = new TreeSet<>(this::compareKeys);
-    for (int member = memberCount - 1; member >= firstMember; member--) {
-      members.add(member);
+    Integer[] members = new Integer[memberCount - firstMember];
+    Arrays.setAll(members, index -> memberCount - 1 - index);
+    Arrays.sort(members, this::compareKeys);
+    int distinctCount = 1;
+    for (int index = 1; index < members.length; index++) {
+      if (compareKeys(members[distinctCount - 1], members[index]) != 0) {
+        members[distinctCount++] = members[index];
+      }
     }
     int origin = keyStarts[firstMember];
     keyStarts[memberCount] = output.getLength() + SEPARATOR_LENGTH;
     scratch.reset();
     scratch.append(output.getData(), origin, output.getLength());
     output.setLength(origin);
-    for (int member : members) {
+    for (int index = 0; index < distinctCount; index++) {
+      int member = members[index];
       appendSeparator();
       output.append(
           scratch.getData(),
@@ -100,8 +108,7 @@ public final class JsonbObjectWriter {
 
   private int compareKeys(int left, int right) {
     byte[] data = output.getData();
-    if (!JsonText.hasEscapes(data, keyStarts[left], keyEnds[left])
-        && !JsonText.hasEscapes(data, keyStarts[right], keyEnds[right])) {
+    if (!escapeFlags[left] && !escapeFlags[right]) {
       return JsonText.compareKeys(
           data, keyStarts[left], keyEnds[left], keyStarts[right], keyEnds[right]);
     }

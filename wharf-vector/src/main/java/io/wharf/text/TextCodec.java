@@ -118,7 +118,7 @@ public final class TextCodec {
     output.appendBytes(text.getData(), 0, text.getLength());
   }
 
-  private ArrayCodec getArrayCodec() {
+  public ArrayCodec getArrayCodec() {
     if (arrayCodec == null) {
       arrayCodec = new ArrayCodec(this);
     }

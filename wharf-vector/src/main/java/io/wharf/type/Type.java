@@ -169,7 +169,9 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
    * 24 hours.
    */
   public boolean hasUnequalEquivalents() {
-    return getPhysicalType() == PhysicalType.DOUBLE || kind == TypeKind.INTERVAL;
+    return isArray()
+        ? kind == TypeKind.DECIMAL_ARRAY || getElementType().hasUnequalEquivalents()
+        : getPhysicalType() == PhysicalType.DOUBLE || kind == TypeKind.INTERVAL || isJson();
   }
 
   public boolean isArray() {
@@ -218,6 +220,10 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
 
   /** Returns the type of an array of this type. Only a DECIMAL passes its modifiers on. */
   public Type getArrayType() {
+    if (isArray()) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "multidimensional arrays are not supported");
+    }
     return (kind == TypeKind.DECIMAL ? this : of(kind)).getListType();
   }
 

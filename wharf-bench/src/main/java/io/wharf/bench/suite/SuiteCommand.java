@@ -32,12 +32,13 @@ public final class SuiteCommand implements Callable<Integer> {
     SOCIAL,
     WEBLOG,
     EVOLUTION,
-    ANALYST
+    ANALYST,
+    NESTED
   }
 
   @Parameters(
       paramLabel = "SUITE",
-      description = "tpch, telemetry, social, evolution, weblog or analyst.")
+      description = "tpch, telemetry, social, evolution, weblog, analyst or nested.")
   SuiteName suiteName = SuiteName.TPCH;
 
   @Option(names = "--url", description = "The JDBC URL of Wharf, DuckDB or Trino.")

@@ -120,7 +120,11 @@ public final class SuiteFiles {
           dialect == Dialect.WHARF && partitioningByTable.containsKey(table)
               ? " WITH (partitioning = '%s')".formatted(partitioningByTable.get(table))
               : "";
-      statement.execute("CREATE TABLE %s (%s)%s".formatted(table, describeColumns(files), options));
+      String columns = describeColumns(files);
+      if (dialect == Dialect.WHARF) {
+        columns = columns.replace("STRUCT(", "ROW(").replace(" JSON", " JSONB");
+      }
+      statement.execute("CREATE TABLE %s (%s)%s".formatted(table, columns, options));
       switch (dialect) {
         case WHARF -> statement.execute("COPY %s FROM %s (FORMAT parquet)".formatted(table, files));
         case DUCKDB ->

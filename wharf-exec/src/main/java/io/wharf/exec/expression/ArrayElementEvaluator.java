@@ -2,12 +2,12 @@ package io.wharf.exec.expression;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.text.ArrayElements;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Dictionary;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ArrayElementEvaluator implements Evaluator {
   private final Evaluator arrayOperand;
   private final Evaluator subscriptOperand;
-  private final RowKernel rowKernel;
+  private final MemberEvaluator flatEvaluator;
   private final ResultBuffers buffers = new ResultBuffers();
 
   /** Null before the first dictionary. */
@@ -32,10 +32,11 @@ final class ArrayElementEvaluator implements Evaluator {
   private record SplitDictionary(
       Dictionary arrays, int[] firstCodes, Dictionary elements, boolean[] nulls) {}
 
-  ArrayElementEvaluator(Evaluator arrayOperand, Evaluator subscriptOperand, RowKernel rowKernel) {
+  ArrayElementEvaluator(
+      Evaluator arrayOperand, Evaluator subscriptOperand, MemberEvaluator flatEvaluator) {
     this.arrayOperand = arrayOperand;
     this.subscriptOperand = subscriptOperand;
-    this.rowKernel = rowKernel;
+    this.flatEvaluator = flatEvaluator;
   }
 
   static boolean supports(Call call) {
@@ -48,7 +49,7 @@ final class ArrayElementEvaluator implements Evaluator {
     ColumnVector arrays = arrayOperand.evaluate(batch);
     LongColumn subscripts = (LongColumn) subscriptOperand.evaluate(batch);
     if (!(arrays instanceof DictionaryColumn column) || column.dictionary().getSize() > rowCount) {
-      return rowKernel.apply(rowCount, arrays, subscripts);
+      return flatEvaluator.findMembers((BytesColumn) arrays, subscripts, rowCount);
     }
     if (split == null || !split.arrays().equals(column.dictionary())) {
       split = splitDictionary(column.dictionary());

@@ -193,8 +193,11 @@ public final class ExpressionCompiler {
     if (FloatArithmeticEvaluator.supports(call)) {
       return new FloatArithmeticEvaluator(call.function(), arguments[0], arguments[1], kernel);
     }
-    if (ArrayElementEvaluator.supports(call)) {
-      return new ArrayElementEvaluator(arguments[0], arguments[1], kernel);
+    if (MemberEvaluator.supports(call)) {
+      MemberEvaluator members = new MemberEvaluator(call, arguments[0], arguments[1], kernel);
+      return ArrayElementEvaluator.supports(call)
+          ? new ArrayElementEvaluator(arguments[0], arguments[1], members)
+          : members;
     }
     Evaluator like = UnaryEvaluators.findLike(call, arguments);
     if (like != null) {

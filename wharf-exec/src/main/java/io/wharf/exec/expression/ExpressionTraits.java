@@ -60,7 +60,8 @@ final class ExpressionTraits {
           && (target.isInteger() || source.precision() <= target.precision());
     }
     return source.equals(target)
-        || (source.isRounded() && target.equals(Type.of(source.kind())))
+        || ((source.isRounded() || source.isNested()) && target.equals(Type.of(source.kind())))
+        || (source.isJson() && (target.equals(Type.JSON) || target.holdsAnyString()))
         || (source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE);
   }
 

@@ -2,17 +2,16 @@ package io.wharf.exec.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.text.ArrayCodec;
 import io.wharf.text.ArrayElements;
 import io.wharf.text.ArrayText;
 import io.wharf.text.TextBuffer;
 import io.wharf.text.Utf8;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Functions of arrays, which are held as {@link ArrayText}. An instance serves one call. */
 final class ArrayFunctions {
@@ -24,17 +23,20 @@ final class ArrayFunctions {
       new ParsedArgument<>(
           0,
           (data, start, end) -> {
-            parsedElements.parse(data, start, end);
+            parsedElements.split(data, start, end);
             return parsedElements;
           },
           /* reusesResult= */ true);
 
   static void construct(Invocation call) {
-    List<@Nullable String> elements = new ArrayList<>();
+    ArrayCodec codec = call.getCodec().getArrayCodec();
+    TextBuffer text = call.startBuffer();
+    text.appendByte('{');
     for (int index = 0; index < call.getArgumentCount(); index++) {
-      elements.add(call.isNull(index) ? null : bufferArgument(call, index).toString());
+      codec.appendElement(call.getType(index), call.getColumn(index), call.getRow(), text);
     }
-    call.returnString(ArrayText.format(elements));
+    text.appendByte('}');
+    call.returnBuffer();
   }
 
   static void formatElement(Invocation call) {
@@ -55,13 +57,23 @@ final class ArrayFunctions {
       call.returnNull();
       return;
     }
-    List<@Nullable String> elements = new ArrayList<>();
-    for (int index = 0; index < 2; index++) {
-      if (!call.isNull(index)) {
-        elements.addAll(ArrayText.parse(call.getString(index)));
-      }
+    TextBuffer text = call.startBuffer();
+    text.appendByte('{');
+    appendElements(call, 0, text);
+    appendElements(call, 1, text);
+    text.appendByte('}');
+    call.returnBuffer();
+  }
+
+  /**
+   * Appends the elements of the array argument at {@code index} to the unfinished array in {@code
+   * text}.
+   */
+  static void appendElements(Invocation call, int index, TextBuffer text) {
+    if (!call.isNull(index) && call.getByteCount(index) > "{}".length()) {
+      ArrayText.startElement(text);
+      text.append(call.getData(index), call.getStart(index) + 1, call.getEnd(index) - 1);
     }
-    call.returnString(ArrayText.format(elements));
   }
 
   /** A NULL delimiter separates all characters. */
@@ -125,8 +137,8 @@ final class ArrayFunctions {
     call.returnString(ArrayText.format(parts));
   }
 
-  void countElements(Invocation call) {
-    call.returnLong(array.getValue(call).getCount());
+  static void countElements(Invocation call) {
+    call.returnLong(ArrayText.countElements(call.getData(0), call.getStart(0), call.getEnd(0)));
   }
 
   void getElement(Invocation call) {
@@ -151,68 +163,48 @@ final class ArrayFunctions {
 
   /** Casts a text to an array of strings, whose elements need no conversion. */
   void normalizeStrings(Invocation call) {
-    ArrayElements elements = array.getValue(call);
+    parsedElements.parse(call.getData(0), call.getStart(0), call.getEnd(0));
+    returnElements(call, parsedElements, 0, Integer.MAX_VALUE);
+  }
+
+  void takeSlice(Invocation call) {
+    returnElements(call, array.getValue(call), Math.max(call.getInt(1), 1) - 1, call.getInt(2));
+  }
+
+  private static void returnElements(
+      Invocation call, ArrayElements elements, int startIndex, int endIndex) {
     TextBuffer text = call.startBuffer();
     text.appendByte('{');
-    for (int index = 0; index < elements.getCount(); index++) {
-      if (index > 0) {
-        text.appendByte(',');
-      }
-      if (elements.isNull(index)) {
-        text.append(ArrayText.formatElement(null));
-      } else {
-        ArrayText.appendElement(
-            elements.getData(), elements.getStart(index), elements.getEnd(index), text);
-      }
+    for (int index = startIndex; index < Math.min(endIndex, elements.getCount()); index++) {
+      elements.appendElement(index, text);
     }
     text.appendByte('}');
     call.returnBuffer();
   }
 
+  /** A NULL element is spelled as the third argument, or omitted if that is NULL. */
   void joinElements(Invocation call) {
-    ArrayElements elements = array.getValue(call);
-    TextBuffer text = call.startBuffer();
-    boolean isFirst = true;
-    for (int index = 0; index < elements.getCount(); index++) {
-      if (!elements.isNull(index)) {
-        if (!isFirst) {
-          call.appendBytes(1);
-        }
-        isFirst = false;
-        text.append(elements.getData(), elements.getStart(index), elements.getEnd(index));
-      }
-    }
-    call.returnBuffer();
-  }
-
-  /** Three-valued, like IN. It compares texts, so equal elements must have equal texts. */
-  void testEqualsAny(Invocation call) {
-    if (call.isNull(0)) {
+    if (call.isNull(0) || call.isNull(1)) {
       call.returnNull();
       return;
     }
     ArrayElements elements = array.getValue(call);
-    TextBuffer operand = call.isNull(1) ? null : bufferArgument(call, 1);
-    boolean isUnknown = false;
+    TextBuffer text = call.startBuffer();
+    boolean isFirst = true;
     for (int index = 0; index < elements.getCount(); index++) {
-      if (operand == null || elements.isNull(index)) {
-        isUnknown = true;
-      } else if (Arrays.equals(
-          operand.getData(),
-          0,
-          operand.getLength(),
-          elements.getData(),
-          elements.getStart(index),
-          elements.getEnd(index))) {
-        call.returnBoolean(true);
-        return;
+      if (!elements.isNull(index) || !call.isNull(2)) {
+        if (!isFirst) {
+          call.appendBytes(1);
+        }
+        isFirst = false;
+        if (elements.isNull(index)) {
+          call.appendBytes(2);
+        } else {
+          text.append(elements.getData(), elements.getStart(index), elements.getEnd(index));
+        }
       }
     }
-    if (isUnknown) {
-      call.returnNull();
-    } else {
-      call.returnBoolean(false);
-    }
+    call.returnBuffer();
   }
 
   /** Returns the call's buffer, set to the text of a non-null argument. */

@@ -33,7 +33,10 @@ final class CastFunctions {
     if (source.isArray() && target.isArray() && !ArrayCast.convertsText(source, target)) {
       return new ArrayCast(cast, context);
     }
-    if (source.isString() || source.isArray() || source.kind() == TypeKind.UNKNOWN) {
+    if (source.isString()
+        || source.isArray()
+        || source.isJson()
+        || source.kind() == TypeKind.UNKNOWN) {
       return CastFunctions::parseString;
     }
     boolean fromFloat = source.getPhysicalType() == PhysicalType.DOUBLE;

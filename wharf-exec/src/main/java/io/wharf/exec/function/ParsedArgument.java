@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * row's, and only once for each entry of a small dictionary.
  */
 final class ParsedArgument<T> {
-  /** Parses {@code data[start, end)}. */
+  /** Parses {@code data[start, end)}, to which the result may refer. */
   interface Parser<T> {
     T parse(byte[] data, int start, int end);
   }
@@ -91,7 +91,7 @@ final class ParsedArgument<T> {
       value = null;
       text.reset();
       text.append(data, start, end);
-      value = parser.parse(data, start, end);
+      value = parser.parse(text.getData(), 0, text.getLength());
     }
     return value;
   }

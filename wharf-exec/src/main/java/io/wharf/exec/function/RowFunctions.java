@@ -5,6 +5,8 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.schema.PartitionField;
 import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.resolution.ComparisonKeys;
+import io.wharf.text.JsonText;
 import io.wharf.type.DateTimes;
 import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Type;
@@ -92,8 +94,14 @@ final class RowFunctions {
       case TANH -> MathFunctions.createFloatFunction(Math::tanh);
       case WIDTH_BUCKET -> MathFunctions::computeWidthBucket;
       case RANDOM -> MathFunctions::generateRandom;
-      case GREATEST -> call -> selectExtreme(call, 1);
-      case LEAST -> call -> selectExtreme(call, -1);
+      case GREATEST ->
+          ComparisonKeys.isHeldAsText(type)
+              ? SortKeys.createExtreme(type, 1)
+              : call -> selectExtreme(call, 1);
+      case LEAST ->
+          ComparisonKeys.isHeldAsText(type)
+              ? SortKeys.createExtreme(type, -1)
+              : call -> selectExtreme(call, -1);
 
       case CONCATENATE -> StringFunctions::concatenate;
       case STRING_TO_ARRAY -> ArrayFunctions::splitString;
@@ -102,8 +110,41 @@ final class RowFunctions {
       case ARRAY_ELEMENT -> new ArrayFunctions()::getElement;
       case ARRAY_CAT -> ArrayFunctions::concatenate;
       case ARRAY_TO_STRING -> new ArrayFunctions()::joinElements;
-      case CARDINALITY -> new ArrayFunctions()::countElements;
-      case EQUALS_ANY -> new ArrayFunctions()::testEqualsAny;
+      case CARDINALITY -> ArrayFunctions::countElements;
+      case EQUALS_ANY -> new ArraySearch(expression)::testEqualsAny;
+      case ARRAY_SLICE -> new ArrayFunctions()::takeSlice;
+      case ARRAY_CONTAINS -> new ArraySearch(expression)::testContains;
+      case ARRAY_OVERLAPS -> new ArraySearch(expression)::testOverlaps;
+      case ARRAY_POSITION -> new ArraySearch(expression)::findPosition;
+      case ARRAY_REPLACE -> new ArraySearch(expression)::replaceElements;
+      case SORT_KEY -> SortKeys.createFunction(expression.arguments().getFirst().type());
+      case JSON_MEMBER, JSON_MEMBER_TEXT, JSON_PATH, JSON_PATH_TEXT ->
+          new JsonAccessors(expression)::getMember;
+      case JSON_ARRAY_LENGTH -> new JsonAccessors(expression).createCounter('[');
+      case JSON_OBJECT_SIZE -> new JsonAccessors(expression).createCounter('{');
+      case JSON_KEY_AT -> new JsonAccessors(expression).createNumberedLookup(true);
+      case JSON_VALUE_AT -> new JsonAccessors(expression).createNumberedLookup(false);
+      case JSON_TYPEOF ->
+          call ->
+              call.returnString(
+                  JsonText.getTypeName(
+                      call.getData(0)[JsonText.skipSpaces(call.getData(0), call.getStart(0))]));
+      case JSONB_CAST -> JsonAccessors::castScalar;
+      case JSONB_EXISTS, JSONB_EXISTS_ANY ->
+          new JsonAccessors(expression).createExistenceTest(false);
+      case JSONB_EXISTS_ALL -> new JsonAccessors(expression).createExistenceTest(true);
+      case JSONB_CONTAINS -> new JsonbContainment();
+      case JSONB_CONCAT -> new JsonbEditor(expression)::concatenate;
+      case JSONB_DELETE -> new JsonbEditor(expression)::removeMembers;
+      case JSONB_DELETE_PATH -> new JsonbEditor(expression)::deletePath;
+      case JSONB_SET -> new JsonbEditor(expression)::setPath;
+      case JSONB_INSERT -> new JsonbEditor(expression)::insertAtPath;
+      case JSON_STRIP_NULLS -> JsonFormatters::stripNulls;
+      case JSONB_PRETTY -> JsonFormatters::indentJsonb;
+      case TO_JSON -> new JsonFormatters()::formatValue;
+      case JSON_BUILD_ARRAY -> new JsonFormatters()::buildArray;
+      case JSON_BUILD_OBJECT -> new JsonFormatters().createObjectBuilder(" : ", ", ");
+      case ROW_TO_JSON -> new JsonFormatters().createObjectBuilder(":", ",");
       case FORMAT_ARRAY_ELEMENT -> ArrayFunctions::formatElement;
       case CONCAT -> FormatFunctions::concatenateAll;
       case CONCAT_WS -> FormatFunctions::concatenateWithSeparator;

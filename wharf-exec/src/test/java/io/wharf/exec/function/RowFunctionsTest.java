@@ -160,7 +160,9 @@ class RowFunctionsTest {
                   case BYTEA -> ";\\x00ff;abc";
                   case UNKNOWN, VARCHAR, TEXT ->
                       ";a;é%;\\;(a)|b;day;epoch;century;utc;hex;i;2026-01-31;YYYY-MM-DD Dy TZ;FM990.09;%s%I";
-                  case TEXT_ARRAY -> "{};{a,\"b c\",NULL};{\"\\\"\"}";
+                  case JSON, JSONB ->
+                      "null;-1.50;\"a\";[];{}; [1, {\"a\": [true]}] ;{\"a\": {\"b c\": null}}";
+                  case TEXT_ARRAY -> "{};{-1,a};{a,\"b c\",NULL};{\"\\\"\"}";
                   case INTEGER_ARRAY, DECIMAL_ARRAY -> "{1,-2};{2147483647}";
                   default -> "{};{NULL}";
                 })

@@ -24,7 +24,8 @@ public sealed interface FromItem {
   record Derived(Query query, boolean lateral, @Nullable Alias alias) implements FromItem {}
 
   /** A function call, whose arguments may refer to earlier entries. */
-  record FunctionTable(Expr.FunctionCall call, @Nullable Alias alias) implements FromItem {}
+  record FunctionTable(Expr.FunctionCall call, boolean hasOrdinality, @Nullable Alias alias)
+      implements FromItem {}
 
   /**
    * A join. CROSS JOIN is an INNER join without a condition.

@@ -9,7 +9,10 @@ import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.ComparisonKeys;
+import io.wharf.type.Type;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Binds aggregate calls and {@code grouping()}. As in SQL, a call belongs to the innermost query
@@ -49,16 +52,28 @@ final class AggregateBinder {
 
   /** Binds the arguments, ordering and filter of {@code call} in {@code scope}. */
   static BoundAggregate bindCall(AggregateFunction function, Expr.FunctionCall call, Scope scope) {
+    return bindClauses(function, call, scope.bindAll(call.arguments()), function::resolve, scope);
+  }
+
+  /** Binds the ordering and filter of {@code call}, whose {@code arguments} are bound. */
+  static BoundAggregate bindClauses(
+      AggregateFunction function,
+      Expr.FunctionCall call,
+      List<Expression> arguments,
+      Function<List<Type>, ResolvedSignature> resolver,
+      Scope scope) {
     BindState state = scope.state();
     checkSyntax(function, call);
-    List<Expression> arguments = scope.bindAll(call.arguments());
     List<SortExpression> ordering =
         SortExpression.bindAll(call.orderBy(), key -> state.resolveUnknown(scope.bind(key)));
     if (call.withinGroup()) {
       checkDirectArguments(arguments, scope);
-      arguments.addAll(0, Lists.mapAll(ordering, SortExpression::expression));
+      arguments.addAll(
+          0,
+          Lists.mapAll(
+              ordering, key -> ComparisonKeys.requireOrdered(key.expression(), call.name())));
     }
-    ResolvedSignature signature = function.resolve(Expressions.getTypes(arguments));
+    ResolvedSignature signature = resolver.apply(Expressions.getTypes(arguments));
     List<Expression> coerced = CallBinder.coerceArguments(arguments, signature, state);
     ordering =
         SortExpression.mapAll(
@@ -86,7 +101,7 @@ final class AggregateBinder {
   }
 
   /** An input is not computed for the rows that {@code filter} rejects, where it could fail. */
-  private static Expression guardInput(Expression input, Expression filter) {
+  static Expression guardInput(Expression input, Expression filter) {
     return input instanceof Variable || Expressions.collectVariables(input).isEmpty()
         ? input
         : PlanBuilders.createCase(

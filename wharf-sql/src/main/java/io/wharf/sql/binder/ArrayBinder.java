@@ -8,84 +8,38 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.ArrayCalls;
+import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
+import io.wharf.sql.resolution.JsonCalls;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import java.util.List;
-import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the constructs that make an array of rows, or rows of an array. */
+/** Binds subscripts, field selections, and the constructs that make an array of rows. */
 final class ArrayBinder {
-  private static final Set<String> SET_RETURNING_FUNCTIONS =
-      Set.of("unnest", "generate_subscripts", "information_schema._pg_expandarray");
-
   private ArrayBinder() {}
 
-  static boolean returnsSet(Expr.FunctionCall call) {
-    return SET_RETURNING_FUNCTIONS.contains(call.name());
-  }
-
   /**
-   * Binds a set-returning function to its value in one row.
-   *
-   * @param subscripts given the array's length, returns the subscript of each row, which may exceed
-   *     it
-   */
-  static Expression bindSetReturning(
-      Expr.FunctionCall call, Scope scope, UnaryOperator<Expression> subscripts) {
-    List<Expression> arguments = scope.bindAll(call.arguments());
-    boolean hasDimension = call.name().equals("generate_subscripts");
-    if (arguments.size() != (hasDimension ? 2 : 1)) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "%s with %d arguments is not supported",
-          call.name(),
-          arguments.size());
-    }
-    Expression array = scope.state().getSharedOperands().share(arguments.getFirst(), 2);
-    Expression length =
-        hasDimension
-            ? FunctionCatalog.resolveFunction("array_length", List.of(array, arguments.getLast()))
-            : ArrayCalls.countElements(array);
-    scope.state().getParameters().inferFrom(length);
-    Expression subscript = subscripts.apply(length);
-    if (hasDimension) {
-      Expression inRange =
-          new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, subscript, length);
-      return PlanBuilders.createCase(
-          List.of(
-              new Expression.When(
-                  inRange,
-                  scope
-                      .state()
-                      .getCatalogColumns()
-                      .shiftSubscript(arguments.getFirst(), subscript, -1))),
-          PlanBuilders.createNull(Type.INTEGER));
-    }
-    Expression element = ArrayCalls.getElement(array, subscript);
-    return call.name().equals("unnest")
-        ? element
-        : ArrayCalls.construct(List.of(element, subscript));
-  }
-
-  /**
-   * The only record is that of {@code _pg_expandarray}: the pair of an element x and its subscript
-   * n.
+   * Besides row types, the only record is that of {@code _pg_expandarray}: the pair of an element x
+   * and its subscript n.
    */
   static Expression bindField(Expr.FieldSelection selection, Scope scope) {
-    Expression pair = scope.bind(selection.operand());
+    Expression operand = scope.bind(selection.operand());
+    if (operand.type().variant() == Type.Variant.ROW) {
+      return JsonCalls.getField(operand, selection.name());
+    }
     int index = List.of("x", "n").indexOf(selection.name());
-    if (index < 0 || !pair.type().isArray()) {
+    if (index < 0 || !operand.type().isArray()) {
       throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "field selection is not supported");
     }
-    return ArrayCalls.getElement(pair, PlanBuilders.createInteger(index + 1));
+    return ArrayCalls.getElement(operand, PlanBuilders.createInteger(index + 1));
   }
 
   /** Binds {@code ARRAY(query)}, which keeps the order of the query's ORDER BY. */
@@ -123,13 +77,19 @@ final class ArrayBinder {
   /** The first element of an ordered {@code array_agg} is found without building the array. */
   static Expression bindSubscript(Expr.Subscript subscript, Scope scope) {
     if (!(subscript.array() instanceof Expr.FunctionCall call && call.name().equals("array_agg"))) {
-      Expression array = scope.bind(subscript.array());
-      return ArrayCalls.getElement(
-          array,
-          scope
-              .state()
-              .getCatalogColumns()
-              .shiftSubscript(array, scope.bind(subscript.subscript()), 1));
+      List<Expression> operands = scope.bindAll(List.of(subscript.array(), subscript.subscript()));
+      return operands.getFirst().type().kind() == TypeKind.JSONB
+          ? FunctionCatalog.resolveFunction(
+              "jsonb_extract_path",
+              List.of(
+                  operands.getFirst(),
+                  Coercions.coerce(operands.getLast(), Type.TEXT, CastContext.ASSIGNMENT)))
+          : ArrayCalls.getElement(
+              operands.getFirst(),
+              scope
+                  .state()
+                  .getCatalogColumns()
+                  .shiftSubscript(operands.getFirst(), operands.getLast(), 1));
     }
     BoundAggregate elements = bindElements(call, scope);
     Expression index = scope.bind(subscript.subscript());
@@ -183,20 +143,16 @@ final class ArrayBinder {
     Expression text =
         new Expression.Call(ScalarFunction.FORMAT_ARRAY_ELEMENT, List.of(element), Type.TEXT);
     return new BoundAggregate(
-        AggregateFunction.STRING_AGG,
-        List.of(text, PlanBuilders.createText(",")),
-        distinct,
-        filter,
-        ordering,
-        Type.TEXT);
+            AggregateFunction.ANY_VALUE,
+            List.of(element),
+            distinct,
+            filter,
+            ordering,
+            element.type())
+        .toStringAggregate(text, ",");
   }
 
   private static Expression encloseElements(Expression joined, Type elementType) {
-    Expression opened =
-        FunctionCatalog.resolveOperator("||", List.of(PlanBuilders.createText("{"), joined));
-    return new Expression.Cast(
-        FunctionCatalog.resolveOperator("||", List.of(opened, PlanBuilders.createText("}"))),
-        elementType.getArrayType(),
-        true);
+    return PlanBuilders.encloseText("{", joined, "}", elementType.getArrayType());
   }
 }

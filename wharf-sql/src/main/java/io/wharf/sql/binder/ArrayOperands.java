@@ -26,7 +26,7 @@ final class ArrayOperands {
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.NULL ->
           List.of(PlanBuilders.createNull(Type.UNKNOWN));
       case Expr.Cast(Expr operand, TypeName type, _) when type.array() -> {
-        TypeName elementType = new TypeName(type.name(), type.modifiers(), false, type.position());
+        TypeName elementType = type.getElementType();
         scope.state().addDepth(1);
         List<Expression> elements =
             operand instanceof Expr.ArrayConstructor constructor

@@ -86,7 +86,7 @@ public final class Binder {
           new SelectItem(
               new Expr.Cast(
                   call.arguments().get(arguments.size()),
-                  new TypeName(typeName, List.of(), false, call.position()),
+                  new TypeName(typeName, List.of(), false, call.position(), List.of()),
                   call.position()),
               null));
     }

@@ -54,6 +54,26 @@ record BoundAggregate(
     return new BoundAggregate(function, newArguments, distinct, filter, newOrdering, resultType);
   }
 
+  /**
+   * Returns a {@code string_agg} of {@code text} with this call's other clauses. DISTINCT sorts, as
+   * in PostgreSQL.
+   */
+  BoundAggregate toStringAggregate(Expression text, String delimiter) {
+    boolean sortsArguments =
+        distinct
+            && ordering.isEmpty()
+            && arguments.stream().noneMatch(argument -> argument.type().equals(Type.JSON));
+    return new BoundAggregate(
+        AggregateFunction.STRING_AGG,
+        List.of(text, PlanBuilders.createText(delimiter)),
+        distinct,
+        filter,
+        sortsArguments
+            ? Lists.mapAll(arguments, argument -> new SortExpression(argument, false, false))
+            : ordering,
+        Type.TEXT);
+  }
+
   BoundAggregate withFilter(Expression newFilter) {
     return new BoundAggregate(function, arguments, distinct, newFilter, ordering, resultType);
   }

@@ -11,6 +11,7 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -24,6 +25,9 @@ final class CallBinder {
   static Expression bind(Expr.FunctionCall call, Scope scope) {
     if (call.name().equals("array_agg")) {
       return ArrayBinder.bindAggregate(call, scope);
+    }
+    if (JsonBinder.isAggregate(call)) {
+      return JsonBinder.bindAggregate(call, scope);
     }
     AggregateFunction aggregate = AggregateFunction.find(call.name());
     if (aggregate != null) {
@@ -50,11 +54,8 @@ final class CallBinder {
           case "grouping" -> AggregateBinder.bindGrouping(call, scope);
           case SeriesCall.FUNCTION_NAME -> bindSeries(call, scope);
           default ->
-              ArrayBinder.returnsSet(call)
-                  ? ArrayBinder.bindSetReturning(
-                      call,
-                      scope.withClause(Clause.SERIES),
-                      getSeriesOwner(scope)::addArraySubscripts)
+              Expansion.isExpansion(call)
+                  ? bindExpansion(call, scope)
                   : bindScalarCall(call, scope);
         };
     checkNoAggregateSyntax(call);
@@ -89,6 +90,9 @@ final class CallBinder {
   }
 
   private static Expression bindScalarCall(Expr.FunctionCall call, Scope scope) {
+    if (JsonBinder.isConstructor(call)) {
+      return FunctionCatalog.resolveFunction(call.name(), JsonBinder.bindArguments(call, scope));
+    }
     BuiltinCatalog.SqlFunction function =
         BuiltinCatalog.findFunction(call.name(), call.arguments().size());
     if (function != null) {
@@ -117,11 +121,7 @@ final class CallBinder {
     if (name.equals("pg_typeof") && argumentCount == 1) {
       return PlanBuilders.createText(arguments.getFirst().type().kind().getSqlName());
     }
-    if (name.equals("json_build_object")) {
-      // Clients call it on the rows of catalog tables that are always empty.
-      return new Expression.Fail(
-          SqlState.FEATURE_NOT_SUPPORTED, "JSON is not supported", Type.TEXT);
-    }
+
     if (name.equals("merge_action") && argumentCount == 0) {
       if (scope.mergeAction() == null) {
         throw new WharfException(
@@ -137,7 +137,7 @@ final class CallBinder {
 
   /** The result has the type that the comparison promotes {@code value} to. */
   private static Expression bindNullIf(Expression value, Expression other) {
-    List<Expression> operands = Coercions.coerceComparisonOperands("=", List.of(value, other));
+    List<Expression> operands = Coercions.promoteComparisonOperands("=", List.of(value, other));
     Expression promoted = operands.getFirst();
     Expression result =
         promoted.type().kind() == value.type().kind() || value.type().equals(Type.REAL)
@@ -147,13 +147,28 @@ final class CallBinder {
       result = Coercions.coerce(result, Type.TEXT, CastContext.IMPLICIT);
     }
     Expression equal =
-        new Expression.Comparison(ComparisonOperator.EQUAL, promoted, operands.getLast());
+        new Expression.Comparison(
+            ComparisonOperator.EQUAL,
+            ComparisonKeys.createKey(promoted, false),
+            ComparisonKeys.createKey(operands.getLast(), false));
     return PlanBuilders.createCase(
         List.of(new Expression.When(equal, PlanBuilders.createNull(result.type()))), result);
   }
 
   private static Expression bindSeries(Expr.FunctionCall call, Scope scope) {
     return getSeriesOwner(scope).addSeries(SeriesCall.bind(call, scope.withClause(Clause.SERIES)));
+  }
+
+  private static Expression bindExpansion(Expr.FunctionCall call, Scope scope) {
+    SelectCalls owner = getSeriesOwner(scope);
+    Expansion expansion = Expansion.bind(call, scope.withClause(Clause.SERIES));
+    if (expansion.columns().size() > 1) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s returns several columns: call it in FROM",
+          call.name());
+    }
+    return expansion.columns().getFirst().apply(owner.addArraySubscripts(expansion.rowCount()));
   }
 
   private static SelectCalls getSeriesOwner(Scope scope) {

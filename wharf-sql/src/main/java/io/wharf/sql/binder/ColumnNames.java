@@ -30,7 +30,11 @@ final class ColumnNames {
   private static @Nullable String findOwnName(Expr expression) {
     return switch (expression) {
       case Expr.ColumnReference column -> column.name();
-      case Expr.FunctionCall call -> call.name();
+      case Expr.FunctionCall call ->
+          call.name().equals("array_slice")
+              ? findOwnName(call.arguments().getFirst())
+              : call.name();
+      case Expr.FieldSelection selection -> selection.name();
       case Expr.Cast cast -> findOwnName(cast.operand());
       case Expr.Case conditional -> findOwnName(conditional.otherwise());
       case Expr.ArrayConstructor _, Expr.ArraySubquery _ -> "array";

@@ -109,11 +109,7 @@ final class ComparisonBinder {
     boolean all = quantified.all();
     if (elements == null) {
       if (!quantified.symbol().equals(all ? "<>" : "=")) {
-        throw WharfException.format(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "%s %s requires a subquery, an ARRAY constructor or an array literal",
-            quantified.symbol(),
-            all ? "ALL" : "ANY");
+        return testElements(operand, quantified);
       }
       Expression membership = ArrayCalls.resolveEqualsAny(operand, scope.bind(quantified.array()));
       return all ? new Not(membership) : membership;
@@ -134,6 +130,31 @@ final class ComparisonBinder {
                     FunctionCatalog.resolveOperator(
                         quantified.symbol(), List.of(shared, element))));
     return all ? Expressions.combineConjuncts(tests) : combineDisjuncts(tests);
+  }
+
+  /** Binds ANY or ALL over an array as over a subquery of its elements. */
+  private Expression testElements(Expression operand, Expr.QuantifiedArray quantified) {
+    ExpressionBinder.checkSubqueryAllowed(scope);
+    Expression array =
+        sharedOperands.share(
+            ArrayCalls.resolveQuantifiedArray(operand, scope.bind(quantified.array())), 3);
+    PlanNode plan = scope.internSubquery(Expansion.unnest(array).createPlan(false, scope.state()));
+    Expression test =
+        requireBoolean(
+            FunctionCatalog.resolveOperator(
+                quantified.symbol(),
+                List.of(sharedOperands.share(operand, 1), plan.outputs().getFirst())));
+    Expression any =
+        new Expression.Subquery(
+            Expression.SubqueryKind.ANY,
+            plan,
+            quantified.all() ? new Not(test) : test,
+            Type.BOOLEAN);
+    return PlanBuilders.createCase(
+        List.of(
+            new Expression.When(
+                new Expression.IsNull(array), PlanBuilders.createNull(Type.BOOLEAN))),
+        quantified.all() ? new Not(any) : any);
   }
 
   private List<Expression> bindFields(Expr operand) {

@@ -111,6 +111,7 @@ final class EraseBinder {
                 List.of(
                     new FromItem.FunctionTable(
                         Expr.FunctionCall.ofScalar("unnest", List.of(array), array.position()),
+                        false,
                         null)));
     return new BoundQuery(source.plan(), source.namespace().columns());
   }

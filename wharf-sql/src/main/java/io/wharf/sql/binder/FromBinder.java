@@ -17,7 +17,6 @@ import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Binds the entries of one FROM clause. */
 final class FromBinder {
@@ -91,22 +90,20 @@ final class FromBinder {
           changes.plan(), Namespace.of(null, call.name(), changes.columns(), function.alias()));
     }
     String name = function.alias() == null ? call.name() : function.alias().name();
+    if (Expansion.isExpansion(call)) {
+      return bindExpansion(function, name, scope);
+    }
+    if (function.hasOrdinality()) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED, "WITH ORDINALITY is not supported for %s", call.name());
+    }
     Variable value;
     PlanNode plan;
     if (call.name().equals(SeriesCall.FUNCTION_NAME)) {
       SeriesCall series = SeriesCall.bind(call, scope);
       value = state.allocateVariable(name, series.start().type());
       plan = series.createPlan(PlanBuilders.ONE_ROW, value, state);
-    } else if (ArrayBinder.returnsSet(call)) {
-      SelectCalls calls = new SelectCalls(state, Map.of(), /* matchesExpressions= */ false);
-      Expression element = ArrayBinder.bindSetReturning(call, scope, calls::addArraySubscripts);
-      Map.Entry<SeriesCall, Variable> subscripts = calls.getSeries().entrySet().iterator().next();
-      Projection projection =
-          new Projection(
-              subscripts.getKey().createPlan(PlanBuilders.ONE_ROW, subscripts.getValue(), state),
-              state);
-      value = projection.append(name, element);
-      plan = projection.build();
+
     } else {
       Projection projection = new Projection(PlanBuilders.ONE_ROW, state);
       value = projection.append(name, scope.bind(call));
@@ -114,6 +111,28 @@ final class FromBinder {
     }
     return new Source(
         plan, Namespace.of(null, name, List.of(new NamedValue(name, value)), function.alias()));
+  }
+
+  private Source bindExpansion(FromItem.FunctionTable function, String name, Scope scope) {
+    Expansion expansion = Expansion.bind(function.call(), scope);
+    PlanNode plan = expansion.createPlan(function.hasOrdinality(), state);
+    List<String> columnNames =
+        Lists.concatenate(expansion.listColumnNames(function.call(), name), List.of("ordinality"));
+    List<NamedValue> columns =
+        Namespace.of(null, name, NamedValue.zip(columnNames, plan.outputs()), function.alias())
+            .columns();
+    return new Source(
+        plan,
+        new Namespace(
+            List.of(
+                new Namespace.Table(
+                    null,
+                    name,
+                    columns,
+                    columns.size() == 1
+                        ? Namespace.RowValue.ONLY_COLUMN
+                        : Namespace.RowValue.RECORD)),
+            columns));
   }
 
   private Source listKeywords(FromItem.FunctionTable function) {
@@ -133,7 +152,10 @@ final class FromBinder {
     Source right =
         bindItem(
             join.right(), leftIsVisible ? lateralNames.combineWith(left.namespace) : lateralNames);
-    Namespace names = left.namespace.combineWith(right.namespace);
+    boolean hasRightRow = join.kind() == JoinKind.INNER || join.kind() == JoinKind.RIGHT;
+    Namespace names =
+        (leftIsVisible ? left.namespace : left.namespace.toNullable())
+            .combineWith(hasRightRow ? right.namespace : right.namespace.toNullable());
     List<Expression> conjuncts = new ArrayList<>();
     if (join.condition() != null) {
       conjuncts.add(

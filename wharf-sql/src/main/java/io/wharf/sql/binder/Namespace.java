@@ -25,7 +25,30 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
    *
    * @param schemaName null unless the entry is a table or view without an alias
    */
-  record Table(@Nullable String schemaName, String name, List<NamedValue> columns) {}
+  record Table(
+      @Nullable String schemaName, String name, List<NamedValue> columns, RowValue rowValue) {}
+
+  /** What the name of a FROM entry means as a value. */
+  enum RowValue {
+    RECORD,
+    /** A record, or NULL in the rows that an outer join adds. */
+    NULLABLE_RECORD,
+    /** The result of a function that returns scalars. */
+    ONLY_COLUMN
+  }
+
+  /** Returns this namespace as the side of an outer join that may have no row. */
+  Namespace toNullable() {
+    return new Namespace(
+        Lists.mapAll(
+            tables,
+            table ->
+                table.rowValue == RowValue.RECORD
+                    ? new Table(
+                        table.schemaName, table.name, table.columns, RowValue.NULLABLE_RECORD)
+                    : table),
+        columns);
+  }
 
   /** Returns the namespace of one entry, which is known only by {@code alias} if it has one. */
   static Namespace of(
@@ -35,9 +58,12 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
       FromItem.@Nullable Alias alias) {
     Table table =
         alias == null
-            ? new Table(schemaName, name, columns)
+            ? new Table(schemaName, name, columns, RowValue.RECORD)
             : new Table(
-                null, alias.name(), NamedValue.rename(columns, alias.columnNames(), alias.name()));
+                null,
+                alias.name(),
+                NamedValue.rename(columns, alias.columnNames(), alias.name()),
+                RowValue.RECORD);
     return new Namespace(List.of(table), table.columns);
   }
 

@@ -12,6 +12,7 @@ import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.Collections;
@@ -37,6 +38,13 @@ final class PlanBuilders {
   }
 
   /** Compares an integer or bigint {@code operand} with {@code value}. */
+  /** Returns {@code text} between {@code prefix} and {@code suffix}, parsed as {@code type}. */
+  static Expression encloseText(String prefix, Expression text, String suffix, Type type) {
+    Expression opened = FunctionCatalog.resolveOperator("||", List.of(createText(prefix), text));
+    return new Expression.Cast(
+        FunctionCatalog.resolveOperator("||", List.of(opened, createText(suffix))), type, true);
+  }
+
   static Expression compareWith(Expression operand, ComparisonOperator operator, int value) {
     return new Expression.Comparison(
         operator, operand, new Expression.Constant(operand.type(), Value.of(value)));

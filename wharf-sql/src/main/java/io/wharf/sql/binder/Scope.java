@@ -122,11 +122,29 @@ record Scope(
         return state.getAccess().checkColumn(value);
       }
     }
-    if (namespace.findTable(List.of(name)) != null) {
+    Namespace.Table table = findTableAsValue(name);
+    if (table != null && table.rowValue() == Namespace.RowValue.ONLY_COLUMN) {
+      return table.columns().getFirst().value();
+    }
+    if (table != null) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED, "table \"%s\" cannot be used as a value", name);
     }
     throw WharfException.format(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist", name);
+  }
+
+  /**
+   * Returns the FROM entry called {@code name}, or null if there is none or a column has that name.
+   */
+  Namespace.@Nullable Table findTableAsValue(String name) {
+    Namespace.Table table = null;
+    for (Scope level = this; level != null; level = level.parent) {
+      if (NamedValue.find(level.namespace.columns(), name) != null) {
+        return null;
+      }
+      table = table == null ? level.namespace.findTable(List.of(name)) : table;
+    }
+    return table;
   }
 
   Namespace.Table resolveTable(List<String> qualifiers) {

@@ -33,7 +33,7 @@ final class SignalBinder {
           && FUNCTION_NAMES.contains(call.name())
           && call.arguments().size() == 1) {
         List<SelectItem> items = new ArrayList<>(select.items());
-        TypeName type = new TypeName("int4", List.of(), false, call.position());
+        TypeName type = new TypeName("int4", List.of(), false, call.position(), List.of());
         String columnName = ColumnNames.deriveName(item);
         items.set(
             index,

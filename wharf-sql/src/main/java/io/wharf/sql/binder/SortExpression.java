@@ -4,7 +4,6 @@ import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.OrderItem;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.resolution.ArrayCalls;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -16,9 +15,7 @@ record SortExpression(Expression expression, boolean descending, boolean nullsFi
         items,
         item ->
             new SortExpression(
-                ArrayCalls.requireOrdered(binder.apply(item.expression()), "ORDER BY"),
-                item.descending(),
-                item.nullsFirst()));
+                binder.apply(item.expression()), item.descending(), item.nullsFirst()));
   }
 
   static List<SortExpression> mapAll(List<SortExpression> keys, UnaryOperator<Expression> mapper) {

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.TypeName;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
@@ -18,7 +19,7 @@ final class TypeResolver {
   private static final int MAX_VARCHAR_LENGTH = 10_485_760;
   private static final Pattern UNSUPPORTED_TYPES =
       Pattern.compile(
-          "jsonb?|xml|(small|big)?serial[248]?|timetz|(var)?bit|money|inet|cidr|macaddr8?|point|line"
+          "jsonpath|xml|(small|big)?serial[248]?|timetz|(var)?bit|money|inet|cidr|macaddr8?|point|line"
               + "|lseg|box|path|polygon|circle|tsvector|tsquery|record|reg[a-z]+|[a-z0-9]+range");
 
   private TypeResolver() {}
@@ -27,14 +28,16 @@ final class TypeResolver {
   static Type resolveType(TypeName type) {
     try {
       if (type.array()) {
-        Type element =
-            resolveType(new TypeName(type.name(), type.modifiers(), false, type.position()));
+        Type element = resolveType(type.getElementType());
         if (element.isBlankPadded() && element.precision() > 0) {
           throw new WharfException(
               SqlState.FEATURE_NOT_SUPPORTED,
               "arrays of char(n) are not supported: use varchar(n)");
         }
         return element.isBlankPadded() ? element.getArrayType() : element.getListType();
+      }
+      if (!type.members().isEmpty()) {
+        return resolveNestedType(type);
       }
       return switch (type.name()) {
         case "numeric" -> resolveNumeric(type);
@@ -55,7 +58,8 @@ final class TypeResolver {
   static Type resolveParameterType(TypeName type) {
     return type.name().equals("unknown")
         ? Type.UNKNOWN
-        : resolveType(new TypeName(type.name(), List.of(), type.array(), type.position()));
+        : resolveType(
+            new TypeName(type.name(), List.of(), type.array(), type.position(), type.members()));
   }
 
   /** Converts {@code operand} as CAST does. */
@@ -75,6 +79,45 @@ final class TypeResolver {
     return Coercions.coerce(operand, type, CastContext.EXPLICIT);
   }
 
+  private static Type resolveNestedType(TypeName name) {
+    List<Type.Member> members =
+        Lists.mapAll(
+            name.members(),
+            member -> new Type.Member(member.name(), resolveMemberType(member.type())));
+    Type first = members.getFirst().type();
+    Type type =
+        switch (name.name()) {
+          case "array" -> first.getListType();
+          case "map" -> Type.map(first, members.getLast().type());
+          default -> Type.row(members);
+        };
+    if (type.getChildren().stream().map(Type.Member::name).distinct().count() < members.size()) {
+      throw WharfException.format(
+          SqlState.DUPLICATE_COLUMN, "type %s repeats the name of a field", type);
+    }
+    // One level remains for a following [].
+    if ((type.variant() == Type.Variant.MAP && first.isNested())
+        || type.computeNestingDepth() >= Type.MAX_NESTING_DEPTH) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "type %s has a map with nested keys, or %d levels",
+          type,
+          Type.MAX_NESTING_DEPTH);
+    }
+    SelectBinder.checkColumnCount(type.countDescendants());
+    return type;
+  }
+
+  private static Type resolveMemberType(TypeName name) {
+    if (name.name().matches("jsonb?|bpchar")) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "type %s cannot be part of a row, map or array(...) type",
+          name.name());
+    }
+    return resolveType(name);
+  }
+
   private static Type resolvePlainType(String name) {
     return switch (name) {
       case "bool" -> Type.BOOLEAN;
@@ -87,6 +130,8 @@ final class TypeResolver {
       case "bytea" -> Type.BYTEA;
       case "date" -> Type.DATE;
       case "uuid" -> Type.UUID;
+      case "json" -> Type.JSON;
+      case "jsonb" -> Type.JSONB;
       default ->
           throw UNSUPPORTED_TYPES.matcher(name).matches()
               ? WharfException.format(

@@ -137,7 +137,7 @@ public enum AggregateFunction {
         switch (this) {
           case COUNT, APPROX_COUNT_DISTINCT -> Type.BIGINT;
           case ANY_VALUE, FIRST_ELEMENT -> type;
-          case MIN, MAX, MODE -> type.isArray() ? null : type;
+          case MIN, MAX, MODE -> type.isJson() ? null : type;
           case BOOL_AND, BOOL_OR -> type.kind() == TypeKind.BOOLEAN ? type : null;
           case BIT_AND, BIT_OR, BIT_XOR -> type.isInteger() ? type : null;
           case SUM ->

@@ -7,8 +7,9 @@ import java.util.List;
  *
  * <p>Signatures are separated by semicolons, and name types as {@code pg_type} does. A signature
  * with {@code I} stands for one for each integer type, and one with {@code N} for one for each
- * numeric type. {@code any...} accepts the remaining arguments unconverted. The precision and scale
- * of a {@code numeric} result come from {@code NumericResultTypes}.
+ * numeric type. {@code J} is json or jsonb. {@code any...} accepts the remaining arguments
+ * unconverted. The precision and scale of a {@code numeric} result come from {@code
+ * NumericResultTypes}.
  */
 public enum ScalarFunction {
   ADD(
@@ -187,10 +188,51 @@ public enum ScalarFunction {
   ARRAY_CAT("array_cat", ""),
   ARRAY_TO_STRING("array_to_string", ""),
   CARDINALITY("cardinality", ""),
-  /** The array, then the operand. */
+  /** The array, then an array of the operand. */
   EQUALS_ANY("equals_any", ""),
   /** Returns a value as the text of an array spells it. */
   FORMAT_ARRAY_ELEMENT("format_array_element", ""),
+  ARRAY_SLICE("array_slice", ""),
+  ARRAY_CONTAINS("@>", ""),
+  ARRAY_OVERLAPS("&&", ""),
+  /** The array, an array of the sought element, and optionally the first subscript. */
+  ARRAY_POSITION("array_position", ""),
+  /** The array, an array of the sought element, and an array of its replacements. */
+  ARRAY_REPLACE("array_replace", ""),
+  /** Returns a bytea that compares as the array or jsonb does. */
+  SORT_KEY("sort_key", ""),
+
+  JSON_MEMBER("->", "J text -> J; J int4 -> J"),
+  JSON_MEMBER_TEXT("->>", "J text -> text; J int4 -> text"),
+  JSON_PATH("#>", "J text_array -> J"),
+  JSON_PATH_TEXT("#>>", "J text_array -> text"),
+  JSONB_CONTAINS("@> jsonb_contains", "jsonb jsonb -> bool"),
+  JSONB_EXISTS("? jsonb_exists", "jsonb text -> bool"),
+  JSONB_EXISTS_ANY("?| jsonb_exists_any", "jsonb text_array -> bool"),
+  JSONB_EXISTS_ALL("?& jsonb_exists_all", "jsonb text_array -> bool"),
+  JSONB_CONCAT("||", "jsonb jsonb -> jsonb"),
+  JSONB_DELETE("-", "jsonb text -> jsonb; jsonb text_array -> jsonb; jsonb int4 -> jsonb"),
+  JSONB_DELETE_PATH("#-", "jsonb text_array -> jsonb"),
+  JSONB_SET("jsonb_set", "jsonb text_array jsonb -> jsonb; jsonb text_array jsonb bool -> jsonb"),
+  JSONB_INSERT(
+      "jsonb_insert", "jsonb text_array jsonb -> jsonb; jsonb text_array jsonb bool -> jsonb"),
+  JSONB_PRETTY("jsonb_pretty", "jsonb -> text"),
+  // JsonCalls resolves these.
+  JSON_TYPEOF("json_typeof", ""),
+  JSON_ARRAY_LENGTH("json_array_length", ""),
+  JSON_OBJECT_SIZE("json_object_size", ""),
+  /** An object, and the number of a member from 1. */
+  JSON_KEY_AT("json_key_at", ""),
+  /** An object or an array, and the number of a member from 1. */
+  JSON_VALUE_AT("json_value_at", ""),
+  JSON_STRIP_NULLS("json_strip_nulls", ""),
+  /** Converts to a number or a boolean. It is not a Cast, because JSON's null becomes NULL. */
+  JSONB_CAST("jsonb_cast", ""),
+  TO_JSON("to_json", ""),
+  JSON_BUILD_ARRAY("json_build_array", ""),
+  JSON_BUILD_OBJECT("json_build_object", ""),
+  /** The names and the values of the row's fields, in turn. */
+  ROW_TO_JSON("row_to_json", ""),
 
   GEN_RANDOM_UUID("gen_random_uuid", "-> uuid"),
   /** Returns an empty string, which is the text of PostgreSQL's {@code void}. */
@@ -240,7 +282,10 @@ public enum ScalarFunction {
           FORMAT,
           ARRAY,
           ARRAY_CAT,
-          EQUALS_ANY,
+          ARRAY_TO_STRING,
+          JSON_BUILD_ARRAY,
+          JSON_BUILD_OBJECT,
+          ROW_TO_JSON,
           STRING_TO_ARRAY,
           FORMAT_ARRAY_ELEMENT ->
           false;

@@ -23,9 +23,10 @@ public record Signature(
       for (String name :
           template.contains("N")
               ? NUMERIC_NAMES
-              : template.contains("I") ? INTEGER_NAMES : List.of("")) {
-        List<String> words =
-            List.of(template.strip().replace("N", name).replace("I", name).split(" "));
+              : template.contains("I")
+                  ? INTEGER_NAMES
+                  : template.contains("J") ? List.of("json", "jsonb") : List.of("")) {
+        List<String> words = List.of(template.strip().replaceAll("[NIJ]", name).split(" "));
         boolean variadic = words.contains("any...");
         List<TypeKind> parameters = new ArrayList<>();
         for (String word : words.subList(0, words.size() - (variadic ? 3 : 2))) {

@@ -51,8 +51,20 @@ public final class ExpressionAnalysis {
           ScalarFunction.RTRIM,
           ScalarFunction.LEFT,
           ScalarFunction.RIGHT,
-          ScalarFunction.STRPOS);
+          ScalarFunction.STRPOS,
+          ScalarFunction.SORT_KEY,
+          ScalarFunction.JSON_TYPEOF,
+          ScalarFunction.JSONB_CONTAINS,
+          ScalarFunction.JSONB_EXISTS,
+          ScalarFunction.ARRAY_CONTAINS,
+          ScalarFunction.ARRAY_OVERLAPS);
 
+  private static final Set<ScalarFunction> JSON_LOOKUPS =
+      EnumSet.of(
+          ScalarFunction.JSON_MEMBER,
+          ScalarFunction.JSON_MEMBER_TEXT,
+          ScalarFunction.JSON_PATH,
+          ScalarFunction.JSON_PATH_TEXT);
   private static final Set<ScalarFunction> DIVISIONS =
       EnumSet.of(ScalarFunction.DIVIDE, ScalarFunction.MODULO, ScalarFunction.DIV);
 
@@ -75,7 +87,15 @@ public final class ExpressionAnalysis {
           ScalarFunction.MAKE_TIMESTAMPTZ,
           ScalarFunction.TO_DATE,
           ScalarFunction.TO_TIMESTAMP,
-          ScalarFunction.PARSE_IDENT);
+          ScalarFunction.PARSE_IDENT,
+          ScalarFunction.JSON_ARRAY_LENGTH,
+          ScalarFunction.JSON_OBJECT_SIZE,
+          ScalarFunction.JSON_BUILD_OBJECT,
+          ScalarFunction.JSONB_CAST,
+          ScalarFunction.JSONB_DELETE,
+          ScalarFunction.JSONB_DELETE_PATH,
+          ScalarFunction.JSONB_SET,
+          ScalarFunction.JSONB_INSERT);
 
   private ExpressionAnalysis() {}
 
@@ -93,7 +113,8 @@ public final class ExpressionAnalysis {
               case Call call ->
                   !TOTAL_FUNCTIONS.contains(call.function())
                       && !isValidLike(call)
-                      && !fitsResultType(call);
+                      && !fitsResultType(call)
+                      && !isJsonbLookup(call);
               case Cast cast -> !cast.type().equals(Type.TEXT) && !CastUnwrapper.isWidening(cast);
               case Fail _, Subquery _ -> true;
               case Variable _,
@@ -118,7 +139,14 @@ public final class ExpressionAnalysis {
         && call.type().precision() < Type.MAX_DECIMAL_PRECISION;
   }
 
+  /** In a json, unlike a jsonb, a string may have an escape that no text can hold. */
+  private static boolean isJsonbLookup(Call call) {
+    return JSON_LOOKUPS.contains(call.function())
+        && call.arguments().getFirst().type().kind() == TypeKind.JSONB;
+  }
+
   private static boolean isValidLike(Call call) {
+
     return (call.function() == ScalarFunction.LIKE || call.function() == ScalarFunction.ILIKE)
         && call.arguments().getLast() instanceof Constant pattern
         && !pattern.value().toString().endsWith("\\");
@@ -156,7 +184,9 @@ public final class ExpressionAnalysis {
                       || divisor.value().equals(Value.of(0));
               case Call call -> PARTIAL_FUNCTIONS.contains(call.function());
               case Cast cast ->
-                  (cast.operand().type().isString() || cast.type().isInteger())
+                  (cast.operand().type().isString()
+                          || cast.type().isInteger()
+                          || !cast.type().members().isEmpty())
                       && !cast.type().isString()
                       && !CastUnwrapper.isWidening(cast);
               case Variable _,

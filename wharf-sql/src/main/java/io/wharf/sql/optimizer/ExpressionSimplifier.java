@@ -131,10 +131,10 @@ public final class ExpressionSimplifier {
       return new Constant(call.type(), Value.NULL);
     }
     if (call.function() == ScalarFunction.EQUALS_ANY
-        && call.arguments().getFirst() instanceof Constant array) {
-      return array.value().isNull()
-          ? UNKNOWN
-          : simplify(ArrayCalls.expandEqualsAny(call.arguments().getLast(), array));
+        && call.arguments().getFirst() instanceof Constant array
+        && call.arguments().getLast() instanceof Call operand
+        && operand.function() == ScalarFunction.ARRAY) {
+      return simplify(ArrayCalls.expandEqualsAny(operand.arguments().getFirst(), array));
     }
     return allConstant && !call.function().isVolatile() ? evaluate(call) : call;
   }

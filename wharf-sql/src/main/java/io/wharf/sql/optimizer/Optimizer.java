@@ -39,7 +39,7 @@ public final class Optimizer {
   }
 
   private PlanNode runPasses(LogicalStatement statement, List<Variable> outputs) {
-    ArrayKeyChecker.checkPlan(statement.root());
+
     PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
     List<PlanNode> sharedPlans = context.getSharedPlans();
     OptionalInt targetScanId = findTargetScanId(statement);
@@ -71,7 +71,11 @@ public final class Optimizer {
 
   private PlanNode restructure(PlanNode normalized, boolean ordered, OptionalInt targetScanId) {
     PlanNode root =
-        runPass("AggregateRewriter", normalized, plan -> AggregateRewriter.rewrite(plan, context));
+        runPass(
+            "ComparisonKeyRewriter",
+            normalized,
+            plan -> ComparisonKeyRewriter.rewrite(plan, context));
+    root = runPass("AggregateRewriter", root, plan -> AggregateRewriter.rewrite(plan, context));
     root = runPass("PredicatePushdown", root, plan -> PredicatePushdown.rewrite(plan, context));
     root = mergeProjections(root);
     root = runPass("LimitPushdown", root, plan -> LimitPushdown.rewrite(plan, ordered));

@@ -13,15 +13,23 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.ComparisonKeys;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Computes the array of an {@code unnest} once for each input row. The binder repeats its
  * expression below a Series of subscripts, for the length, and above it, for each element.
  */
 final class UnnestedArrayReuse {
+  private static final Set<ScalarFunction> LENGTH_FUNCTIONS =
+      Set.of(
+          ScalarFunction.CARDINALITY,
+          ScalarFunction.JSON_ARRAY_LENGTH,
+          ScalarFunction.JSON_OBJECT_SIZE);
+
   private final OptimizerContext context;
 
   /** The arrays of the Series at the bottom of one chain of projections and filters. */
@@ -60,7 +68,7 @@ final class UnnestedArrayReuse {
     if (!(length instanceof Call call) || ExpressionAnalysis.isVolatile(call)) {
       return;
     }
-    if (call.function() != ScalarFunction.CARDINALITY) {
+    if (!LENGTH_FUNCTIONS.contains(call.function())) {
       call.arguments().forEach(this::collectArrays);
     } else if (!ExpressionAnalysis.isTrivial(call.arguments().getFirst())) {
       variablesByArray.computeIfAbsent(
@@ -79,7 +87,8 @@ final class UnnestedArrayReuse {
   }
 
   private Expression replaceArrays(Expression expression) {
-    Variable variable = expression.type().isArray() ? variablesByArray.get(expression) : null;
+    Variable variable =
+        ComparisonKeys.isHeldAsText(expression.type()) ? variablesByArray.get(expression) : null;
     return variable != null ? variable : Expressions.mapChildren(expression, this::replaceArrays);
   }
 }

@@ -38,12 +38,15 @@ final class ExpressionParser {
   private static final Set<String> QUANTIFIERS = Keywords.splitWords("any some all");
   private static final Set<String> BYTE_ORDER_COLLATIONS =
       Keywords.splitWords("C POSIX default ucs_basic pg_c_utf8");
+  private static final Set<String> ASCII_COLLATIONS = Keywords.splitWords("C POSIX ucs_basic");
+  private static final Set<String> CLASS_OPERATORS = Set.of("~", "!~", "~*", "!~*", "~~*", "!~~*");
   private static final int MAX_PARAMETER_NUMBER = 65535;
 
   private final TokenStream tokens;
   private final QueryParser queries;
   private final TypeParser types;
   private final CallParser calls;
+  private int asciiCollationCount;
 
   ExpressionParser(TokenStream tokens, QueryParser queries) {
     this.tokens = tokens;
@@ -90,10 +93,14 @@ final class ExpressionParser {
 
   private Expr parseTighterThan(Precedence floor) {
     tokens.enterNesting();
+    int collationCount = asciiCollationCount;
     Expr left = parsePrefix();
     Precedence precedence = getInfixPrecedence();
     while (precedence.compareTo(floor) > 0) {
       left = parseInfix(left, precedence);
+      if (precedence != Precedence.COLLATE) {
+        left = checkCollation(left, collationCount);
+      }
       Precedence next = getInfixPrecedence();
       boolean chained = precedence == Precedence.COMPARISON && next == Precedence.COMPARISON;
       tokens.require(!(chained && left instanceof Expr.Binary));
@@ -158,16 +165,70 @@ final class ExpressionParser {
       }
       case CAST -> {
         if (tokens.accept("[")) {
-          Expr subscript = parseExpression();
-          tokens.refuse(":", "an array slice");
-          tokens.expect("]");
-          yield new Expr.Subscript(left, subscript, position);
+          yield parseSubscript(left, position);
         }
         tokens.expect("::");
         yield new Expr.Cast(left, types.parseType(), position);
       }
       default -> parseRightOperand(left, parseOperatorSymbol(), precedence, position);
     };
+  }
+
+  /** Parses a subscript or a slice after its opening bracket. */
+  private Expr parseSubscript(Expr array, int position) {
+    Expr lower =
+        tokens.isAt(":") ? new Literal(LiteralKind.NUMBER, "1", position) : parseExpression();
+    if (!tokens.accept(":")) {
+      tokens.expect("]");
+      return new Expr.Subscript(array, lower, position);
+    }
+    Expr upper =
+        tokens.isAt("]")
+            ? new Literal(LiteralKind.NUMBER, Integer.toString(Integer.MAX_VALUE), position)
+            : parseExpression();
+    tokens.expect("]");
+    tokens.refuse("[", "a multidimensional slice");
+    return Expr.FunctionCall.ofScalar("array_slice", List.of(array, lower, upper), position);
+  }
+
+  /**
+   * Refuses {@code operation} if it depends on letter cases or character classes, and the text of
+   * its operands has an ASCII collation.
+   *
+   * @param previousCount the value of {@code asciiCollationCount} before its first operand
+   */
+  private Expr checkCollation(Expr operation, int previousCount) {
+    if (asciiCollationCount > previousCount && usesCharacterClasses(operation)) {
+      throw tokens.createUnsupportedError(
+          "a case conversion or a character class under COLLATE \"C\"");
+    }
+    return operation;
+  }
+
+  private static boolean usesCharacterClasses(Expr operation) {
+    if (operation instanceof Expr.FunctionCall call) {
+      return call.name().matches("upper|lower|initcap")
+          || (call.name().startsWith("regexp_")
+              && !call.arguments().stream().skip(1).allMatch(ExpressionParser::isPlainPattern))
+          || (call.name().equals("substring")
+              && call.arguments().stream()
+                  .skip(1)
+                  .anyMatch(pattern -> pattern instanceof Literal && !isPlainPattern(pattern)));
+    }
+    return (operation instanceof Expr.Binary binary
+            && CLASS_OPERATORS.contains(binary.symbol())
+            && !isPlainPattern(binary.right()))
+        || (operation instanceof Expr.QuantifiedArray array
+            && CLASS_OPERATORS.contains(array.symbol()))
+        || (operation instanceof Expr.QuantifiedSubquery subquery
+            && CLASS_OPERATORS.contains(subquery.symbol()));
+  }
+
+  /** Returns whether {@code pattern} is an ASCII literal without escapes and named classes. */
+  private static boolean isPlainPattern(Expr pattern) {
+    return pattern instanceof Literal literal
+        && literal.text().chars().allMatch(character -> character < 0x80 && character != '\\')
+        && !literal.text().contains("[:");
   }
 
   /** Consumes COLLATE with one of the collations that order by bytes, which is the only order. */
@@ -177,7 +238,7 @@ final class ExpressionParser {
     if (tokens.peek().isLabel() && !BYTE_ORDER_COLLATIONS.contains(tokens.peek().text())) {
       throw tokens.createUnsupportedError("collation \"" + tokens.peek().text() + "\"");
     }
-    String _ = tokens.expectLabel();
+    asciiCollationCount += ASCII_COLLATIONS.contains(tokens.expectLabel()) ? 1 : 0;
   }
 
   private String parseOperatorSymbol() {
@@ -362,7 +423,8 @@ final class ExpressionParser {
       return types.parseTypedLiteral();
     }
     if (calls.isAtCall()) {
-      return calls.parseCall();
+      int collationCount = asciiCollationCount;
+      return checkCollation(calls.parseCall(), collationCount);
     }
     int position = tokens.peek().position();
     String name = tokens.expectIdentifier();

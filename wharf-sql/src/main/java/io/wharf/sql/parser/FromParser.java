@@ -84,10 +84,7 @@ final class FromParser {
     }
     if (calls.isAtCall()) {
       Expr.FunctionCall call = calls.parseCall();
-      if (tokens.isAt("with", "ordinality")) {
-        throw tokens.createUnsupportedError("WITH ORDINALITY");
-      }
-      return new FromItem.FunctionTable(call, parseAlias());
+      return new FromItem.FunctionTable(call, tokens.accept("with", "ordinality"), parseAlias());
     }
     tokens.require(!lateral);
     tokens.accept("only");

@@ -20,6 +20,10 @@ final class TypeParser {
 
   TypeName parseType() {
     int position = tokens.peek().position();
+    if ((tokens.isAt("row") || tokens.isAt("map") || tokens.isAt("array"))
+        && tokens.peek(1).is("(")) {
+      return parseNestedType(position);
+    }
     tokens.accept("pg_catalog", ".");
     tokens.require(tokens.peek().isFunctionName());
     Token first = tokens.next();
@@ -42,7 +46,19 @@ final class TypeParser {
       throw tokens.createUnsupportedError("an interval type with fields");
     }
     boolean array = tokens.accept("[", "]") || tokens.accept("array");
-    return new TypeName(name, modifiers, array, position);
+    return new TypeName(name, modifiers, array, position, List.of());
+  }
+
+  private TypeName parseNestedType(int position) {
+    String name = tokens.next().text();
+    boolean isRow = name.equals("row");
+    tokens.enterNesting();
+    List<TypeName.Member> members =
+        tokens.parseParenthesizedList(
+            () -> new TypeName.Member(isRow ? tokens.expectLabel() : "", parseType()));
+    tokens.exitNesting();
+    tokens.require(isRow || members.size() == (name.equals("map") ? 2 : 1));
+    return new TypeName(name, List.of(), tokens.accept("[", "]"), position, members);
   }
 
   private String parseKeywordType(String keyword) {
@@ -85,7 +101,7 @@ final class TypeParser {
       return parseIntervalFields(text, type, position);
     }
     if (type.name().equals("bpchar") && type.modifiers().equals(List.of(1))) {
-      type = new TypeName("bpchar", List.of(), false, type.position());
+      type = new TypeName("bpchar", List.of(), false, type.position(), List.of());
     }
     return createCast(text, type, position);
   }

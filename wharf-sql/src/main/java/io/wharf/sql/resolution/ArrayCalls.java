@@ -8,39 +8,26 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Constant;
-import io.wharf.sql.plan.Expressions;
-import io.wharf.sql.plan.Variable;
 import io.wharf.text.ArrayText;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the functions and operators whose types depend on an array's element type. */
 public final class ArrayCalls {
-  /** The element kinds whose values are equal exactly if their texts are. */
-  private static final Set<TypeKind> CANONICAL_KINDS =
-      EnumSet.of(
-          TypeKind.BOOLEAN,
-          TypeKind.SMALLINT,
-          TypeKind.INTEGER,
-          TypeKind.BIGINT,
-          TypeKind.VARCHAR,
-          TypeKind.TEXT,
-          TypeKind.BYTEA,
-          TypeKind.DATE,
-          TypeKind.TIME,
-          TypeKind.TIMESTAMP,
-          TypeKind.UUID);
 
   private ArrayCalls() {}
 
   /** Returns null unless this is a function of an array. */
   static @Nullable Expression findFunction(String name, List<Expression> arguments) {
+    if (arguments.size() == 2 && (name.equals("array_append") || name.equals("array_prepend"))) {
+      boolean appends = name.equals("array_append");
+      List<Expression> arrays = wrapElements(name, appends ? arguments : arguments.reversed());
+      return concatenate(appends ? arrays : arrays.reversed());
+    }
     if (arguments.isEmpty() || !arguments.getFirst().type().isArray()) {
       return null;
     }
@@ -51,17 +38,91 @@ public final class ArrayCalls {
       case "array_length/2", "array_upper/2" -> createBound(array, last, countElements(array));
       case "array_lower/2" -> createBound(array, last, createInteger(1));
       case "array_cat/2" -> concatenate(arguments);
-      case "array_to_string/2" ->
+      case "array_ndims/1" -> createBound(array, createInteger(1), createInteger(1));
+      case "array_slice/3" ->
           new Call(
-              ScalarFunction.ARRAY_TO_STRING,
-              List.of(
-                  array.type().kind() == TypeKind.TIMESTAMPTZ_ARRAY
-                      ? Coercions.coerce(array, Type.TEXT.getArrayType(), CastContext.EXPLICIT)
-                      : array,
-                  Coercions.coerce(last, Type.TEXT, CastContext.IMPLICIT)),
-              Type.TEXT);
+              ScalarFunction.ARRAY_SLICE,
+              List.of(array, coerceSubscript(arguments.get(1)), coerceSubscript(last)),
+              array.type());
+      case "array_position/2", "array_position/3" ->
+          new Call(
+              ScalarFunction.ARRAY_POSITION,
+              Lists.concatenate(
+                  wrapComparedElements(name, arguments.subList(0, 2)),
+                  Lists.mapAll(
+                      arguments.subList(2, arguments.size()), ArrayCalls::coerceSubscript)),
+              Type.INTEGER);
+      case "array_remove/2", "array_replace/3" -> {
+        List<Expression> arrays = wrapComparedElements(name, arguments);
+        Type type = arrays.getFirst().type();
+        yield new Call(
+            ScalarFunction.ARRAY_REPLACE,
+            arrays.size() == 3
+                ? arrays
+                : Lists.concatenate(arrays, List.of(new Constant(type, Value.of("{}")))),
+            type);
+      }
+      case "array_to_string/2" -> joinElements(array, last, new Constant(Type.TEXT, Value.NULL));
+      case "array_to_string/3" -> joinElements(array, arguments.get(1), last);
       default -> null;
     };
+  }
+
+  private static Expression coerceSubscript(Expression subscript) {
+    return Coercions.coerce(subscript, Type.INTEGER, CastContext.ASSIGNMENT);
+  }
+
+  private static Expression joinElements(
+      Expression array, Expression delimiter, Expression nullText) {
+    // The cast writes instants in the session's time zone.
+    Expression texts =
+        array.type().kind() == TypeKind.TIMESTAMPTZ_ARRAY
+            ? Coercions.coerce(array, Type.TEXT.getArrayType(), CastContext.EXPLICIT)
+            : array;
+    return new Call(
+        ScalarFunction.ARRAY_TO_STRING,
+        List.of(
+            texts,
+            Coercions.coerce(delimiter, Type.TEXT, CastContext.IMPLICIT),
+            Coercions.coerce(nullText, Type.TEXT, CastContext.IMPLICIT)),
+        Type.TEXT);
+  }
+
+  /** Returns the first argument, and an array of each other one, in their common type. */
+  private static List<Expression> wrapElements(String name, List<Expression> arguments) {
+    Expression array = arguments.getFirst();
+    List<Expression> arrays = new ArrayList<>(List.of(array));
+    for (Expression element : arguments.subList(1, arguments.size())) {
+      boolean takesElementType =
+          array.type().isArray() && element.type().kind() == TypeKind.UNKNOWN;
+      arrays.add(
+          construct(
+              List.of(
+                  takesElementType
+                      ? coerceLiteral(element, array.type().getElementType().kind())
+                      : element)));
+    }
+    return Coercions.coerceToCommonType(name, Coercions.promoteComparisonOperands(name, arrays));
+  }
+
+  private static Expression coerceLiteral(Expression literal, TypeKind kind) {
+    return kind == TypeKind.DECIMAL
+        ? Coercions.coerceToNumeric(literal, CastContext.IMPLICIT)
+        : Coercions.coerce(literal, Type.of(kind), CastContext.IMPLICIT);
+  }
+
+  private static List<Expression> wrapComparedElements(String name, List<Expression> arguments) {
+    return Lists.mapAll(wrapElements(name, arguments), ComparisonKeys::requireComparable);
+  }
+
+  /** Resolves {@code @>} or {@code &&}. */
+  static Expression resolveSetTest(String symbol, List<Expression> operands) {
+    return new Call(
+        symbol.equals("&&") ? ScalarFunction.ARRAY_OVERLAPS : ScalarFunction.ARRAY_CONTAINS,
+        Lists.mapAll(
+            Coercions.promoteComparisonOperands(symbol, operands),
+            ComparisonKeys::requireComparable),
+        Type.BOOLEAN);
   }
 
   public static Expression construct(List<Expression> elements) {
@@ -104,38 +165,42 @@ public final class ArrayCalls {
    * constant.
    */
   public static Expression resolveEqualsAny(Expression operand, Expression array) {
-    Expression typedArray =
-        array.type().kind() == TypeKind.UNKNOWN
-            ? Coercions.coerce(
-                array,
-                Coercions.resolveUnknown(operand).type().getArrayType(),
-                CastContext.IMPLICIT)
-            : requireArray(array);
+    Expression typedArray = resolveQuantifiedArray(operand, array);
     Type elementType = typedArray.type().getElementType();
     Expression compared =
-        Coercions.coerceComparisonOperands(
+        Coercions.promoteComparisonOperands(
                 "=", List.of(operand, new Constant(elementType, Value.NULL)))
             .getFirst();
-    boolean constant =
-        !Expressions.containsMatch(
-            typedArray,
-            node ->
-                node instanceof Variable
-                    || node instanceof Expression.Subquery
-                    || (node instanceof Call call && call.function().isVolatile()));
-    if (!constant
-        && !(CANONICAL_KINDS.contains(elementType.kind())
-            && Coercions.hasRepresentation(compared.type(), elementType))) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "%s = ANY (%s) needs a constant array or a parameter: use IN with unnest",
-          compared.type(),
-          typedArray.type());
-    }
+    // Each numeric element has its own scale, so numeric operands need no common one.
+    Expression value =
+        compared.type().kind() == TypeKind.DECIMAL
+            ? Coercions.coerceToNumeric(operand, CastContext.IMPLICIT)
+            : compared;
+    Expression values = ComparisonKeys.requireComparable(construct(List.of(value)));
+    boolean hasSameTexts =
+        compared.type().kind() == elementType.kind()
+            || Coercions.hasRepresentation(compared.type(), elementType);
     return new Call(
         ScalarFunction.EQUALS_ANY,
-        List.of(typedArray, operand.type().kind() == TypeKind.UNKNOWN ? compared : operand),
+        List.of(
+            hasSameTexts
+                ? typedArray
+                : Coercions.coerce(typedArray, Type.of(values.type().kind()), CastContext.IMPLICIT),
+            values),
         Type.BOOLEAN);
+  }
+
+  /**
+   * Returns the right operand of ANY or ALL. One of unknown type is an array of the left operand's
+   * type.
+   */
+  public static Expression resolveQuantifiedArray(Expression operand, Expression array) {
+    return array.type().kind() == TypeKind.UNKNOWN
+        ? Coercions.coerce(
+            array,
+            Type.of(Coercions.resolveUnknown(operand).type().getArrayType().kind()),
+            CastContext.IMPLICIT)
+        : requireArray(array);
   }
 
   /** Returns the IN list of {@code operand} and the elements of the non-null {@code array}. */
@@ -156,26 +221,6 @@ public final class ArrayCalls {
     operands = Coercions.coerceComparisonOperands("=", operands);
     return new Expression.InList(
         operands.getFirst(), List.copyOf(operands.subList(1, operands.size())));
-  }
-
-  /** Refuses {@code construct} on an array, whose text does not order as its elements do. */
-  public static Expression requireOrdered(Expression operand, String construct) {
-    if (operand.type().isArray()) {
-      throw WharfException.format(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "%s is not supported for type %s",
-          construct,
-          operand.type());
-    }
-    return operand;
-  }
-
-  /** Refuses a comparison of arrays that their texts do not decide. */
-  public static void checkComparison(String operator, Expression array) {
-    if (!Set.of("=", "<>", ComparisonOperator.NOT_DISTINCT.getSymbol()).contains(operator)
-        || !CANONICAL_KINDS.contains(array.type().getElementType().kind())) {
-      requireOrdered(array, "operator " + operator);
-    }
   }
 
   /** An empty array has no bounds, and other arrays have them only in dimension 1. */

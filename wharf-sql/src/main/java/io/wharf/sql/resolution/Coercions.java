@@ -3,6 +3,7 @@ package io.wharf.sql.resolution;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.sql.plan.Expression.Constant;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class Coercions {
   private static final Set<String> RELATIVE_DATES = Set.of("now", "today", "tomorrow", "yesterday");
 
+  private static final Set<String> ORDER_OPERATORS = Set.of("<", "<=", ">", ">=");
+
   private Coercions() {}
 
   public static boolean canCoerce(Type source, Type target, CastContext context) {
@@ -52,6 +55,14 @@ public final class Coercions {
     }
     if (sourceCategory == TypeCategory.STRING) {
       return CastContext.EXPLICIT;
+    }
+    if (sourceCategory == TypeCategory.JSON) {
+      boolean isScalarCast =
+          source == TypeKind.JSONB
+              && (targetCategory == TypeCategory.NUMERIC || target == TypeKind.BOOLEAN);
+      return targetCategory == TypeCategory.JSON
+          ? CastContext.ASSIGNMENT
+          : isScalarCast ? CastContext.EXPLICIT : null;
     }
     TypeKind sourceElement = source.getElementKind();
     TypeKind targetElement = target.getElementKind();
@@ -111,6 +122,9 @@ public final class Coercions {
         && literal.type().isString()) {
       return coerceLiteral(literal.value(), target, explicit);
     }
+    if (source.isJson() && !target.isJson() && !target.isString()) {
+      return new Expression.Call(ScalarFunction.JSONB_CAST, List.of(expression), target);
+    }
     if (source.kind() != TypeKind.UNKNOWN) {
       return new Cast(expression, target, explicit);
     }
@@ -133,16 +147,17 @@ public final class Coercions {
     boolean dependsOnSession =
         target.kind() == TypeKind.TIMESTAMPTZ
             || target.kind() == TypeKind.TIMESTAMPTZ_ARRAY
+            || !target.members().isEmpty()
             || (isDateTime(target) && (isRelativeDate(text) || DateOrder.affects(text)));
     return dependsOnSession || target.isString()
         ? new Cast(new Constant(Type.TEXT, literal), target, explicit)
         : new Constant(target, new TextCodec(ZoneOffset.UTC).parse(target, text));
   }
 
-  /** Returns whether {@code type} is a date, a time or a timestamp, or an array of one. */
+  /** Returns whether {@code type} is a date, a time or a timestamp, or has one within it. */
   public static boolean isDateTime(Type type) {
-    return TypeCategory.of((type.isArray() ? type.getElementType() : type).kind())
-        == TypeCategory.DATETIME;
+    return TypeCategory.of(type.kind()) == TypeCategory.DATETIME
+        || type.getChildren().stream().anyMatch(child -> isDateTime(child.type()));
   }
 
   /** Returns whether {@code text} is now, today, tomorrow or yesterday. */
@@ -180,7 +195,7 @@ public final class Coercions {
         return Decimals.inferType(TextCodec.parseNumeric(value.toString()));
       }
     }
-    if (type.isString()) {
+    if (type.isString() || type.isJson()) {
       return Decimals.PARSED_TYPE;
     }
     return type.isInteger() || type.kind() == TypeKind.DECIMAL
@@ -259,9 +274,18 @@ public final class Coercions {
   /**
    * Returns the operands of a comparison or an IN list in one representation, or throws 42883. An
    * operand that already has that representation gets no cast, so its type may differ from the
-   * others'.
+   * others'. Arrays and jsonb are replaced by their {@link ComparisonKeys}.
    */
   public static List<Expression> coerceComparisonOperands(
+      String operator, List<Expression> operands) {
+    boolean needsOrder = ORDER_OPERATORS.contains(operator);
+    return Lists.mapAll(
+        promoteComparisonOperands(operator, operands),
+        operand -> ComparisonKeys.createKey(operand, needsOrder));
+  }
+
+  /** Like {@link #coerceComparisonOperands}, without keys. */
+  public static List<Expression> promoteComparisonOperands(
       String operator, List<Expression> operands) {
     Type common = Type.UNKNOWN;
     for (Expression operand : operands) {
@@ -275,9 +299,7 @@ public final class Coercions {
             operator,
             type.kind().getSqlName());
       }
-      if (type.isArray()) {
-        ArrayCalls.checkComparison(operator, operand);
-      }
+
       boolean mixed =
           common.kind() != type.kind()
               && common.kind() != TypeKind.UNKNOWN

@@ -45,7 +45,8 @@ public final class FunctionCatalog {
   /** Returns the call with coerced arguments, or throws 42883 or 42725. */
   public static Expression resolveFunction(String name, List<Expression> arguments) {
     Expression arrayCall = ArrayCalls.findFunction(name, arguments);
-    return arrayCall != null ? arrayCall : resolveCall(name, arguments, false);
+    Expression call = arrayCall != null ? arrayCall : JsonCalls.findFunction(name, arguments);
+    return call != null ? call : resolveCall(name, arguments, false);
   }
 
   /** Resolves a prefix or infix operator, including the comparisons. */
@@ -62,15 +63,24 @@ public final class FunctionCatalog {
       }
     }
     return switch (symbol) {
+      case "<@" -> resolveOperator("@>", operands.reversed());
+      case "@>", "&&" ->
+          hasArray(operands)
+              ? ArrayCalls.resolveSetTest(symbol, operands)
+              : resolveCall(symbol, operands, true);
       case "!=" -> resolveOperator("<>", operands);
       case "!~", "!~*", "!~~", "!~~*" ->
           new Expression.Not(resolveCall(symbol.substring(1), operands, true));
       case "||" ->
-          operands.getFirst().type().isArray() || operands.getLast().type().isArray()
+          hasArray(operands)
               ? ArrayCalls.concatenate(operands)
               : resolveCall(symbol, convertConcatenationOperands(operands), true);
       default -> resolveCall(symbol, operands, true);
     };
+  }
+
+  private static boolean hasArray(List<Expression> operands) {
+    return operands.stream().anyMatch(operand -> operand.type().isArray());
   }
 
   public static Expression resolveComparison(
@@ -86,7 +96,9 @@ public final class FunctionCatalog {
     boolean hasString =
         kinds.contains(TypeKind.TEXT)
             || kinds.contains(TypeKind.VARCHAR)
-            || (kinds.contains(TypeKind.UNKNOWN) && !kinds.contains(TypeKind.BYTEA));
+            || (kinds.contains(TypeKind.UNKNOWN)
+                && !kinds.contains(TypeKind.BYTEA)
+                && !kinds.contains(TypeKind.JSONB));
     return hasString ? Lists.mapAll(operands, FunctionCatalog::convertToString) : operands;
   }
 
@@ -108,7 +120,7 @@ public final class FunctionCatalog {
     if (function == ScalarFunction.GREATEST || function == ScalarFunction.LEAST) {
       List<Expression> coerced = Coercions.coerceToCommonType(function.name(), arguments);
       return new Call(
-          function, coerced, ArrayCalls.requireOrdered(coerced.getFirst(), name).type());
+          function, coerced, ComparisonKeys.requireComparable(coerced.getFirst()).type());
     }
     List<Expression> coerced = new ArrayList<>(arguments.size());
     for (int i = 0; i < arguments.size(); i++) {
@@ -163,7 +175,11 @@ public final class FunctionCatalog {
       if (!signature.variadic() && signature.parameters().equals(exactKinds)) {
         return signature;
       }
-      if (acceptsArguments(signature, kinds)) {
+      // Otherwise jsonb - text would win over arithmetic for two literals.
+      boolean guessesJsonb =
+          signature.function() == ScalarFunction.JSONB_DELETE
+              && kinds.getFirst() == TypeKind.UNKNOWN;
+      if (acceptsArguments(signature, kinds) && !guessesJsonb) {
         candidates.add(signature);
       }
     }

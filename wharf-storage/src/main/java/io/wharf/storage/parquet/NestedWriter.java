@@ -135,7 +135,7 @@ final class NestedWriter implements FieldWriter {
   }
 
   private void appendArray(byte[] data, int start, int end) {
-    elements.parse(data, start, end);
+    elements.split(data, start, end);
     if (elements.getCount() == 0) {
       appendLevels(root, 0, root.levels.definition());
     }

@@ -196,6 +196,9 @@ public final class ParquetColumn {
 
   /** Returns whether Iceberg's type for the decoded values has another unit, sign or width. */
   public boolean hasNonIcebergType() {
+    if (!children.isEmpty()) {
+      return children.stream().anyMatch(ParquetColumn::hasNonIcebergType);
+    }
     return switch (getFormat().conversion()) {
       case FROM_UNSIGNED_32,
           FROM_UNSIGNED_64,

@@ -209,6 +209,7 @@ final class ChangeGenerator {
               String value = expressions.generateExpression(column.type(), scope, depth);
               return switch (column.type()) {
                 case INTEGER, NUMERIC -> value + " % 30000";
+                case INTEGER_ARRAY, TEXT_ARRAY -> "(" + value + ")[1:6]";
                 case TEXT, BYTEA -> "substr(" + value + ", 1, 40)";
                 default -> value;
               };

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Sends one seed's statements to Wharf and to PostgreSQL, in a schema of its own, and collects the
@@ -61,7 +62,10 @@ final class DifferentialRun {
             new Table(
                 "sorted",
                 "sorted_by = '%c, id', target_file_rows = 60, auto_compaction = false"
-                    .formatted(choices.pickType().letter),
+                    .formatted(
+                        choices.pickElement(
+                                Stream.of(SqlType.values()).filter(SqlType::canBeKey).toList())
+                            .letter),
                 300,
                 0),
             new Table(

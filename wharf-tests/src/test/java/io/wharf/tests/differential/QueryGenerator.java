@@ -289,6 +289,8 @@ final class QueryGenerator {
               + ", ',' ORDER BY "
               + argument
               + " DESC), 50)";
+      case JSONB -> "(jsonb_agg(%1$s ORDER BY %1$s) -> 1)".formatted(argument);
+      case INTEGER_ARRAY, TEXT_ARRAY -> choices.pickText("min(", "max(") + argument + ")";
       default ->
           choices.pickText("mode()", "percentile_disc(0.5)")
               + " WITHIN GROUP (ORDER BY "

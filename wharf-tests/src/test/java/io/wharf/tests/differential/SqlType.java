@@ -67,7 +67,26 @@ enum SqlType {
       'v',
       "interval",
       "00:00:00|1 day|-2 days|01:30:00|1 mon 1 day|1 year 3 days 00:00:00.5",
-      "1 mon|30 days|24:00:00|-1 mons +2 days -03:00:00|100000:00:00|00:00:00.000001|170000000 years");
+      "1 mon|30 days|24:00:00|-1 mons +2 days -03:00:00|100000:00:00|00:00:00.000001|170000000 years"),
+  JSONB(
+      'j',
+      "jsonb",
+"""
+null|true|2|10|-1.5|"a"|[]|[1, "a", null]|[[1], {"a": 2}]|{}|{"a": 2}|{"a": {"b": [1, 2]}, "ab": "é"}|{"b": null, "10": "a b"}""",
+"""
+2.0|1e2|-0|"\\"\\\\\\u00e9"|[2.00, [], {}]|{"a": 1, "a": 2.0}|{"": 0, "\\\\": 1, "é": 2}|12345678901234567890.123456789|2147483647.5"""),
+  INTEGER_ARRAY(
+      'a',
+      "int4[]",
+      "{}|{1}|{2,1}|{10}|{1,NULL,3}|{-4,0,0}|{NULL}",
+      "{2147483647,-2147483648}|{ 1 , 2 }"),
+  TEXT_ARRAY(
+      'x',
+      "text[]",
+"""
+{}|{a}|{a,b}|{a,b,0}|{1,a}|{"a b",NULL}|{""}|{é,10}""",
+"""
+{"NULL"}|{"\\\\","\\"",","}|{-1}|{a,b,-9}|{2,5}""");
 
   final char letter;
   final String sqlName;
@@ -94,6 +113,10 @@ enum SqlType {
 
   static SqlType fromLetter(char letter) {
     return Arrays.stream(values()).filter(type -> type.letter == letter).findFirst().orElseThrow();
+  }
+
+  boolean canBeKey() {
+    return "jax".indexOf(letter) < 0;
   }
 
   boolean isNumber() {

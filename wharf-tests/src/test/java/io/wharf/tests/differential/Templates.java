@@ -45,6 +45,12 @@ final class Templates {
       p {p} + {v}; {d} - {v}; {dz}::timestamp; date_trunc('day', {p}); {z} AT TIME ZONE 'Asia/Kolkata'
       z {z} + {v}; {dp}::timestamptz; date_trunc('month', {z})
       v -{v}
+          j {j} -> {ti}; {j} #> {x}; {j} || {j}; to_jsonb({biltdpzuax}); jsonb_build_object('a', {itjx}, 'b', {j}); jsonb_build_array({ltja}, {b}); jsonb_strip_nulls({j})
+          a ARRAY[{i}, {i}]; {a} || {a}; array_append({a}, {i}); ({a})[{s}:2]; array_remove({a}, {i})
+          x ARRAY[{t}]; array_prepend({t}, {x}); array_replace({x}, {t}, {t}); {a}::text[]; string_to_array({t}, ' ')
+          b {j} @> {j}; jsonb_exists({j}, {t}); jsonb_exists_any({j}, {x}); {a} @> {a}; {x} && {x}; {silnf} = ANY ({a}::int4[]); {t} <> ALL ({x}::text[])
+          i cardinality({ax}); ({a})[{s}]; array_position({x}, {t})
+          t {j} ->> {ti}; {j} #>> {x}; jsonb_typeof({j}); {jax}::text; array_to_string({ax}, '-'); ({x})[1]
       """);
 
   /** By result type: exact aggregates whose result does not depend on the order of their input. */
@@ -94,6 +100,9 @@ final class Templates {
       extract(hour FROM {dpzvm}); extract(timezone FROM {z}); date_part('milliseconds', {dpzvm}); date_part('decade', {dpzv}); date_trunc('week', {dpz}); date_trunc('quarter', {dpzv}); date_trunc('hour', {pzv}); date_trunc('day', {z}, 'Asia/Tokyo')
       date_bin({v}, {p}, {p}); date_bin('15 min', {z}, {z}); {pz} AT TIME ZONE 'Europe/Berlin'; {pz} AT TIME ZONE 'UTC+3'; make_date({s}, {si}, {si}); make_time({si}, {si}, {f}); make_interval({s}, {s}, {s}, {i})
       to_char({dpz}, 'YYYY-MM-DD HH12:MI:SS.US AM Dy FMMonth DDth IW Q J'); to_char({z}, 'HH24 TZ OF'); to_char({in}, 'FM9,990.00'); to_char({in}, 'S9999.9'); to_date({d}::text, 'YYYY-MM-DD'); to_timestamp({i})
+          {j} -> {ti}; {j} #>> {x}; {j} <@ {j}; {j} < {j}; {j} = {j}; {j} || {j}; {j} - {tix}; {j} #- {x}; jsonb_set({j}, {x}, {j}, {b}); jsonb_insert({j}, {x}, {j}, {b}); jsonb_exists_all({j}, {x}); jsonb_array_length({j}); jsonb_pretty({j})
+          {j}::int4; {j}::numeric; {j}::float8; {j}::bool; {t}::jsonb; {j}::json -> {ti}; to_jsonb({=}); to_json(ARRAY[{silrftyudmpzv}]); json_build_object({bsfdpzt}, {=}); ARRAY(SELECT jsonb_array_elements_text({j})); (SELECT jsonb_object_agg(key, value) FROM jsonb_each_text({j}))
+          {a} <= {a}; {x} > {x}; ({ax})[{si}:{si}]; {a} <@ {a}; {i} < ALL ({a}); {t} >= ANY ({x}); {a}::int2[]; {x}::int4[]; array_position({a}, {i}, {s}); ARRAY[{f}] < ARRAY[{f}]; ARRAY[{w}] <= ARRAY[{w}]; ARRAY[{v}] = ARRAY[{v}]
       """);
 
   private Templates() {}

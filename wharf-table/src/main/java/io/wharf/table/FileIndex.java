@@ -314,6 +314,14 @@ final class FileIndex {
     }
 
     void add(FileVersion version, long firstDeleteMillis) {
+      addWithoutLocation(version, firstDeleteMillis);
+      if (version.file().adoption() != null) {
+        addAdoptedLocation(digestLocation(version.file().objectName()));
+      }
+    }
+
+    /** For a checkpoint, which lists the digests of the adopted locations separately. */
+    void addWithoutLocation(FileVersion version, long firstDeleteMillis) {
       if (findSlot(slots, version.file().id()) >= 0) {
         throw new IllegalArgumentException("file " + version.file().id() + " is already live");
       }
@@ -335,9 +343,6 @@ final class FileIndex {
       slots = slots.plus(version.file().id(), (long) firstOpenChunk * CHUNK_SLOTS + slot);
       liveRowCount += version.getLiveRowCount();
       chunk.liveRowCount += version.getLiveRowCount();
-      if (version.file().adoption() != null) {
-        addAdoptedLocation(digestLocation(version.file().objectName()));
-      }
     }
 
     /** Returns false, and leaves this editor unusable, if another index covers one of the files. */

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import java.util.stream.StreamSupport;
 import io.wharf.storage.file.DataFile;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * are never filtered, and so cost neither memory nor time at start-up. Thread-safe.
  */
 final class LazyBounds {
+  private static final int MIN_PARALLEL_CHUNK_COUNT = 32;
+
   private final Function<KeyRanges, ColumnBounds> builder;
 
   /** A race only builds a column again. */
@@ -27,9 +30,13 @@ final class LazyBounds {
 
   static LazyBounds ofChunks(List<LazyBounds> chunks) {
     return new LazyBounds(
-        column ->
-            ColumnBounds.ofChunks(
-                column.source(), chunks.stream().map(chunk -> chunk.getColumn(column)).toList()));
+        column -> {
+          // After a restart, the first filter on a column decodes the statistics of every file.
+          boolean isParallel =
+              chunks.stream().filter(chunk -> chunk.findColumn(column) == null).count() >= MIN_PARALLEL_CHUNK_COUNT;
+          return ColumnBounds.ofChunks(
+                column.source(), StreamSupport.stream(chunks.spliterator(), isParallel).map(chunk -> chunk.getColumn(column)).toList());
+        });
   }
 
   /** Returns the slots of {@code candidates} that may match all {@code filters}. */
@@ -41,13 +48,21 @@ final class LazyBounds {
     return mask;
   }
 
-  private ColumnBounds getColumn(KeyRanges column) {
-    ColumnBounds[] known = columns;
-    for (ColumnBounds bounds : known) {
+  private @Nullable ColumnBounds findColumn(KeyRanges column) {
+    for (ColumnBounds bounds : columns) {
       if (bounds.source.equals(column.source())) {
         return bounds;
       }
     }
+    return null;
+  }
+
+  private ColumnBounds getColumn(KeyRanges column) {
+    ColumnBounds bounds = findColumn(column);
+    if (bounds != null) {
+      return bounds;
+    }
+    ColumnBounds[] known = columns;
     ColumnBounds[] next = Arrays.copyOf(known, known.length + 1);
     next[known.length] = builder.apply(column);
     columns = next;

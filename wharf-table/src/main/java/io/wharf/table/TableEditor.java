@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import io.wharf.error.Completions;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -110,7 +112,7 @@ final class TableEditor {
    */
   void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex) {
     TableState empty = new TableState(definition, FileIndex.EMPTY, 0, Map.of());
-    mergeEditorStatistics(
+    CompletableFuture<TableEditor> statistics = CompletableFuture.supplyAsync(() ->
         StreamSupport.stream(versions.spliterator(), versions.size() >= MIN_PARALLEL_FILE_COUNT)
             .collect(
                 () -> new TableEditor(empty, 0, 0),
@@ -118,9 +120,10 @@ final class TableEditor {
                 TableEditor::mergeEditorStatistics));
     for (int index = 0; index < versions.size(); index++) {
       FileVersion version = versions.get(index);
-      files.add(version, firstDeleteMillisByIndex.applyAsLong(index));
+      files.addWithoutLocation(version, firstDeleteMillisByIndex.applyAsLong(index));
       files.setTrusted(version.file().id(), version.file().isTrusted(definition));
     }
+    mergeEditorStatistics(Completions.join(statistics));
   }
 
   private void mergeEditorStatistics(TableEditor other) {

@@ -17,7 +17,14 @@ public final class Checkpointer {
   /** A byte of position deletes takes about this much longer to apply than one of a checkpoint. */
   private static final int INTERVALS_PER_SNAPSHOT_SIZE = 16;
 
+  /** Queries need the CPU right after a bulk change, which invalidates their cached results. */
+  private static final long BULK_CHANGE_DEFERRAL_MILLIS = 15_000;
+
+  private static final int MAX_DEFERRED_INTERVALS = 8;
+
   private final CommitLog log;
+  private long previousNewBytes;
+  private long deferralEndMillis;
   private long checkpointSequence;
   private long appliedBytesAtCheckpoint;
   private long intervalBytes = MIN_INTERVAL_BYTES;
@@ -42,6 +49,14 @@ public final class Checkpointer {
 
   /** The estimate visits every file, so it is repeated only when the last one has been reached. */
   private boolean isDueByBytes(Snapshot snapshot, long newBytes) {
+    long nowMillis = log.getEnvironment().clockMillis().getAsLong();
+    if (newBytes - previousNewBytes >= intervalBytes / 2) {
+      deferralEndMillis = nowMillis + BULK_CHANGE_DEFERRAL_MILLIS;
+    }
+    previousNewBytes = newBytes;
+    if (nowMillis < deferralEndMillis && newBytes < MAX_DEFERRED_INTERVALS * intervalBytes) {
+      return false;
+    }
     if (newBytes >= intervalBytes) {
       intervalBytes =
           Math.max(

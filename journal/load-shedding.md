@@ -22,3 +22,18 @@ no query would become overdue. Samples are therefore weighted by time. During an
 
 A server cannot tell closed-loop clients from an open-loop client whose pool is exhausted. Shedding gains the former nothing, so a backlog that does not grow is
 left alone up to 80 overdue queries. A client with a smaller pool keeps its backlog to itself, and must bound it there.
+
+On 400,000 files, four slow queries after a MERGE kept out the point lookups, which had been overdue once. Each fingerprint now has one permit of its own.
+
+## Measurements
+
+These are single runs on an idle machine with 8 cores, with 2 coordinators, 2 workers of 2 threads and 40 million rows. They precede the permit for each fingerprint.
+Without the result cache, 16 closed-loop connections completed 272 queries/s. `mixed` then ran at 136/s, with 816/s from second 20 to 29. There was no such run without shedding.
+
+| Second of arrival | 19 | 20 | 22 | 25 | 29 | 30 | 31 | 32 | 33 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Answered | 123 | 771 | 211 | 251 | 224 | 71 | 132 | 120 | 136 |
+| Refused | 0 | 1 | 596 | 527 | 560 | 62 | 1 | 0 | 0 |
+| p99, ms | 34 | 3,538 | 4,227 | 3,244 | 1,490 | 1,097 | 356 | 103 | 49 |
+
+Shedding began after 4.5 s. The burst's 2,341 answers took about 11 s, which is three quarters of the capacity; the refusals and the driver used the same cores.

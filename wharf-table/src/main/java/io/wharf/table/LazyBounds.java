@@ -1,10 +1,10 @@
 package io.wharf.table;
 
-import java.util.stream.StreamSupport;
 import io.wharf.storage.file.DataFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +33,13 @@ final class LazyBounds {
         column -> {
           // After a restart, the first filter on a column decodes the statistics of every file.
           boolean isParallel =
-              chunks.stream().filter(chunk -> chunk.findColumn(column) == null).count() >= MIN_PARALLEL_CHUNK_COUNT;
+              chunks.stream().filter(chunk -> chunk.findColumn(column) == null).count()
+                  >= MIN_PARALLEL_CHUNK_COUNT;
           return ColumnBounds.ofChunks(
-                column.source(), StreamSupport.stream(chunks.spliterator(), isParallel).map(chunk -> chunk.getColumn(column)).toList());
+              column.source(),
+              StreamSupport.stream(chunks.spliterator(), isParallel)
+                  .map(chunk -> chunk.getColumn(column))
+                  .toList());
         });
   }
 

@@ -1,9 +1,8 @@
 package io.wharf.table;
 
-import io.wharf.error.Completions;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -112,12 +112,15 @@ final class TableEditor {
    */
   void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex) {
     TableState empty = new TableState(definition, FileIndex.EMPTY, 0, Map.of());
-    CompletableFuture<TableEditor> statistics = CompletableFuture.supplyAsync(() ->
-        StreamSupport.stream(versions.spliterator(), versions.size() >= MIN_PARALLEL_FILE_COUNT)
-            .collect(
-                () -> new TableEditor(empty, 0, 0),
-                (editor, version) -> editor.mergeStatistics(version.file(), true),
-                TableEditor::mergeEditorStatistics));
+    CompletableFuture<TableEditor> statistics =
+        CompletableFuture.supplyAsync(
+            () ->
+                StreamSupport.stream(
+                        versions.spliterator(), versions.size() >= MIN_PARALLEL_FILE_COUNT)
+                    .collect(
+                        () -> new TableEditor(empty, 0, 0),
+                        (editor, version) -> editor.mergeStatistics(version.file(), true),
+                        TableEditor::mergeEditorStatistics));
     for (int index = 0; index < versions.size(); index++) {
       FileVersion version = versions.get(index);
       files.addWithoutLocation(version, firstDeleteMillisByIndex.applyAsLong(index));

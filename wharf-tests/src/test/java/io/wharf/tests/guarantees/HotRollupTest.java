@@ -153,6 +153,21 @@ class HotRollupTest extends RollupTestBase {
   }
 
   @Test
+  void aDeleteInManySmallFilesOfOnePartitionIsNotPrepared() {
+    createHotRollup();
+    client.execute("ALTER TABLE events SET (auto_compaction = false)");
+    commitWhenPrepared(
+        "INSERT INTO events (id, day, site) VALUES (-1, 1, 3), (-2, 1, 3);".repeat(70));
+    assertSameAnswer(client, QUERY.formatted(3));
+    double scannedCount = sumMetric("wharf_rollup_prepared_files_total");
+
+    commitWhenPrepared("DELETE FROM events WHERE id = -1 RETURNING id");
+
+    assertThat(sumMetric("wharf_rollup_prepared_files_total")).isEqualTo(scannedCount);
+    assertSameAnswer(cluster.connect(1), QUERY.formatted(3));
+  }
+
+  @Test
   void aLongBatchPreparesOnlyItsFirstWrites() {
     createHotRollup();
     double scannedCount = sumMetric("wharf_rollup_prepared_files_total");

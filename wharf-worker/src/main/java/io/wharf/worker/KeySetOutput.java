@@ -72,7 +72,7 @@ final class KeySetOutput implements AutoCloseable {
     KeySet remainder = builder.build();
     if (!source.isStorable()
         || remainder.getSize() <= Math.max(MIN_INLINE_KEYS, STAGE_INLINE_KEYS / task.taskCount())) {
-      runs.add(remainder.serialize());
+      runs.add(remainder.serializeForMessage());
     } else {
       boolean isWholeSet = runs.isEmpty() && task.taskCount() == 1;
       storeRun(

@@ -58,7 +58,7 @@ final class KeySetMerger {
             ? mergeStorable(source.tableId(), parts.stream().map(KeySet::deserialize).toList())
             : uniteResident(parts);
     byte[] serialized =
-        parts.size() == 1 && !source.isStorable() ? parts.getFirst() : keys.serialize();
+        parts.size() == 1 && !source.isStorable() ? parts.getFirst() : keys.serializeForMessage();
     MergedKeySet merged = new MergedKeySet(keys, serialized, null);
     return source.isStorable()
         ? merged.storeIfLarge(store, source.tableId(), context.startSequence())

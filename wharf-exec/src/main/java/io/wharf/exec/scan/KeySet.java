@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.wharf.error.SqlState;
@@ -36,7 +37,10 @@ import java.util.List;
  * {@link KeySetStore}.
  */
 public final class KeySet {
-  private static final int RESIDENT_FORMAT_VERSION = 1;
+  /** Takes the place of a version in messages between nodes, and is never stored. */
+ private static final int BITMAP_FORMAT_TAG = 0;
+
+ private static final int RESIDENT_FORMAT_VERSION = 1;
   private static final int STORED_FORMAT_VERSION = 2;
 
   /** The parts, their union, and the serialized forms of both. */
@@ -78,9 +82,8 @@ public final class KeySet {
       return left.isEmpty() ? right : left;
     }
     MorselScheduler.yieldIfPreempted();
-    return new KeySet(
-        left.types,
-        ResidentKeys.mergeKeys(left.keys.toArray(), right.keys.toArray()),
+    SortedKeys united = BitmapKeys.tryUnite(left.keys, right.keys);
+    return new KeySet(left.types, united != null ? united : new ResidentKeys(ResidentKeys.mergeKeys(left.keys.toArray(), right.keys.toArray())),
         spanBounds(List.of(left, right)));
   }
 
@@ -209,11 +212,15 @@ public final class KeySet {
    * or their directory.
    */
   public byte[] serialize() {
+    return serialize(null);
+  }
+
+  private byte[] serialize(@Nullable BitmapKeys bitmap) {
     int sizeEstimate = 64 + (isStored() ? 0 : (int) getSize());
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(sizeEstimate);
     CodedOutputStream output = CodedOutputStream.newInstance(bytes, Math.min(4096, sizeEstimate));
     try {
-      output.writeUInt32NoTag(isStored() ? STORED_FORMAT_VERSION : RESIDENT_FORMAT_VERSION);
+      output.writeUInt32NoTag(bitmap != null ? BITMAP_FORMAT_TAG : isStored() ? STORED_FORMAT_VERSION : RESIDENT_FORMAT_VERSION);
       output.writeUInt32NoTag(types.size());
       output.writeUInt64NoTag(getSize());
       for (int i = 0; i < types.size(); i++) {
@@ -225,8 +232,9 @@ public final class KeySet {
           writeValue(output, bounds.get(i).high());
         }
       }
-      if (isStored()) {
-        getDirectory().write(output);
+      if (bitmap != null) {
+ bitmap.write(output);
+ } else if (isStored()) { getDirectory().write(output);
       } else {
         long[] values = keys.toArray();
         ResidentKeys.writeDeltas(output, values, 0, values.length);
@@ -236,6 +244,16 @@ public final class KeySet {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  /** Returns a form for {@link #deserialize} that may be faster than {@link #serialize()}, but must not be stored. */
+  public byte[] serializeForMessage() {
+    return serialize(keys instanceof BitmapKeys bitmap ? bitmap : null);
+  }
+
+  /** Returns whether {@code serialized} is a result of {@link #serialize()}. */
+  public static boolean isStorable(byte[] serialized) {
+    return serialized[0] != BITMAP_FORMAT_TAG;
   }
 
   /**
@@ -270,7 +288,7 @@ public final class KeySet {
     CodedInputStream input = CodedInputStream.newInstance(serialized);
     try {
       int version = input.readUInt32();
-      if (version != RESIDENT_FORMAT_VERSION && version != STORED_FORMAT_VERSION) {
+      if (version != BITMAP_FORMAT_TAG && version != RESIDENT_FORMAT_VERSION && version != STORED_FORMAT_VERSION) {
         throw WharfException.format(
             SqlState.FEATURE_NOT_SUPPORTED,
             "key set has format version %d, but this node reads only versions up to %d",
@@ -294,7 +312,10 @@ public final class KeySet {
           bounds.add(Domain.Range.between(readValue(input, type), readValue(input, type)));
         }
       }
-      if (version == STORED_FORMAT_VERSION) {
+      if (version == BITMAP_FORMAT_TAG) {
+ return new KeySet(types, BitmapKeys.read(input), bounds);
+ }
+ if (version == STORED_FORMAT_VERSION) {
         return new KeySet(types, ChunkDirectory.read(input), bounds);
       }
       HeapGuard.requireSpace(Long.BYTES * keyCount);

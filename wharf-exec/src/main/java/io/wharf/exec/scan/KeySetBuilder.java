@@ -71,7 +71,7 @@ public final class KeySetBuilder implements AutoCloseable {
   public KeySet build() {
     List<KeySet> parts = new ArrayList<>();
     for (Sink sink : sinks) {
-      parts.add(new KeySet(types, sink.keys, sink.bounds));
+      parts.add(new KeySet(types, sink.result, sink.bounds));
     }
     return parts.isEmpty() ? new KeySet(types, new long[0], List.of()) : KeySet.union(parts);
   }
@@ -107,6 +107,7 @@ public final class KeySetBuilder implements AutoCloseable {
     private final List<Domain.Range> bounds = new ArrayList<>();
     private long[] keys = {};
     private int keyCount;
+ private SortedKeys result = new ResidentKeys(keys);
     private int[] rows = {};
     private long[] hashes = {};
 
@@ -146,8 +147,10 @@ public final class KeySetBuilder implements AutoCloseable {
     @Override
     public void finish() {
       sortDistinct();
-      keys = Arrays.copyOf(keys, keyCount);
-      // The union takes as much again.
+      result = new ResidentKeys(Arrays.copyOf(keys, keyCount));
+ result = runConsumer == null ? BitmapKeys.convertIfLarge(result) : result;
+ keys = new long[0];
+ // The union takes as much again.
       reservation.resize(Math.min(reservation.getBytes(), 2L * Long.BYTES * keyCount));
     }
 

@@ -1,5 +1,8 @@
 package io.wharf.exec.scan;
 
+import io.wharf.vector.Batch;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.BatchIterator;
 import io.wharf.exec.pipeline.Selections;
 import java.util.Arrays;
 
@@ -28,8 +31,11 @@ sealed interface LongLookup {
 
   /** Returns whether the lookup of the nonempty {@code keys} is a {@link Bitmap}. */
   static boolean usesBitmap(long[] keys) {
-    long span = keys[keys.length - 1] - keys[0];
-    long maxSpan = Math.clamp(keys.length * MAX_BITMAP_BITS_PER_KEY, SMALL_RANGE, MAX_BITMAP_BITS);
+    return usesBitmap(keys.length, keys[keys.length - 1] - keys[0]);
+ }
+
+ static boolean usesBitmap(long keyCount, long span) {
+ long maxSpan = Math.clamp(keyCount * MAX_BITMAP_BITS_PER_KEY, SMALL_RANGE, MAX_BITMAP_BITS);
     return span >= 0 && span < maxSpan;
   }
 
@@ -41,6 +47,20 @@ sealed interface LongLookup {
     private final long minimum;
 
     private final int[] words;
+
+    Bitmap(RoaringBitmap keys) {
+      int first = keys.first();
+      int[] bits = new int[((keys.last() - first) >>> 5) + 2];
+      int[] batch = new int[Batch.MAX_ROWS];
+      for (BatchIterator iterator = keys.getBatchIterator(); iterator.hasNext(); ) {
+        int count = iterator.nextBatch(batch);
+        for (int i = 0; i < count; i++) {
+          bits[(batch[i] - first) >>> 5] |= 1 << (batch[i] - first);
+        }
+      }
+      minimum = first;
+      words = bits;
+    }
 
     private Bitmap(long[] keys, long span) {
       minimum = keys.length == 0 ? 0 : keys[0];

@@ -4,7 +4,7 @@ import io.wharf.statistics.Domain;
 import java.util.List;
 
 /** The distinct 64-bit keys of a {@link KeySet}, in ascending signed order. Thread-safe. */
-sealed interface SortedKeys permits ResidentKeys, ChunkDirectory, ChunkedKeys {
+sealed interface SortedKeys permits ResidentKeys, BitmapKeys, ChunkDirectory, ChunkedKeys {
   long getCount();
 
   /** Returns at most {@code maxRangeCount} ascending ranges that contain every key. */
